@@ -1,0 +1,22 @@
+//! Finished rows, on their way from the engine to a result writer.
+
+use crate::{TermList, TermRef};
+
+/// A slice of an answer. Each distinct term is held once, so a writer need escape it only once.
+#[derive(Debug, Clone, Default)]
+pub struct AnswerRows {
+    pub terms: TermList,
+    pub rows: usize,
+    pub width: usize,
+    /// Row after row: an index into `terms`, or [`AnswerRows::UNBOUND`].
+    pub cells: Vec<u32>,
+}
+
+impl AnswerRows {
+    pub const UNBOUND: u32 = u32::MAX;
+
+    pub fn row(&self, row: usize) -> impl ExactSizeIterator<Item = Option<TermRef<'_>>> {
+        let cells = &self.cells[row * self.width..][..self.width];
+        cells.iter().map(|&cell| (cell != Self::UNBOUND).then(|| self.terms.get(cell as usize)))
+    }
+}

@@ -1,0 +1,48 @@
+//! Failures, classified by what the client should do about them. They keep their class across the wire.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The request does not parse. Lines and columns count from 1.
+    #[error("line {line}, column {column}: {message}")]
+    Syntax { message: String, line: u64, column: u64 },
+    /// The request parses, but is at fault.
+    #[error("{0}")]
+    Invalid(String),
+    /// What an update read was overwritten before it could commit.
+    #[error("conflict: {0}")]
+    Conflict(String),
+    /// The request needs more memory or spill space than it can ever get.
+    #[error("over budget: {0}")]
+    OverBudget(String),
+    /// Too busy now; the same request may succeed later.
+    #[error("overloaded: {0}")]
+    Overloaded(String),
+    /// This node did not answer, or cannot serve what it was asked for. Another replica may.
+    #[error("node {node} is unreachable: {reason}")]
+    Unreachable { node: crate::NodeId, reason: String },
+    /// A shard or the log cannot be reached on any replica. Nothing changed.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// Out of time. The outcome of a write is unknown.
+    #[error("timed out: {0}")]
+    Timeout(String),
+    /// Stored or received bytes fail their checks.
+    #[error("corrupt data: {0}")]
+    Corrupt(String),
+    /// The disk failed or is full.
+    #[error("disk error: {0}")]
+    Disk(String),
+    /// Our bug.
+    #[error("internal error: {0}")]
+    Internal(String),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}

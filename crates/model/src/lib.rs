@@ -1,0 +1,22 @@
+//! The plain data that every other crate speaks: terms and their ids, quads and their six orderings,
+//! commits, and where everything lives. Nothing here does I/O.
+
+mod answer;
+mod change;
+mod error;
+mod hubs;
+mod id;
+mod inline;
+mod placement;
+mod quad;
+mod term;
+
+pub use answer::AnswerRows;
+pub use change::{Commit, GraphTarget, ShardChanges};
+pub use error::{Error, Result};
+pub use hubs::{Hub, HubState, Hubs};
+pub use id::{BUCKETS, Bucket, Id, TermKind};
+pub use inline::Inline;
+pub use placement::{Layout, Member, NodeId, Placement, Replica, Shard, ShardId};
+pub use quad::{Order, Quad, Side};
+pub use term::{Term, TermList, TermParts, TermRef};

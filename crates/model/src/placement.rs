@@ -1,0 +1,106 @@
+//! Which nodes there are, and which of them hold which buckets.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BUCKETS, Bucket, Commit, Hubs};
+
+pub type NodeId = u32;
+
+/// A shard is named by its range of buckets, so the halves of a split never share a name with the whole.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId {
+    pub start: Bucket,
+    /// Exclusive.
+    pub end: Bucket,
+}
+
+impl ShardId {
+    #[inline]
+    pub fn contains(self, bucket: Bucket) -> bool {
+        (self.start..self.end).contains(&bucket)
+    }
+
+    /// The part of all buckets that this shard owns.
+    pub fn share(self) -> f64 {
+        f64::from(self.end - self.start) / BUCKETS as f64
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:04}-{:04}", self.start, self.end)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    /// The failure domain.
+    pub zone: String,
+    /// `host:port` for other nodes.
+    pub peer_address: String,
+    /// The base URL for clients.
+    pub http: String,
+    pub voter: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: NodeId,
+    /// False while it is still being built; queries are not sent to it.
+    pub serving: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub id: ShardId,
+    pub replicas: Vec<Replica>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Sorted by id.
+    members: Vec<Member>,
+    /// Sorted, and covering every bucket once.
+    shards: Vec<Shard>,
+}
+
+impl Placement {
+    pub fn new(mut members: Vec<Member>, mut shards: Vec<Shard>) -> Self {
+        members.sort_by_key(|member| member.id);
+        shards.sort_by_key(|shard| shard.id);
+        let end = shards.iter().try_fold(0, |next, shard| (shard.id.start == next).then_some(shard.id.end));
+        assert_eq!(end, Some(BUCKETS as Bucket), "the shards cover every bucket once");
+        Self { members, shards }
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
+    }
+
+    pub fn shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
+    /// The position in [`Placement::shards`] of the shard that owns `bucket`.
+    #[inline]
+    pub fn index_of(&self, bucket: Bucket) -> usize {
+        self.shards.partition_point(|shard| shard.id.end <= bucket)
+    }
+}
+
+/// Where everything lives. It changes only by records in the commit log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The last commit that changed it.
+    pub version: Commit,
+    pub placement: Arc<Placement>,
+    pub hubs: Arc<Hubs>,
+}
