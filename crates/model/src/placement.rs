@@ -103,4 +103,6 @@ pub struct Layout {
     pub version: Commit,
     pub placement: Arc<Placement>,
     pub hubs: Arc<Hubs>,
+    /// The bulk loads that are open, each named by the commit that opened it.
+    pub loads: Vec<Commit>,
 }
