@@ -1,5 +1,6 @@
 //! Which nodes there are, and which of them hold which buckets.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -21,6 +22,17 @@ impl ShardId {
     #[inline]
     pub fn contains(self, bucket: Bucket) -> bool {
         (self.start..self.end).contains(&bucket)
+    }
+
+    /// Whether every bucket of `other` is one of this shard's.
+    pub fn covers(self, other: Self) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
+    /// What a split makes of it. A single bucket cannot be split.
+    pub fn halves(self) -> Option<[Self; 2]> {
+        let middle = self.start.midpoint(self.end);
+        (middle > self.start).then_some([Self { end: middle, ..self }, Self { start: middle, ..self }])
     }
 
     /// The part of all buckets that this shard owns.
@@ -66,6 +78,10 @@ pub struct Placement {
     members: Vec<Member>,
     /// Sorted, and covering every bucket once.
     shards: Vec<Shard>,
+    /// Members that are handing over their replicas and their vote, and will then leave.
+    pub draining: BTreeSet<NodeId>,
+    /// Shards whose replicas are each building both halves. The whole serves until they all have.
+    pub splitting: BTreeSet<ShardId>,
 }
 
 impl Placement {
@@ -74,7 +90,7 @@ impl Placement {
         shards.sort_by_key(|shard| shard.id);
         let end = shards.iter().try_fold(0, |next, shard| (shard.id.start == next).then_some(shard.id.end));
         assert_eq!(end, Some(BUCKETS as Bucket), "the shards cover every bucket once");
-        Self { members, shards }
+        Self { members, shards, draining: BTreeSet::new(), splitting: BTreeSet::new() }
     }
 
     pub fn members(&self) -> &[Member] {
@@ -87,6 +103,10 @@ impl Placement {
 
     pub fn shards(&self) -> &[Shard] {
         &self.shards
+    }
+
+    pub fn shard(&self, id: ShardId) -> Option<&Shard> {
+        self.shards.get(self.index_of(id.start)).filter(|shard| shard.id == id)
     }
 
     /// The position in [`Placement::shards`] of the shard that owns `bucket`.
