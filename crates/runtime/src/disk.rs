@@ -1,0 +1,276 @@
+//! A node's folder: synchronous, with paths relative to its root, and files that only grow at the end.
+//!
+//! The rules are POSIX's at their weakest, and the simulated disk holds code to them. A file's bytes survive
+//! a power cut only after [`File::sync`]; its name (after a create, rename, link or remove) only after
+//! [`Disk::sync_dir`] on its folder. After a failed sync, what was unsynced may be gone for good, even if a
+//! later sync succeeds.
+
+use std::fs::{OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hexad_model::{Error, Result};
+
+/// What a real or a simulated disk must do.
+pub(crate) trait Volume: Send + Sync {
+    fn create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
+    fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
+    fn exists(&self, path: &Path) -> bool;
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    fn remove_dir(&self, path: &Path) -> io::Result<()>;
+    fn list(&self, path: &Path) -> io::Result<Vec<String>>;
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+    fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+pub(crate) trait OpenFile: Send + Sync {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+    fn len(&self) -> io::Result<u64>;
+    fn truncate(&self, len: u64) -> io::Result<()>;
+}
+
+#[derive(Clone)]
+pub struct Disk(pub(crate) Arc<dyn Volume>);
+
+impl Disk {
+    /// A real folder, which is made if it is missing.
+    pub fn new(root: impl AsRef<Path>) -> Result<Self> {
+        Ok(Self(Arc::new(Folder::open(root.as_ref())?)))
+    }
+
+    /// As [`Disk::new`], but it fails if the folder is locked, and locks it until the last clone is dropped.
+    pub fn exclusive(root: impl AsRef<Path>) -> Result<Self> {
+        let folder = Folder::open(root.as_ref())?;
+        match folder.handle.try_lock() {
+            Ok(()) => Ok(Self(Arc::new(folder))),
+            Err(TryLockError::WouldBlock) => {
+                Err(Error::Invalid(format!("{} is in use by another process", folder.root.display())))
+            }
+            Err(TryLockError::Error(error)) => Err(failed("lock", &folder.root)(error)),
+        }
+    }
+
+    /// Makes an empty file, in place of any of that name. Hard links to the old one keep its contents.
+    pub fn create(&self, path: impl AsRef<Path>) -> Result<File> {
+        let path = path.as_ref();
+        self.remove(path)?;
+        Ok(File { open: self.0.create(path).map_err(failed("create", path))?, path: path.to_owned() })
+    }
+
+    /// Opens a file for reading and appending.
+    pub fn open(&self, path: impl AsRef<Path>) -> Result<File> {
+        let path = path.as_ref();
+        Ok(File { open: self.0.open(path).map_err(failed("open", path))?, path: path.to_owned() })
+    }
+
+    pub fn exists(&self, path: impl AsRef<Path>) -> bool {
+        self.0.exists(path.as_ref())
+    }
+
+    /// The whole of a small file, or `None` if there is no such file.
+    pub fn read(&self, path: impl AsRef<Path>) -> Result<Option<Vec<u8>>> {
+        let path = path.as_ref();
+        let open = match self.0.open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            open => open.map_err(failed("open", path))?,
+        };
+        let file = File { open, path: path.to_owned() };
+        let mut bytes = vec![0; file.len()? as usize];
+        file.read_at(0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
+    /// Replaces a small file durably. A crash leaves the old contents or the new, and perhaps `<path>.tmp`.
+    pub fn write_atomically(&self, path: impl AsRef<Path>, bytes: &[u8]) -> Result<()> {
+        let path = path.as_ref();
+        let temporary = path.with_added_extension("tmp");
+        let file = self.create(&temporary)?;
+        file.append(bytes)?;
+        file.sync()?;
+        self.rename(&temporary, path)?;
+        self.sync_dir(path.parent().unwrap_or(Path::new("")))
+    }
+
+    /// Renames a file, over any that has the new name, or a folder.
+    pub fn rename(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
+        self.0.rename(from.as_ref(), to.as_ref()).map_err(failed("rename", from.as_ref()))
+    }
+
+    pub fn hard_link(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
+        self.0.hard_link(from.as_ref(), to.as_ref()).map_err(failed("link", from.as_ref()))
+    }
+
+    /// Removes a file, if it is there. Those who have it open can still read it.
+    pub fn remove(&self, path: impl AsRef<Path>) -> Result<()> {
+        unless_missing(self.0.remove(path.as_ref())).map_err(failed("remove", path.as_ref()))
+    }
+
+    /// Removes a folder with everything in it, if it is there.
+    pub fn remove_dir(&self, path: impl AsRef<Path>) -> Result<()> {
+        unless_missing(self.0.remove_dir(path.as_ref())).map_err(failed("remove", path.as_ref()))
+    }
+
+    /// The names in a folder, sorted; none if it is missing. The root is `""`.
+    pub fn list(&self, path: impl AsRef<Path>) -> Result<Vec<String>> {
+        let mut names = unless_missing(self.0.list(path.as_ref())).map_err(failed("list", path.as_ref()))?;
+        names.sort();
+        Ok(names)
+    }
+
+    /// Makes a folder and its parents, durably, if they are missing.
+    pub fn create_dir(&self, path: impl AsRef<Path>) -> Result<()> {
+        let path = path.as_ref();
+        self.0.create_dir(path).map_err(failed("create", path))?;
+        path.ancestors().skip(1).try_for_each(|parent| self.sync_dir(parent))
+    }
+
+    pub fn sync_dir(&self, path: impl AsRef<Path>) -> Result<()> {
+        self.0.sync_dir(path.as_ref()).map_err(failed("sync", path.as_ref()))
+    }
+
+    pub fn free_bytes(&self) -> Result<u64> {
+        self.0.free_bytes().map_err(failed("measure", Path::new(".")))
+    }
+}
+
+/// An open file. Nothing is buffered: each append is a system call.
+pub struct File {
+    open: Box<dyn OpenFile>,
+    path: PathBuf,
+}
+
+impl File {
+    /// Fills `buffer`. A file that ends too soon, or cannot be read, is [`Error::Corrupt`].
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.open.read_at(offset, buffer).map_err(|error| {
+            Error::Corrupt(format!("cannot read {} at byte {offset}: {error}", self.path.display()))
+        })
+    }
+
+    /// If it fails, a part of `bytes` may have been appended.
+    pub fn append(&self, bytes: &[u8]) -> Result<()> {
+        self.open.append(bytes).map_err(failed("write", &self.path))
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.open.sync().map_err(failed("sync", &self.path))
+    }
+
+    #[expect(clippy::len_without_is_empty, reason = "as in `std::fs::Metadata`")]
+    pub fn len(&self) -> Result<u64> {
+        self.open.len().map_err(failed("measure", &self.path))
+    }
+
+    pub fn truncate(&self, len: u64) -> Result<()> {
+        self.open.truncate(len).map_err(failed("truncate", &self.path))
+    }
+
+    /// The name that it had when it was opened.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+impl std::fmt::Debug for File {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.path.fmt(f)
+    }
+}
+
+fn failed(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| Error::Disk(format!("cannot {verb} {}: {error}", path.display()))
+}
+
+fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+struct Folder {
+    root: PathBuf,
+    handle: std::fs::File,
+}
+
+impl Folder {
+    fn open(root: &Path) -> Result<Self> {
+        std::fs::create_dir_all(root).map_err(failed("create", root))?;
+        Ok(Self { root: root.to_owned(), handle: std::fs::File::open(root).map_err(failed("open", root))? })
+    }
+}
+
+impl Volume for Folder {
+    fn create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        Ok(Box::new(OpenOptions::new().read(true).append(true).create_new(true).open(self.root.join(path))?))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        Ok(Box::new(OpenOptions::new().read(true).append(true).open(self.root.join(path))?))
+    }
+
+    fn exists(&self, path: &Path) -> bool {
+        self.root.join(path).exists()
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        std::fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        std::fs::hard_link(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        std::fs::remove_file(self.root.join(path))
+    }
+
+    fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        std::fs::remove_dir_all(self.root.join(path))
+    }
+
+    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
+        let entries = std::fs::read_dir(self.root.join(path))?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        std::fs::create_dir_all(self.root.join(path))
+    }
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        std::fs::File::open(self.root.join(path))?.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(stats.f_bavail * stats.f_frsize)
+    }
+}
+
+impl OpenFile for std::fs::File {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self;
+        file.write_all(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.set_len(len)
+    }
+}

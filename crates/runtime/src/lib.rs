@@ -1,0 +1,19 @@
+//! Everything that a node gets from its machine, behind narrow seams.
+//!
+//! Node code takes threads, disk, network and randomness from an [`Env`], and time from `tokio::time`.
+//! [`Env::start`] backs them with the real things. [`sim::World`] backs them with simulated ones, so that
+//! a whole cluster of the same code runs on one thread, under faults that a seed replays.
+
+mod disk;
+mod env;
+mod memory;
+mod network;
+mod random;
+mod tasks;
+
+pub use disk::{Disk, File};
+pub use env::{Env, EnvConfig};
+pub use memory::{Memory, Pool, Reservation};
+pub use network::{Lane, MAX_MESSAGE_BYTES, Message, Network, Traffic, was_never_sent};
+pub use random::Random;
+pub use tasks::{Task, Tasks};

@@ -1,0 +1,138 @@
+//! The wire format: a fixed header, then a postcard payload.
+//!
+//! ```text
+//! checksum u32 | payload length u32 | message type u32 | call number u64 | kind u8 | payload
+//! ```
+//!
+//! Numbers are little-endian. The checksum covers all that follows it: TCP's own is 16 bits, and a flipped
+//! bit in an id would be a wrong answer.
+
+use std::io;
+
+use hexad_model::{Error, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+const HEADER_BYTES: usize = 21;
+/// All that an idle connection holds. Larger payloads are read straight into their own buffer.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+/// A payload's buffer grows by this much at a time, so a false length claims no memory.
+const READ_STEP_BYTES: usize = 256 << 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Hello,
+    Call,
+    Send,
+    Reply,
+    Cancel,
+    Ping,
+    Pong,
+}
+
+const KINDS: [Kind; 7] =
+    [Kind::Hello, Kind::Call, Kind::Send, Kind::Reply, Kind::Cancel, Kind::Ping, Kind::Pong];
+
+pub(super) struct Frame {
+    pub kind: Kind,
+    pub message_type: u32,
+    pub call: u64,
+    /// Header and payload.
+    bytes: Vec<u8>,
+}
+
+impl Frame {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+/// A payload behind room for its header, which [`seal`] fills in.
+pub(super) fn encode(payload: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(256);
+    bytes.resize(HEADER_BYTES, 0);
+    let bytes = postcard::to_extend(payload, bytes)
+        .map_err(|error| Error::Internal(format!("cannot encode a message: {error}")))?;
+    if bytes.len() - HEADER_BYTES > MAX_MESSAGE_BYTES {
+        return Err(Error::OverBudget(format!("a message between nodes is over {MAX_MESSAGE_BYTES} bytes")));
+    }
+    Ok(bytes)
+}
+
+pub(super) fn seal(mut bytes: Vec<u8>, kind: Kind, message_type: u32, call: u64) -> Vec<u8> {
+    let payload_bytes = (bytes.len() - HEADER_BYTES) as u32;
+    bytes[4..8].copy_from_slice(&payload_bytes.to_le_bytes());
+    bytes[8..12].copy_from_slice(&message_type.to_le_bytes());
+    bytes[12..20].copy_from_slice(&call.to_le_bytes());
+    bytes[20] = kind as u8;
+    let checksum = checksum(&bytes);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+/// A frame without a payload.
+pub(super) fn signal(kind: Kind, call: u64) -> Vec<u8> {
+    seal(vec![0; HEADER_BYTES], kind, 0, call)
+}
+
+pub(super) fn decode<T: DeserializeOwned>(frame: &Frame) -> Result<T> {
+    postcard::from_bytes(&frame.bytes[HEADER_BYTES..])
+        .map_err(|error| Error::Internal(format!("cannot decode a peer's message: {error}")))
+}
+
+fn checksum(frame: &[u8]) -> u32 {
+    xxh3_64(&frame[4..]) as u32
+}
+
+pub(super) fn malformed(reason: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason.into())
+}
+
+pub(super) struct FrameReader<R>(BufReader<R>);
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(reader: R) -> Self {
+        Self(BufReader::with_capacity(READ_BUFFER_BYTES, reader))
+    }
+
+    /// Reads a frame. `progressed` is called now and then while a large one arrives.
+    pub async fn next(
+        &mut self,
+        max_payload_bytes: usize,
+        mut progressed: impl FnMut(),
+    ) -> io::Result<Frame> {
+        let mut header = [0; HEADER_BYTES];
+        self.0.read_exact(&mut header).await?;
+        let word = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
+        let kind = *KINDS.get(usize::from(header[20])).ok_or_else(|| malformed("unknown kind of frame"))?;
+        let payload_bytes = word(4) as usize;
+        if payload_bytes > max_payload_bytes {
+            return Err(malformed("a frame is too long"));
+        }
+
+        let frame_bytes = HEADER_BYTES + payload_bytes;
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + payload_bytes.min(READ_STEP_BYTES));
+        bytes.extend_from_slice(&header);
+        while bytes.len() < frame_bytes {
+            let step_bytes = (frame_bytes - bytes.len()).min(READ_STEP_BYTES);
+            bytes.reserve(step_bytes);
+            let mut step = (&mut self.0).take(step_bytes as u64);
+            while step.limit() > 0 {
+                if step.read_buf(&mut bytes).await? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            if bytes.len() < frame_bytes {
+                progressed();
+            }
+        }
+        if checksum(&bytes) != word(0) {
+            return Err(malformed("a frame fails its checksum"));
+        }
+        let call = u64::from(word(12)) | u64::from(word(16)) << 32;
+        Ok(Frame { kind, message_type: word(8), call, bytes })
+    }
+}

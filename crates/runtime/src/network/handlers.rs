@@ -1,0 +1,122 @@
+//! The table from types of message to the functions that handle them.
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use hexad_model::{Error, NodeId, Result};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Message;
+use super::frame::{Frame, decode, encode};
+use crate::Tasks;
+
+pub(super) fn message_type<M: Message>() -> u32 {
+    xxh3_64(M::NAME.as_bytes()) as u32
+}
+
+/// A handler, as the reader of a socket sees it.
+pub(super) trait AnyHandler: Any + Send + Sync {
+    fn is_cancellable(&self) -> bool;
+    /// The future gives the encoded reply.
+    fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>>;
+}
+
+type Function<M> = dyn Fn(NodeId, M) -> BoxFuture<'static, Result<<M as Message>::Reply>> + Send + Sync;
+
+struct Handler<M: Message> {
+    function: Box<Function<M>>,
+    tasks: Tasks,
+}
+
+impl<M: Message> Handler<M> {
+    /// A panic becomes an error, or the caller would wait for ever.
+    fn begin(&self, from: NodeId, message: M) -> impl Future<Output = Result<M::Reply>> + use<M> {
+        let begun = catch_unwind(AssertUnwindSafe(|| (self.function)(from, message))).ok();
+        let tasks = self.tasks.clone();
+        async move {
+            if let Some(handling) = begun
+                && let Ok(reply) = AssertUnwindSafe(handling).catch_unwind().await
+            {
+                return reply;
+            }
+            tasks.count_panic();
+            Err(Error::Internal(format!("the handler of {} panicked", M::NAME)))
+        }
+    }
+}
+
+impl<M: Message> AnyHandler for Handler<M> {
+    fn is_cancellable(&self) -> bool {
+        M::CANCELLABLE
+    }
+
+    fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
+        Ok(self.begin(from, decode(request)?).map(|reply| encode(&reply)).boxed())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Handlers(RwLock<FxHashMap<u32, Arc<dyn AnyHandler>>>);
+
+impl Handlers {
+    pub fn insert<M, Reply>(
+        &self,
+        tasks: &Tasks,
+        function: impl Fn(NodeId, M) -> Reply + Send + Sync + 'static,
+    ) where
+        M: Message,
+        Reply: Future<Output = Result<M::Reply>> + Send + 'static,
+    {
+        let function = Box::new(move |from, message| function(from, message).boxed());
+        let handler = Arc::new(Handler::<M> { function, tasks: tasks.clone() });
+        let replaced = self.0.write().insert(message_type::<M>(), handler);
+        let is_same_type = |old: Arc<dyn AnyHandler>| (&*old as &dyn Any).is::<Handler<M>>();
+        assert!(replaced.is_none_or(is_same_type), "another type of message has the name {}", M::NAME);
+    }
+
+    pub fn clear(&self) {
+        let _dropped_outside_the_lock = std::mem::take(&mut *self.0.write());
+    }
+
+    pub fn get(&self, node: NodeId, message_type: u32) -> Result<Arc<dyn AnyHandler>> {
+        let handler = self.0.read().get(&message_type).cloned();
+        handler.ok_or_else(|| Error::Unreachable { node, reason: "it is starting or stopping".to_owned() })
+    }
+
+    pub async fn call_locally<M: Message>(
+        &self,
+        tasks: &Tasks,
+        node: NodeId,
+        message: M,
+    ) -> Result<M::Reply> {
+        let handler = self.typed::<M>(node)?;
+        let (sender, reply) = oneshot::channel();
+        let task = tasks.spawn(async move {
+            let _ = sender.send(handler.begin(node, message).await);
+        });
+        let _aborted_with_the_call = if M::CANCELLABLE {
+            Some(task)
+        } else {
+            task.detach();
+            None
+        };
+        reply.await.unwrap_or_else(|_| Err(Error::Unreachable { node, reason: "it is stopping".to_owned() }))
+    }
+
+    pub fn send_locally<M: Message>(&self, tasks: &Tasks, node: NodeId, message: M) {
+        if let Ok(handler) = self.typed::<M>(node) {
+            tasks.spawn(async move { drop(handler.begin(node, message).await) }).detach();
+        }
+    }
+
+    fn typed<M: Message>(&self, node: NodeId) -> Result<Arc<Handler<M>>> {
+        let handler: Arc<dyn Any + Send + Sync> = self.get(node, message_type::<M>())?;
+        handler.downcast().map_err(|_| Error::Internal(format!("two types of message are named {}", M::NAME)))
+    }
+}

@@ -1,0 +1,235 @@
+//! Typed messages between nodes.
+//!
+//! A node dials a peer when it first has something to say, once for each [`Lane`], so that a heartbeat never
+//! waits behind a megabyte of rows. Requests go out on the connection that their sender dialled
+//! (`outbound`), and replies come back on it (`inbound`). Whatever is queued while a write is under way goes
+//! out in the next one (`outbox`), so a busy connection needs far fewer system calls than it has messages.
+//!
+//! Left out on purpose: retries and deadlines. A call
+//! fails when its connection does, and then the request may or may not have been handled.
+
+mod frame;
+mod handlers;
+mod handshake;
+mod inbound;
+mod outbound;
+mod outbox;
+mod tcp;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::BoxFuture;
+use hexad_model::{Error, NodeId, Result};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use self::frame::MAX_MESSAGE_BYTES;
+use self::frame::{Kind, decode, encode};
+use self::handlers::{Handlers, message_type};
+use self::outbound::Outbound;
+use crate::Tasks;
+
+/// Mark large byte fields as `bytes::Bytes`: serde copies a `Vec<u8>` one byte at a time.
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {
+    /// Tells it from every other type of message.
+    const NAME: &'static str;
+    const LANE: Lane;
+    /// Whether its handler is aborted when the caller drops the call or loses its connection. Otherwise a
+    /// handler always runs to its end.
+    const CANCELLABLE: bool = false;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Small and urgent: votes, heartbeats, cancellations.
+    Control,
+    /// Records on their way into and out of the commit log.
+    Log,
+    Query,
+    /// Large and patient: files and loads.
+    Bulk,
+}
+
+/// What a node has exchanged with others since it started. Replies count as messages; bytes include headers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
+
+const NEVER_SENT: &str = "cannot connect";
+
+/// Whether a call failed before any of it left this node, so that it certainly had no effect. Meaningful only
+/// if the message's handler does not pass on the errors of calls of its own.
+pub fn was_never_sent(error: &Error) -> bool {
+    matches!(error, Error::Unreachable { reason, .. } if reason.starts_with(NEVER_SENT))
+}
+
+pub(crate) struct Stream {
+    pub reader: Box<dyn AsyncRead + Send + Unpin>,
+    pub writer: Box<dyn AsyncWrite + Send + Unpin>,
+}
+
+/// The seam between the protocol and real or simulated sockets.
+pub(crate) trait Dialer: Send + Sync {
+    fn dial(&self, to: NodeId, address: Option<String>) -> BoxFuture<'_, io::Result<Stream>>;
+}
+
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    node: NodeId,
+    cluster: String,
+    tasks: Tasks,
+    dialer: Box<dyn Dialer>,
+    handlers: Handlers,
+    addresses: RwLock<FxHashMap<NodeId, String>>,
+    outbound: RwLock<FxHashMap<(NodeId, Lane), Arc<Outbound>>>,
+    sent: Counter,
+    received: Counter,
+}
+
+#[derive(Default)]
+struct Counter {
+    messages: AtomicU64,
+    bytes: AtomicU64,
+}
+
+impl Counter {
+    fn count(&self, bytes: usize) {
+        self.messages.fetch_add(1, Relaxed);
+        self.bytes.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+impl Network {
+    pub(crate) fn new(node: NodeId, cluster: &str, tasks: &Tasks, dialer: impl Dialer + 'static) -> Self {
+        Self(Arc::new(Shared {
+            node,
+            cluster: cluster.to_owned(),
+            tasks: tasks.clone(),
+            dialer: Box::new(dialer),
+            handlers: Handlers::default(),
+            addresses: RwLock::default(),
+            outbound: RwLock::default(),
+            sent: Counter::default(),
+            received: Counter::default(),
+        }))
+    }
+
+    pub(crate) fn offline(node: NodeId, tasks: &Tasks) -> Self {
+        struct Offline;
+        impl Dialer for Offline {
+            fn dial(&self, _: NodeId, _: Option<String>) -> BoxFuture<'_, io::Result<Stream>> {
+                Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) })
+            }
+        }
+        Self::new(node, "", tasks, Offline)
+    }
+
+    /// Sends `message` and waits for its handler's result, however long that takes. It fails with
+    /// [`Error::Unreachable`] at once if the peer refuses or breaks the connection, and after about three
+    /// seconds if the peer falls silent. A call to this node itself is not serialised.
+    pub async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
+        if to == self.0.node {
+            return self.0.handlers.call_locally(&self.0.tasks, to, message).await;
+        }
+        let mut connection = self.connection(to, M::LANE);
+        connection.outbox.has_room().await;
+        let mut request = encode(&message)?;
+        drop(message);
+        let request_bytes = request.len();
+        let call = loop {
+            match connection.call(message_type::<M>(), request, M::CANCELLABLE) {
+                Ok(call) => break call,
+                Err(unsent) => request = unsent,
+            }
+            tokio::task::yield_now().await;
+            connection = self.connection(to, M::LANE);
+        };
+        self.0.sent.count(request_bytes);
+        decode::<Result<M::Reply>>(&call.reply().await?)?
+    }
+
+    /// Sends `message` one way. It is lost if the connection fails, or is far behind.
+    pub fn send<M: Message>(&self, to: NodeId, message: M) {
+        if to == self.0.node {
+            return self.0.handlers.send_locally(&self.0.tasks, to, message);
+        }
+        match encode(&message) {
+            Ok(request) => {
+                self.0.sent.count(request.len());
+                self.connection(to, M::LANE).send(frame::seal(request, Kind::Send, message_type::<M>(), 0));
+            }
+            Err(error) => tracing::error!(%error, message = M::NAME, "cannot send"),
+        }
+    }
+
+    /// Handles messages of one type from now on, in place of any earlier handler. Until then, their callers
+    /// get [`Error::Unreachable`]. `handler` itself is called in the order in which messages arrive on a
+    /// connection, and must be quick; the future that it returns gets a task of its own.
+    pub fn handle<M, Reply>(&self, handler: impl Fn(NodeId, M) -> Reply + Send + Sync + 'static)
+    where
+        M: Message,
+        Reply: Future<Output = Result<M::Reply>> + Send + 'static,
+    {
+        self.0.handlers.insert(&self.0.tasks, handler);
+    }
+
+    /// Says where later connections to `node` go.
+    pub fn set_address(&self, node: NodeId, address: &str) {
+        self.0.addresses.write().insert(node, address.to_owned());
+    }
+
+    pub fn address(&self, node: NodeId) -> Option<String> {
+        self.0.addresses.read().get(&node).cloned()
+    }
+
+    pub fn cluster(&self) -> &str {
+        &self.0.cluster
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic {
+            messages_sent: self.0.sent.messages.load(Relaxed),
+            messages_received: self.0.received.messages.load(Relaxed),
+            bytes_sent: self.0.sent.bytes.load(Relaxed),
+            bytes_received: self.0.received.bytes.load(Relaxed),
+        }
+    }
+
+    /// Serves a connection that a peer has dialled.
+    pub(crate) fn accept(&self, stream: impl Future<Output = io::Result<Stream>> + Send + 'static) {
+        self.0.tasks.spawn(inbound::serve(self.0.clone(), stream)).detach();
+    }
+
+    pub(crate) fn close(&self) {
+        self.0.handlers.clear();
+    }
+
+    fn connection(&self, to: NodeId, lane: Lane) -> Arc<Outbound> {
+        if let Some(connection) = self.0.outbound.read().get(&(to, lane)) {
+            return connection.clone();
+        }
+        let (connection, is_new) = {
+            let mut connections = self.0.outbound.write();
+            let before = connections.len();
+            let connection = connections.entry((to, lane)).or_insert_with(|| Outbound::new(to, lane)).clone();
+            (connection, connections.len() > before)
+        };
+        if is_new {
+            connection.start(&self.0);
+        }
+        connection
+    }
+}

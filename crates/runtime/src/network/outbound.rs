@@ -1,0 +1,221 @@
+//! A connection that this node dialled: it carries our requests out, and their replies back.
+//!
+//! A firewall that drops packets breaks no connection, and once it lifts, TCP may wait minutes before it
+//! tries again. So while we wait for anything we ping, and after three silent seconds we fail the calls and
+//! forget the connection; the next message dials afresh. An idle connection sends nothing, and closes itself
+//! in the end.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncRead;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::frame::{Frame, FrameReader, Kind, MAX_MESSAGE_BYTES, malformed, seal, signal};
+use super::outbox::Outbox;
+use super::{Lane, NEVER_SENT, Shared, Stream, handshake};
+
+/// Shorter than the kernel's first retry of a lost SYN and its back-off, so a healed cut is noticed soon.
+const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
+const TICK: Duration = Duration::from_millis(500);
+/// Silence is counted in ticks, not read off a clock, so that a node that was frozen does not blame its peers.
+const MAX_SILENT_TICKS: u32 = 6;
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// One-way messages are dropped when this much is queued.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+
+pub(super) struct Outbound {
+    peer: NodeId,
+    lane: Lane,
+    pub outbox: Outbox,
+    calls: Mutex<Calls>,
+    /// A request was queued.
+    used: Notify,
+    /// Something arrived since the last tick.
+    heard: AtomicBool,
+}
+
+#[derive(Default)]
+struct Calls {
+    waiting: FxHashMap<u64, oneshot::Sender<Result<Frame>>>,
+    last_number: u64,
+    ending: Option<Ending>,
+}
+
+enum Ending {
+    Idle,
+    Failed(Error),
+}
+
+impl Outbound {
+    pub fn new(peer: NodeId, lane: Lane) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            lane,
+            outbox: Outbox::default(),
+            calls: Mutex::default(),
+            used: Notify::new(),
+            heard: AtomicBool::new(false),
+        })
+    }
+
+    pub fn start(self: &Arc<Self>, network: &Arc<Shared>) {
+        let reason = format!("{NEVER_SENT}: this node is stopping");
+        let mut running = Running { connection: self.clone(), network: network.clone(), reason };
+        network.tasks.spawn(async move { running.run().await }).detach();
+    }
+
+    /// Queues a request, or gives it back if the connection has just closed for being idle.
+    pub fn call(&self, message_type: u32, request: Vec<u8>, cancellable: bool) -> Result<Call<'_>, Vec<u8>> {
+        let (sender, reply) = oneshot::channel();
+        let mut calls = self.calls.lock();
+        calls.last_number += 1;
+        let number = calls.last_number;
+        match &calls.ending {
+            Some(Ending::Idle) => return Err(request),
+            Some(Ending::Failed(error)) => drop(sender.send(Err(error.clone()))),
+            None => drop(calls.waiting.insert(number, sender)),
+        }
+        drop(calls);
+        self.outbox.push(seal(request, Kind::Call, message_type, number));
+        self.used.notify_one();
+        Ok(Call { connection: self, number, cancellable, reply })
+    }
+
+    pub fn send(&self, frame: Vec<u8>) {
+        if self.outbox.queued_bytes() <= MAX_QUEUED_BYTES {
+            self.outbox.push(frame);
+            self.used.notify_one();
+        }
+    }
+
+    async fn read_replies(
+        &self,
+        network: &Shared,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        loop {
+            let frame = reader.next(MAX_MESSAGE_BYTES, || self.heard.store(true, Relaxed)).await?;
+            self.heard.store(true, Relaxed);
+            match frame.kind {
+                Kind::Pong => {}
+                Kind::Reply => {
+                    network.received.count(frame.size_bytes());
+                    let caller = self.calls.lock().waiting.remove(&frame.call);
+                    if let Some(caller) = caller {
+                        let _ = caller.send(Ok(frame));
+                    }
+                }
+                kind => return Err(malformed(format!("a {kind:?} frame where replies were due"))),
+            }
+        }
+    }
+
+    /// Ends well when the connection has long been idle, and badly when the peer is silent.
+    async fn watch(&self) -> io::Result<()> {
+        let mut silent_ticks = 0;
+        while silent_ticks < MAX_SILENT_TICKS {
+            let is_idle = silent_ticks == 0 && self.calls.lock().waiting.is_empty();
+            if is_idle && timeout(IDLE_TIMEOUT, self.used.notified()).await.is_err() {
+                let mut calls = self.calls.lock();
+                if calls.waiting.is_empty() {
+                    calls.ending = Some(Ending::Idle);
+                    return Ok(());
+                }
+            }
+            sleep(TICK).await;
+            silent_ticks = if self.heard.swap(false, Relaxed) { 0 } else { silent_ticks + 1 };
+            if silent_ticks == 1 {
+                self.outbox.push(signal(Kind::Ping, 0));
+            }
+        }
+        Err(io::Error::other("it has fallen silent"))
+    }
+}
+
+/// The connection's task. However that ends, dropping this tells the callers.
+struct Running {
+    connection: Arc<Outbound>,
+    network: Arc<Shared>,
+    reason: String,
+}
+
+impl Running {
+    async fn run(&mut self) {
+        let (connection, network) = (&*self.connection, &*self.network);
+        let connect = async {
+            let address = network.addresses.read().get(&connection.peer).cloned();
+            let dialling = network.dialer.dial(connection.peer, address);
+            let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
+            let mut reader = FrameReader::new(reader);
+            let greeting = handshake::greet(network, connection.peer, &mut reader, &mut writer);
+            timeout(TICK * MAX_SILENT_TICKS, greeting).await??;
+            io::Result::Ok((reader, writer))
+        };
+        let (mut reader, mut writer) = match connect.await {
+            Ok(halves) => halves,
+            Err(error) => return self.reason = format!("{NEVER_SENT}: {error}"),
+        };
+        self.reason = "this node is stopping".to_owned();
+        let outcome = tokio::select! {
+            biased;
+            outcome = connection.outbox.drain_into(&mut writer) => outcome,
+            outcome = connection.read_replies(network, &mut reader) => outcome,
+            outcome = connection.watch() => outcome,
+        };
+        if let Err(error) = outcome {
+            tracing::debug!(peer = connection.peer, lane = ?connection.lane, %error, "lost a connection");
+            self.reason = format!("the connection broke: {error}");
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let connection = &self.connection;
+        self.network.outbound.write().remove(&(connection.peer, connection.lane));
+        let error = Error::Unreachable { node: connection.peer, reason: std::mem::take(&mut self.reason) };
+        let waiting = {
+            let mut calls = connection.calls.lock();
+            calls.ending.get_or_insert(Ending::Failed(error.clone()));
+            std::mem::take(&mut calls.waiting)
+        };
+        connection.outbox.close();
+        for caller in waiting.into_values() {
+            let _ = caller.send(Err(error.clone()));
+        }
+    }
+}
+
+/// A request that awaits its reply. Dropping it forgets the request.
+pub(super) struct Call<'a> {
+    connection: &'a Outbound,
+    number: u64,
+    cancellable: bool,
+    reply: oneshot::Receiver<Result<Frame>>,
+}
+
+impl Call<'_> {
+    pub async fn reply(mut self) -> Result<Frame> {
+        (&mut self.reply).await.expect("a waiting call is always answered")
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        if self.reply.is_terminated() {
+            return;
+        }
+        let was_waiting = self.connection.calls.lock().waiting.remove(&self.number).is_some();
+        if was_waiting && self.cancellable {
+            self.connection.outbox.push(signal(Kind::Cancel, self.number));
+        }
+    }
+}

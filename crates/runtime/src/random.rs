@@ -1,0 +1,58 @@
+//! Randomness that a simulation can seed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+/// Clones draw from the same stream.
+#[derive(Clone)]
+pub struct Random(Arc<Mutex<StdRng>>);
+
+impl Random {
+    pub fn from_entropy() -> Self {
+        Self(Arc::new(Mutex::new(StdRng::from_os_rng())))
+    }
+
+    pub fn from_seed(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(StdRng::seed_from_u64(seed))))
+    }
+
+    /// A stream of its own, whose draws do not shift this one's.
+    pub fn fork(&self) -> Self {
+        Self::from_seed(self.u64())
+    }
+
+    pub fn u64(&self) -> u64 {
+        self.0.lock().random()
+    }
+
+    pub fn u128(&self) -> u128 {
+        self.0.lock().random()
+    }
+
+    /// A number in `0..bound`, which must not be empty.
+    pub fn below(&self, bound: u64) -> u64 {
+        self.0.lock().random_range(0..bound)
+    }
+
+    pub fn chance(&self, probability: f64) -> bool {
+        self.0.lock().random_bool(probability)
+    }
+
+    /// Both ends are included.
+    pub fn duration(&self, shortest: Duration, longest: Duration) -> Duration {
+        self.0.lock().random_range(shortest..=longest)
+    }
+
+    pub fn choose<'a, T>(&self, items: &'a [T]) -> Option<&'a T> {
+        items.choose(&mut *self.0.lock())
+    }
+
+    pub fn shuffle<T>(&self, items: &mut [T]) {
+        items.shuffle(&mut *self.0.lock());
+    }
+}

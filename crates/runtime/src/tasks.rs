@@ -1,0 +1,238 @@
+//! A node's tasks, which end with their handles or with the node.
+//!
+//! Dropping a [`Task`] aborts it, so cancelling a query stops all the work that it started. Every task also
+//! passes a gate each time that it is polled. That is how one node among many in a process is stopped, or
+//! frozen by a simulation.
+
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::Semaphore;
+use tokio::task::{JoinError, JoinHandle};
+
+use crate::Random;
+
+/// Most blocking work waits for a disk, so this does not follow the number of cores.
+const BLOCKING_THREADS: usize = 16;
+const URGENT_THREADS: usize = 4;
+/// How often simulated blocking work takes time, during which other tasks run and the node may crash.
+const SIMULATED_DELAY_CHANCE: f64 = 0.3;
+const SIMULATED_DELAY_MAX: Duration = Duration::from_millis(8);
+
+#[derive(Clone)]
+pub struct Tasks(Arc<Shared>);
+
+struct Shared {
+    stopped: AtomicBool,
+    paused: AtomicBool,
+    panics: AtomicUsize,
+    /// One for each task that has started, to bring it to the gate.
+    wakers: Mutex<Slab<Waker>>,
+    blocking: Blocking,
+}
+
+enum Blocking {
+    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore> },
+    Inline(Random),
+}
+
+impl Default for Tasks {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Tasks {
+    pub fn new() -> Self {
+        Self::with(Blocking::Threads {
+            ordinary: Arc::new(Semaphore::new(BLOCKING_THREADS)),
+            urgent: Arc::new(Semaphore::new(URGENT_THREADS)),
+        })
+    }
+
+    pub(crate) fn simulated(random: Random) -> Self {
+        Self::with(Blocking::Inline(random))
+    }
+
+    fn with(blocking: Blocking) -> Self {
+        Self(Arc::new(Shared {
+            stopped: AtomicBool::new(false),
+            paused: AtomicBool::new(false),
+            panics: AtomicUsize::new(0),
+            wakers: Mutex::default(),
+            blocking,
+        }))
+    }
+
+    pub fn spawn<F>(&self, future: F) -> Task<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
+        Task(Some(tokio::spawn(gated(self.0.clone(), Box::pin(future)))))
+    }
+
+    /// Runs `work` where it may block. Once begun it runs to its end, even if the future is dropped.
+    pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_blocking(false, work).await
+    }
+
+    /// As [`Tasks::blocking`], on threads that are kept for the commit log's syncs.
+    pub async fn urgent<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_blocking(true, work).await
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        is_urgent: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match &self.0.blocking {
+            Blocking::Threads { ordinary, urgent } => {
+                let threads = if is_urgent { urgent } else { ordinary };
+                let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+                #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
+                let thread = tokio::task::spawn_blocking(move || {
+                    let _permit = permit;
+                    work()
+                });
+                match thread.await.map_err(JoinError::try_into_panic) {
+                    Ok(output) => output,
+                    Err(Ok(panic)) => resume_unwind(panic),
+                    Err(Err(_runtime_is_ending)) => std::future::pending().await,
+                }
+            }
+            Blocking::Inline(random) => {
+                simulated_delay(random).await;
+                let output = work();
+                simulated_delay(random).await;
+                output
+            }
+        }
+    }
+
+    /// Ends every task at its next `await`, and any that is spawned later at once.
+    pub fn shutdown(&self) {
+        self.0.stopped.store(true, SeqCst);
+        self.wake_all();
+    }
+
+    pub fn is_shut_down(&self) -> bool {
+        self.0.stopped.load(SeqCst)
+    }
+
+    pub fn running(&self) -> usize {
+        self.0.wakers.lock().len()
+    }
+
+    /// How many tasks have panicked. Each is a bug, even if nobody awaited the task.
+    pub fn panics(&self) -> usize {
+        self.0.panics.load(Relaxed)
+    }
+
+    pub(crate) fn count_panic(&self) {
+        self.0.panics.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn set_paused(&self, paused: bool) {
+        self.0.paused.store(paused, SeqCst);
+        self.wake_all();
+    }
+
+    fn wake_all(&self) {
+        let wakers: Vec<Waker> = self.0.wakers.lock().iter().map(|(_, waker)| waker.clone()).collect();
+        wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+async fn simulated_delay(random: &Random) {
+    if random.chance(SIMULATED_DELAY_CHANCE) {
+        tokio::time::sleep(random.duration(Duration::ZERO, SIMULATED_DELAY_MAX)).await;
+    }
+}
+
+/// Gives `None` if the node stopped first. The future comes boxed because an `async fn` holds its argument
+/// twice over.
+async fn gated<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) -> Option<F::Output> {
+    let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let key = shared.wakers.lock().insert(waker);
+    let _registration = Registration { shared: &shared, key };
+    let mut future = pin!(future);
+    poll_fn(|context| {
+        if shared.stopped.load(SeqCst) {
+            return Poll::Ready(None);
+        }
+        if shared.paused.load(SeqCst) {
+            return Poll::Pending;
+        }
+        catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(context).map(Some))).unwrap_or_else(|panic| {
+            shared.panics.fetch_add(1, Relaxed);
+            resume_unwind(panic)
+        })
+    })
+    .await
+}
+
+struct Registration<'a> {
+    shared: &'a Shared,
+    key: usize,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let _waker = self.shared.wakers.lock().remove(self.key);
+    }
+}
+
+/// A running task, which is aborted when this is dropped. Awaiting it gives its output, or resumes its
+/// panic. If the node is shut down first, it never completes.
+#[must_use = "a task is aborted when it is dropped; call `detach` to keep it running"]
+pub struct Task<T>(Option<JoinHandle<Option<T>>>);
+
+impl<T> Task<T> {
+    /// Lets the task run until it ends or the node stops.
+    pub fn detach(mut self) {
+        self.0 = None;
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let Some(handle) = &mut self.0 else { return Poll::Pending };
+        let outcome = ready!(Pin::new(handle).poll(context));
+        self.0 = None;
+        match outcome.map_err(JoinError::try_into_panic) {
+            Ok(Some(output)) => Poll::Ready(output),
+            Err(Ok(panic)) => resume_unwind(panic),
+            Ok(None) | Err(Err(_)) => Poll::Pending,
+        }
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        if let Some(handle) = &self.0 {
+            handle.abort();
+        }
+    }
+}
+
+impl<T> std::fmt::Debug for Task<T> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Task").field("finished", &self.is_finished()).finish()
+    }
+}
