@@ -1,0 +1,195 @@
+//! [Set functions](https://www.w3.org/TR/sparql11-query/#setFunctions) as partial results that merge, so that
+//! each shard folds its own rows and only one small state for each group travels.
+//!
+//! `COUNT` and `SAMPLE` pass over an unbound value. For the others it is an error, and makes the result
+//! unbound. `DISTINCT` is not done here: equal values must first meet, which is the engine's work.
+
+use std::cmp::Ordering;
+
+use hexad_model::{Error, Id, Result, TermRef};
+use serde::{Deserialize, Serialize};
+use spargebra::algebra::AggregateFunction;
+
+use crate::value::{Arithmetic, Number, Value, check_string_size};
+use crate::{Computed, sort_key};
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AggregateKind {
+    Count,
+    Sum,
+    Avg,
+    Min,
+    Max,
+    Sample,
+    GroupConcat { separator: String },
+}
+
+impl AggregateKind {
+    pub fn compile(function: &AggregateFunction) -> Result<Self> {
+        Ok(match function {
+            AggregateFunction::Count => Self::Count,
+            AggregateFunction::Sum => Self::Sum,
+            AggregateFunction::Avg => Self::Avg,
+            AggregateFunction::Min => Self::Min,
+            AggregateFunction::Max => Self::Max,
+            AggregateFunction::Sample => Self::Sample,
+            AggregateFunction::GroupConcat { separator } => {
+                Self::GroupConcat { separator: separator.as_deref().unwrap_or(" ").to_owned() }
+            }
+            AggregateFunction::Custom(name) => {
+                return Err(Error::Invalid(format!("the aggregate {name} is not supported")));
+            }
+        })
+    }
+
+    /// Whether [`Accumulator::add`] needs the terms of ids that are not inline.
+    pub fn needs_terms(&self) -> bool {
+        !matches!(self, Self::Count | Self::Sample)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Accumulator(State);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+enum State {
+    Count(u128),
+    Total {
+        sum: Number,
+        count: u128,
+        is_average: bool,
+    },
+    /// `best` is unbound until there is a value.
+    Extreme {
+        best: Id,
+        key: Vec<u8>,
+        is_max: bool,
+    },
+    Sample(Id),
+    /// Each value so far, and a separator after each.
+    Concat {
+        text: String,
+        separator: String,
+    },
+    Failed,
+}
+
+impl Accumulator {
+    pub fn new(kind: &AggregateKind) -> Self {
+        Self(match kind {
+            AggregateKind::Count => State::Count(0),
+            AggregateKind::Sum | AggregateKind::Avg => {
+                State::Total { sum: Number::Integer(0), count: 0, is_average: *kind == AggregateKind::Avg }
+            }
+            AggregateKind::Min | AggregateKind::Max => {
+                State::Extreme { best: Id::UNBOUND, key: Vec::new(), is_max: *kind == AggregateKind::Max }
+            }
+            AggregateKind::Sample => State::Sample(Id::UNBOUND),
+            AggregateKind::GroupConcat { separator } => {
+                State::Concat { text: String::new(), separator: separator.clone() }
+            }
+        })
+    }
+
+    /// Adds a value that occurs `times` times. For `COUNT(*)`, any bound id will do. Fails only if
+    /// `GROUP_CONCAT` passes [`STRING_BYTES_MAX`](crate::STRING_BYTES_MAX).
+    #[inline]
+    pub fn add(&mut self, id: Id, term: Option<TermRef<'_>>, times: u64) -> Result<()> {
+        match &mut self.0 {
+            _ if times == 0 => {}
+            State::Count(count) => *count += u128::from(if id.is_bound() { times } else { 0 }),
+            State::Sample(sample) => *sample = id.max(*sample),
+            State::Failed => {}
+            _ if !id.is_bound() => self.0 = State::Failed,
+            State::Total { .. } => {
+                let number = Value::of(id, term).and_then(|value| value.as_number());
+                let product =
+                    number.and_then(|n| n.apply(Arithmetic::Multiply, Number::Integer(times.into())));
+                self.add_to_total(product, times.into());
+            }
+            State::Extreme { best, key, is_max } => {
+                // The candidate's key goes after the best one, to share its allocation.
+                let best_bytes = key.len();
+                sort_key(id, term, key);
+                if is_better((&key[best_bytes..], id), (&key[..best_bytes], *best), *is_max) {
+                    key.drain(..best_bytes);
+                    *best = id;
+                } else {
+                    key.truncate(best_bytes);
+                }
+            }
+            State::Concat { text, separator } => match Value::of(id, term).as_ref().and_then(Value::spelling)
+            {
+                Some(spelling) => {
+                    let piece = [&spelling, separator.as_str()].concat();
+                    check_string_size(piece.len().saturating_mul(times as usize).saturating_add(text.len()))?;
+                    text.push_str(&piece.repeat(times as usize));
+                }
+                None => self.0 = State::Failed,
+            },
+        }
+        Ok(())
+    }
+
+    /// Adds all that `other`, which is of the same kind, has seen.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        match (&mut self.0, other.0) {
+            (State::Failed, _) | (_, State::Failed) => self.0 = State::Failed,
+            (State::Count(count), State::Count(more)) => *count += more,
+            (State::Sample(sample), State::Sample(id)) => *sample = id.max(*sample),
+            (State::Total { .. }, State::Total { sum, count, .. }) => self.add_to_total(Some(sum), count),
+            (State::Extreme { best, key, is_max }, State::Extreme { best: id, key: other_key, .. }) => {
+                if id.is_bound() && is_better((&other_key, id), (key, *best), *is_max) {
+                    (*best, *key) = (id, other_key);
+                }
+            }
+            (State::Concat { text, .. }, State::Concat { text: more, .. }) => {
+                check_string_size(text.len() + more.len())?;
+                text.push_str(&more);
+            }
+            _ => return Err(Error::Internal("merged two kinds of aggregate".into())),
+        }
+        Ok(())
+    }
+
+    fn add_to_total(&mut self, number: Option<Number>, values: u128) {
+        let State::Total { sum, count, .. } = &mut self.0 else { return };
+        match number.and_then(|number| sum.apply(Arithmetic::Add, number)) {
+            Some(total) => (*sum, *count) = (total, *count + values),
+            None => self.0 = State::Failed,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match &self.0 {
+                State::Extreme { key, .. } => key.capacity(),
+                State::Concat { text, separator } => text.capacity() + separator.len(),
+                _ => 0,
+            }
+    }
+
+    /// `None` leaves the variable unbound.
+    pub fn finish(&self) -> Option<Computed> {
+        let value = match &self.0 {
+            State::Count(count) => Value::integer(i128::try_from(*count).ok()?),
+            State::Total { sum, count: count @ 1.., is_average: true } => {
+                Value::Number(sum.apply(Arithmetic::Divide, Number::Integer(i128::try_from(*count).ok()?))?)
+            }
+            State::Total { sum, .. } => Value::Number(*sum),
+            State::Extreme { best: id, .. } | State::Sample(id) => {
+                return id.is_bound().then_some(Computed::Id(*id));
+            }
+            State::Concat { text, separator } => {
+                Value::Text(text.strip_suffix(separator).unwrap_or(text).into())
+            }
+            State::Failed => return None,
+        };
+        Some(value.into_computed())
+    }
+}
+
+/// Ties go by id, so that the result does not depend on the order in which rows arrive.
+fn is_better(candidate: (&[u8], Id), best: (&[u8], Id), is_max: bool) -> bool {
+    !best.1.is_bound() || candidate.cmp(&best) == if is_max { Ordering::Greater } else { Ordering::Less }
+}

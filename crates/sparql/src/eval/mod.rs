@@ -1,0 +1,241 @@
+//! Evaluates an [`Expr`] on one row at a time.
+//!
+//! There are two kinds of failure. A SPARQL error (a wrong type, an unbound variable) is a value like any other,
+//! `None`, which `||`, `COALESCE` and `FILTER` absorb. A limit (a huge string, an explosive regular expression)
+//! ends the query, since absorbing it would change the answer without a word.
+
+mod cast;
+mod functions;
+mod pattern;
+mod strings;
+
+use std::cmp::Ordering;
+
+pub(crate) use cast::is_cast;
+use hexad_model::{Error, Id, Result, Term, TermKind, TermRef};
+use oxiri::Iri;
+use oxsdatatypes::{DateTime, DayTimeDuration, Decimal};
+use serde::{Deserialize, Serialize};
+
+use crate::value::{Value, check_string_size};
+use crate::{Comparison, Computed, Expr, Function};
+
+/// What an expression may depend on besides its row.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Context {
+    pub now_unix_ms: i64,
+    pub base_iri: Option<String>,
+    /// For `RAND`, `UUID` and `BNODE`. Two evaluators with one seed draw the same values, so each needs its own.
+    pub seed: u64,
+}
+
+pub trait Row {
+    fn id(&self, column: usize) -> Id;
+    /// Asked only for stored or temporary ids in [`Expr::columns_needing_terms`].
+    fn term(&self, column: usize) -> TermRef<'_>;
+}
+
+pub struct Evaluator {
+    expr: Expr,
+    state: State,
+}
+
+struct State {
+    now: Term,
+    base_iri: Option<Iri<String>>,
+    seed: u64,
+    draws: u64,
+    patterns: pattern::Cache,
+    /// The limit that the current row has run into.
+    exceeded: Option<Error>,
+}
+
+impl Evaluator {
+    pub fn new(expr: &Expr, context: &Context) -> Result<Self> {
+        let base_iri = context.base_iri.clone().map(Iri::parse).transpose();
+        let state = State {
+            now: now(context.now_unix_ms)
+                .ok_or_else(|| Error::Internal("the clock is out of range".into()))?,
+            base_iri: base_iri
+                .map_err(|error| Error::Invalid(format!("the base IRI is invalid: {error}")))?,
+            seed: context.seed,
+            draws: 0,
+            patterns: pattern::Cache::default(),
+            exceeded: None,
+        };
+        Ok(Self { expr: expr.clone(), state })
+    }
+
+    /// Whether the row passes, as a filter.
+    #[inline]
+    pub fn test(&mut self, row: &impl Row) -> Result<bool> {
+        let passes = self.state.truth(&self.expr, row) == Some(true);
+        self.state.checked(passes)
+    }
+
+    /// `None` is a SPARQL error.
+    pub fn value(&mut self, row: &impl Row) -> Result<Option<Computed>> {
+        let value = self.state.value(&self.expr, row).map(Value::into_computed);
+        self.state.checked(value)
+    }
+}
+
+fn now(unix_ms: i64) -> Option<Term> {
+    let epoch: DateTime = "1970-01-01T00:00:00Z".parse().ok()?;
+    let now =
+        epoch.checked_add_day_time_duration(DayTimeDuration::new(Decimal::new(unix_ms.into(), 3).ok()?))?;
+    Some(Term::typed(&now.to_string(), oxrdf::vocab::xsd::DATE_TIME.as_str()))
+}
+
+impl State {
+    #[inline]
+    fn checked<T>(&mut self, value: T) -> Result<T> {
+        if self.exceeded.is_none() {
+            return Ok(value);
+        }
+        self.exceeded.take().map_or(Ok(value), Err)
+    }
+
+    /// Notes a limit for the end of the row, and carries on as after a SPARQL error.
+    fn within_limits<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.exceeded = Some(error)).ok()
+    }
+
+    fn truth(&mut self, expr: &Expr, row: &impl Row) -> Option<bool> {
+        match expr {
+            Expr::Bound(column) => Some(row.id(*column).is_bound()),
+            Expr::Not(operand) => self.truth(operand, row).map(|truth| !truth),
+            Expr::Or(operands) => any(operands.iter().map(|operand| self.truth(operand, row))),
+            Expr::And(operands) => {
+                any(operands.iter().map(|operand| self.truth(operand, row).map(|truth| !truth))).map(|t| !t)
+            }
+            Expr::Compare(comparison, pair) => {
+                compare(*comparison, &self.operand(&pair[0], row)?, &self.operand(&pair[1], row)?)
+            }
+            Expr::In(_, list) if list.is_empty() => Some(false),
+            Expr::In(needle, list) => {
+                let needle = self.operand(needle, row)?;
+                any(list.iter().map(|member| needle.equals(&self.operand(member, row)?)))
+            }
+            Expr::SameTerm(pair) if expr.reads_only_ids() => Some(id(&pair[0], row)? == id(&pair[1], row)?),
+            Expr::SameTerm(pair) => {
+                Some(self.operand(&pair[0], row)?.is_same_term(&self.operand(&pair[1], row)?))
+            }
+            Expr::Call(function @ (Function::IsIri | Function::IsBlank | Function::IsLiteral), operands) => {
+                let operand = operands.first()?;
+                let kind = match expr.reads_only_ids() {
+                    true => id(operand, row)?.kind()?,
+                    false => self.value(operand, row)?.kind(),
+                };
+                Some(matches!(
+                    (function, kind),
+                    (Function::IsIri, TermKind::Iri)
+                        | (Function::IsBlank, TermKind::Blank)
+                        | (Function::IsLiteral, TermKind::Literal)
+                ))
+            }
+            _ => self.value(expr, row)?.truth(),
+        }
+    }
+
+    /// [`State::value`], without a call for the commonest operands.
+    #[inline(always)]
+    fn operand<'a>(&mut self, expr: &'a Expr, row: &'a impl Row) -> Option<Value<'a>> {
+        match expr {
+            Expr::Inline(id) => Some(Value::Inline(*id)),
+            Expr::Column(column) => cell(row, *column),
+            _ => self.value(expr, row),
+        }
+    }
+
+    fn value<'a>(&mut self, expr: &'a Expr, row: &'a impl Row) -> Option<Value<'a>> {
+        match expr {
+            Expr::Column(column) | Expr::Exists(column) => cell(row, *column),
+            Expr::Inline(id) => Some(Value::Inline(*id)),
+            Expr::Constant(term) => Some(Value::Borrowed(Id::UNBOUND, term.as_ref())),
+            Expr::Error => None,
+            Expr::Bound(_)
+            | Expr::Or(_)
+            | Expr::And(_)
+            | Expr::Not(_)
+            | Expr::Compare(..)
+            | Expr::SameTerm(_)
+            | Expr::In(..)
+            | Expr::Call(Function::IsIri | Function::IsBlank | Function::IsLiteral, _) => {
+                self.truth(expr, row).map(Value::Boolean)
+            }
+            Expr::Arithmetic(operator, pair) => {
+                let left = self.operand(&pair[0], row)?.as_number()?;
+                left.apply(*operator, self.operand(&pair[1], row)?.as_number()?).map(Value::Number)
+            }
+            Expr::If(operands) => {
+                let branch = if self.truth(&operands[0], row)? { &operands[1] } else { &operands[2] };
+                self.value(branch, row)
+            }
+            Expr::Coalesce(operands) => operands.iter().find_map(|operand| self.value(operand, row)),
+            Expr::Call(Function::Str, operands) => self.value(operands.first()?, row)?.into_text(),
+            Expr::Call(Function::Concat, operands) => self.concat(operands, row),
+            Expr::Call(function, operands) => {
+                let arguments: Option<Vec<_>> =
+                    operands.iter().map(|operand| self.value(operand, row)).collect();
+                self.call(function, &arguments?)
+            }
+        }
+    }
+
+    /// Takes its arguments one by one, so that it never holds more than the limit.
+    fn concat(&mut self, operands: &[Expr], row: &impl Row) -> Option<Value<'static>> {
+        let (mut text, mut shared_language) = (String::new(), None);
+        for (index, operand) in operands.iter().enumerate() {
+            let value = self.value(operand, row)?;
+            let (piece, language) = value.as_string()?;
+            self.within_limits(check_string_size(text.len() + piece.len()))?;
+            text.push_str(piece);
+            if index == 0 {
+                shared_language = language.map(str::to_owned);
+            } else if shared_language.as_deref() != language {
+                shared_language = None;
+            }
+        }
+        Some(Value::string(text, shared_language.as_deref()))
+    }
+}
+
+#[inline(always)]
+fn cell(row: &impl Row, column: usize) -> Option<Value<'_>> {
+    let id = row.id(column);
+    Value::of(id, (id.is_bound() && !id.is_inline()).then(|| row.term(column)))
+}
+
+fn id(expr: &Expr, row: &impl Row) -> Option<Id> {
+    match expr {
+        Expr::Column(column) => Some(row.id(*column)).filter(|id| id.is_bound()),
+        Expr::Inline(id) => Some(*id),
+        _ => None,
+    }
+}
+
+/// Three-valued disjunction: one truth outweighs any errors.
+fn any(truths: impl Iterator<Item = Option<bool>>) -> Option<bool> {
+    let mut result = Some(false);
+    for truth in truths {
+        match truth {
+            Some(true) => return truth,
+            Some(false) => {}
+            None => result = None,
+        }
+    }
+    result
+}
+
+#[inline]
+fn compare(comparison: Comparison, a: &Value<'_>, b: &Value<'_>) -> Option<bool> {
+    let holds = match comparison {
+        Comparison::Equal => return a.equals(b),
+        Comparison::Less => Ordering::is_lt,
+        Comparison::LessOrEqual => Ordering::is_le,
+        Comparison::Greater => Ordering::is_gt,
+        Comparison::GreaterOrEqual => Ordering::is_ge,
+    };
+    Some(a.meaning().compare(&b.meaning())?.is_some_and(holds))
+}

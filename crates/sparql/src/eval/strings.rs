@@ -1,0 +1,102 @@
+//! The [functions on strings](https://www.w3.org/TR/sparql11-query/#func-strings), and the hashes.
+
+use md5::Md5;
+use sha1::Sha1;
+use sha2::{Digest, Sha256, Sha384, Sha512};
+
+use super::State;
+use super::functions::text;
+use crate::Function;
+use crate::value::{Value, check_string_size};
+
+impl State {
+    pub(super) fn call_on_strings(
+        &mut self,
+        function: &Function,
+        arguments: &[Value<'_>],
+    ) -> Option<Value<'static>> {
+        use Function as F;
+        let (first, rest) = arguments.split_first()?;
+        let (value, language) = first.as_string()?;
+        // A second string must have no language, or the same.
+        let compatible =
+            || rest.first()?.as_string().filter(|b| b.1.is_none() || b.1 == language).map(|b| b.0);
+        let flags = |index: usize| rest.get(index).map_or(Some(""), Value::as_simple);
+        let (result, language) = match (function, rest) {
+            (F::StrLen, []) => return Some(Value::integer(value.chars().count() as u64)),
+            (F::StrStarts, _) => return Some(Value::Boolean(value.starts_with(compatible()?))),
+            (F::StrEnds, _) => return Some(Value::Boolean(value.ends_with(compatible()?))),
+            (F::Contains, _) => return Some(Value::Boolean(value.contains(compatible()?))),
+            (F::LangMatches, [range]) => {
+                return Some(Value::Boolean(language_matches(first.as_simple()?, range.as_simple()?)));
+            }
+            (F::Regex, [pattern, ..]) => {
+                let is_match = self.patterns.is_match(value, pattern.as_simple()?, flags(1)?);
+                return self.within_limits(is_match)?.map(Value::Boolean);
+            }
+            (F::StrBefore | F::StrAfter, _) => match value.split_once(compatible()?) {
+                Some((before, _)) if *function == F::StrBefore => (before.to_owned(), language),
+                Some((_, after)) => (after.to_owned(), language),
+                None => return Some(text("")),
+            },
+            (F::SubStr, [start, length @ ..]) => (substring(value, start, length.first())?, language),
+            (F::UCase, []) => (value.to_uppercase(), language),
+            (F::LCase, []) => (value.to_lowercase(), language),
+            (F::EncodeForUri, []) => (percent_encode(value), None),
+            (F::Replace, [pattern, with, ..]) => {
+                let replaced =
+                    self.patterns.replace(value, pattern.as_simple()?, with.as_simple()?, flags(2)?);
+                (self.within_limits(replaced)??, language)
+            }
+            (F::Md5, []) => (hash::<Md5>(first.as_simple()?), None),
+            (F::Sha1, []) => (hash::<Sha1>(first.as_simple()?), None),
+            (F::Sha256, []) => (hash::<Sha256>(first.as_simple()?), None),
+            (F::Sha384, []) => (hash::<Sha384>(first.as_simple()?), None),
+            (F::Sha512, []) => (hash::<Sha512>(first.as_simple()?), None),
+            _ => return None,
+        };
+        self.within_limits(check_string_size(result.len()))?;
+        Some(Value::string(result, language))
+    }
+}
+
+/// [Basic filtering](https://www.rfc-editor.org/rfc/rfc4647#section-3.3.1).
+fn language_matches(tag: &str, range: &str) -> bool {
+    if range == "*" {
+        return !tag.is_empty();
+    }
+    tag.split_at_checked(range.len()).is_some_and(|(start, rest)| {
+        start.eq_ignore_ascii_case(range) && (rest.is_empty() || rest.starts_with('-'))
+    })
+}
+
+/// The characters whose positions, from 1, lie in the range: which may begin before the string does.
+fn substring(value: &str, start: &Value<'_>, length: Option<&Value<'_>>) -> Option<String> {
+    let rounded = |number: &Value<'_>| Some(number.as_number()?.round()?.to_double());
+    let start = rounded(start)?;
+    let range = start..length.map_or(Some(f64::INFINITY), |length| Some(start + rounded(length)?))?;
+    Some(
+        value.chars().zip(1u32..).filter(|(_, at)| range.contains(&f64::from(*at))).map(|(c, _)| c).collect(),
+    )
+}
+
+fn percent_encode(value: &str) -> String {
+    let mut encoded = String::with_capacity(value.len());
+    for byte in value.bytes() {
+        if byte.is_ascii_alphanumeric() || b"-_.~".contains(&byte) {
+            encoded.push(byte.into());
+        } else {
+            encoded.push('%');
+            encoded.extend(hex(byte).map(|digit| digit.to_ascii_uppercase()));
+        }
+    }
+    encoded
+}
+
+fn hash<D: Digest>(value: &str) -> String {
+    D::digest(value).into_iter().flat_map(hex).collect()
+}
+
+fn hex(byte: u8) -> [char; 2] {
+    [byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)].into())
+}

@@ -1,0 +1,223 @@
+//! [Expressions](https://www.w3.org/TR/sparql11-query/#expressions) over column numbers, in the form that is
+//! sent to shards. Names are resolved and argument counts checked here, once for each query.
+
+use hexad_model::{Error, Id, Inline, Result, Term};
+use oxrdf::Variable;
+use serde::{Deserialize, Serialize};
+use spargebra::algebra::{self, Expression, GraphPattern};
+
+use crate::value::{Arithmetic, XSD};
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Expr {
+    Column(usize),
+    /// A constant that is held in its id.
+    Inline(Id),
+    /// Any other constant.
+    Constant(Term),
+    /// An error whatever the row: a variable that is never bound, or a function that nobody defined.
+    Error,
+    Bound(usize),
+    /// A column that holds an inline boolean.
+    Exists(usize),
+    Or(Vec<Expr>),
+    And(Vec<Expr>),
+    Not(Box<Expr>),
+    Compare(Comparison, Box<[Expr; 2]>),
+    SameTerm(Box<[Expr; 2]>),
+    In(Box<Expr>, Vec<Expr>),
+    Arithmetic(Arithmetic, Box<[Expr; 2]>),
+    If(Box<[Expr; 3]>),
+    Coalesce(Vec<Expr>),
+    /// A function that is an error if any of its arguments is.
+    Call(Function, Vec<Expr>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Equal,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+/// Declares [`Function`]: those that the parser knows by the same name, then our own.
+macro_rules! functions {
+    ($($parsed:ident)*; $($own:tt)*) => {
+        #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        pub enum Function { $($parsed,)* $($own)* }
+
+        impl Function {
+            fn built_in(function: &algebra::Function) -> Option<Self> {
+                match function {
+                    $(algebra::Function::$parsed => Some(Self::$parsed),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+functions! {
+    IsIri IsBlank IsLiteral IsNumeric Str Lang Datatype Iri BNode StrDt StrLang Uuid StrUuid
+    StrLen SubStr UCase LCase StrStarts StrEnds Contains StrBefore StrAfter EncodeForUri Concat LangMatches
+    Regex Replace Abs Round Ceil Floor Rand Now Year Month Day Hours Minutes Seconds Timezone Tz
+    Md5 Sha1 Sha256 Sha384 Sha512;
+    UnaryPlus,
+    UnaryMinus,
+    /// To the XSD datatype with this local name.
+    Cast(String),
+}
+
+/// What the variables and subpatterns of an expression mean where it stands.
+pub trait Scope {
+    /// The column of `variable`, or `None` if it is never bound.
+    fn variable(&mut self, variable: &Variable) -> Option<usize>;
+    /// A column that will hold an inline boolean: whether `pattern` has a match for the row.
+    fn exists(&mut self, pattern: &GraphPattern) -> Result<usize>;
+}
+
+impl Expr {
+    pub fn compile(expression: &Expression, scope: &mut dyn Scope) -> Result<Self> {
+        use Expression as E;
+        let compare = |kind| move |operands| Self::Compare(kind, operands);
+        let arithmetic = |kind| move |operands| Self::Arithmetic(kind, operands);
+        match expression {
+            E::NamedNode(iri) => Ok(Self::constant(Term::from_rdf(iri))),
+            E::Literal(literal) => Ok(Self::constant(Term::from_rdf(literal))),
+            E::Variable(variable) => Ok(scope.variable(variable).map_or(Self::Error, Self::Column)),
+            E::Bound(variable) => Ok(scope.variable(variable).map_or(Self::Or(Vec::new()), Self::Bound)),
+            E::Exists(pattern) => scope.exists(pattern).map(Self::Exists),
+            E::Or(a, b) => compile_all([&**a, b], scope).map(Self::Or),
+            E::And(a, b) => compile_all([&**a, b], scope).map(Self::And),
+            E::Not(a) => Self::compile(a, scope).map(Box::new).map(Self::Not),
+            E::Equal(a, b) => compile_array([a, b], scope).map(compare(Comparison::Equal)),
+            E::Less(a, b) => compile_array([a, b], scope).map(compare(Comparison::Less)),
+            E::LessOrEqual(a, b) => compile_array([a, b], scope).map(compare(Comparison::LessOrEqual)),
+            E::Greater(a, b) => compile_array([a, b], scope).map(compare(Comparison::Greater)),
+            E::GreaterOrEqual(a, b) => compile_array([a, b], scope).map(compare(Comparison::GreaterOrEqual)),
+            E::SameTerm(a, b) => compile_array([a, b], scope).map(Self::SameTerm),
+            E::In(a, list) => Ok(Self::In(Box::new(Self::compile(a, scope)?), compile_all(list, scope)?)),
+            E::Add(a, b) => compile_array([a, b], scope).map(arithmetic(Arithmetic::Add)),
+            E::Subtract(a, b) => compile_array([a, b], scope).map(arithmetic(Arithmetic::Subtract)),
+            E::Multiply(a, b) => compile_array([a, b], scope).map(arithmetic(Arithmetic::Multiply)),
+            E::Divide(a, b) => compile_array([a, b], scope).map(arithmetic(Arithmetic::Divide)),
+            E::UnaryPlus(a) => compile_all([&**a], scope).map(|a| Self::Call(Function::UnaryPlus, a)),
+            E::UnaryMinus(a) => compile_all([&**a], scope).map(|a| Self::Call(Function::UnaryMinus, a)),
+            E::If(test, yes, no) => compile_array([test, yes, no], scope).map(Self::If),
+            E::Coalesce(list) => compile_all(list, scope).map(Self::Coalesce),
+            E::FunctionCall(function, arguments) => Self::call(function, compile_all(arguments, scope)?),
+        }
+    }
+
+    fn constant(term: Term) -> Self {
+        Inline::id_of(term.as_ref()).map_or(Self::Constant(term), Self::Inline)
+    }
+
+    fn call(function: &algebra::Function, arguments: Vec<Self>) -> Result<Self> {
+        let algebra::Function::Custom(name) = function else {
+            let unsupported = || Error::Invalid(format!("{function} is not a SPARQL 1.1 function"));
+            return Ok(Self::Call(Function::built_in(function).ok_or_else(unsupported)?, arguments));
+        };
+        match name.as_str().strip_prefix(XSD) {
+            Some(datatype) if crate::eval::is_cast(datatype) && arguments.len() == 1 => {
+                Ok(Self::Call(Function::Cast(datatype.to_owned()), arguments))
+            }
+            Some(datatype) if crate::eval::is_cast(datatype) => Ok(Self::Error),
+            // Treating it as an error in each row would give an empty answer and no hint of the reason.
+            _ => Err(Error::Invalid(format!("the function {name} is not supported"))),
+        }
+    }
+
+    /// The columns that it reads, sorted and distinct.
+    pub fn columns(&self) -> Vec<usize> {
+        self.collect_columns(|_| true)
+    }
+
+    /// The columns whose ids are not enough, unless they are inline. Sorted and distinct.
+    pub fn columns_needing_terms(&self) -> Vec<usize> {
+        self.collect_columns(|expr| !expr.reads_only_ids())
+    }
+
+    fn collect_columns(&self, enter: impl Fn(&Self) -> bool) -> Vec<usize> {
+        let (mut columns, mut pending) = (Vec::new(), vec![self]);
+        while let Some(expr) = pending.pop() {
+            match expr {
+                _ if !enter(expr) => {}
+                Self::Column(column) | Self::Bound(column) | Self::Exists(column) => columns.push(*column),
+                _ => pending.extend(expr.operands()),
+            }
+        }
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
+    /// Ids tell the kind of a term, and are one to one with terms.
+    pub(crate) fn reads_only_ids(&self) -> bool {
+        let is_id = |expr: &Self| matches!(expr, Self::Column(_) | Self::Inline(_));
+        match self {
+            Self::Bound(_) | Self::Exists(_) => true,
+            Self::SameTerm(_) | Self::Call(Function::IsIri | Function::IsBlank | Function::IsLiteral, _) => {
+                self.operands().all(is_id)
+            }
+            _ => false,
+        }
+    }
+
+    /// The same expression over other column numbers.
+    #[must_use]
+    pub fn map_columns(&self, mut renumber: impl FnMut(usize) -> usize) -> Self {
+        let mut mapped = self.clone();
+        let mut pending = vec![&mut mapped];
+        while let Some(expr) = pending.pop() {
+            match expr {
+                Self::Column(column) | Self::Bound(column) | Self::Exists(column) => {
+                    *column = renumber(*column)
+                }
+                Self::Inline(_) | Self::Constant(_) | Self::Error => {}
+                Self::Or(list) | Self::And(list) | Self::Coalesce(list) | Self::Call(_, list) => {
+                    pending.extend(list);
+                }
+                Self::Not(operand) => pending.push(operand),
+                Self::Compare(_, pair) | Self::SameTerm(pair) | Self::Arithmetic(_, pair) => {
+                    pending.extend(pair.iter_mut());
+                }
+                Self::In(needle, list) => pending.extend(list.iter_mut().chain([&mut **needle])),
+                Self::If(operands) => pending.extend(operands.iter_mut()),
+            }
+        }
+        mapped
+    }
+
+    /// Whether equal rows always give equal values within one query. `NOW()` does; `RAND()` does not.
+    pub fn is_deterministic(&self) -> bool {
+        !matches!(self, Self::Call(Function::Rand | Function::Uuid | Function::StrUuid | Function::BNode, _))
+            && self.operands().all(Self::is_deterministic)
+    }
+
+    fn operands(&self) -> impl Iterator<Item = &Self> {
+        let (first, rest): (Option<&Self>, &[Self]) = match self {
+            Self::Column(_) | Self::Bound(_) | Self::Exists(_) => (None, &[]),
+            Self::Inline(_) | Self::Constant(_) | Self::Error => (None, &[]),
+            Self::Or(list) | Self::And(list) | Self::Coalesce(list) | Self::Call(_, list) => (None, list),
+            Self::Not(operand) => (Some(operand), &[]),
+            Self::Compare(_, pair) | Self::SameTerm(pair) | Self::Arithmetic(_, pair) => (None, &**pair),
+            Self::In(needle, list) => (Some(needle), list),
+            Self::If(operands) => (None, &**operands),
+        };
+        first.into_iter().chain(rest)
+    }
+}
+
+fn compile_all<'a>(
+    list: impl IntoIterator<Item = &'a Expression>,
+    scope: &mut dyn Scope,
+) -> Result<Vec<Expr>> {
+    list.into_iter().map(|expression| Expr::compile(expression, scope)).collect()
+}
+
+fn compile_array<const N: usize>(list: [&Expression; N], scope: &mut dyn Scope) -> Result<Box<[Expr; N]>> {
+    Ok(compile_all(list, scope)?.try_into().expect("one for each operand"))
+}

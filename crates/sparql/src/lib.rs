@@ -1,0 +1,19 @@
+//! The SPARQL language, apart from graph patterns: parsing, and what expressions, orderings and aggregates
+//! make of terms. Nothing here does I/O, or knows that there are shards.
+//!
+//! Everything takes a term as an [`Id`](hexad_model::Id) and, only if the id is not inline, its text. So a
+//! filter on numbers or dates runs without the dictionary, and without making a string.
+
+mod aggregate;
+mod eval;
+mod expr;
+mod parse;
+mod sort_key;
+mod value;
+
+pub use aggregate::{Accumulator, AggregateKind};
+pub use eval::{Context, Evaluator, Row};
+pub use expr::{Comparison, Expr, Function, Scope};
+pub use parse::{DEPTH_MAX, parse_query, parse_update, parsed_bytes_max, variables};
+pub use sort_key::sort_key;
+pub use value::{Arithmetic, Computed, STRING_BYTES_MAX};
