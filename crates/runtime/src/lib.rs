@@ -9,6 +9,7 @@ mod env;
 mod memory;
 mod network;
 mod random;
+pub mod sim;
 mod tasks;
 
 pub use disk::{Disk, File};

@@ -1,0 +1,426 @@
+//! A disk in memory that keeps only the promises of [`Disk`], and fails on demand.
+//!
+//! Changes to names go into a journal. Syncing a folder secures the changes that touch it; a power cut keeps
+//! those, and the others only up to a random point.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::inode::Inode;
+use crate::disk::{OpenFile, Volume};
+use crate::{Disk, Random, Tasks};
+
+const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+/// Older changes become durable by themselves, as a kernel writes them back in the end.
+const MAX_JOURNAL_LEN: usize = 256;
+
+type FolderId = u64;
+const ROOT: FolderId = 0;
+type Name = (FolderId, String);
+type Names = BTreeMap<Name, Entry>;
+
+#[derive(Clone)]
+enum Entry {
+    Folder(FolderId),
+    File(Arc<Mutex<Inode>>),
+}
+
+/// Names that are set or removed together.
+struct Change {
+    edits: Vec<(Name, Option<Entry>)>,
+    is_synced: bool,
+}
+
+impl Change {
+    fn apply(&self, names: &mut Names) {
+        for (name, entry) in &self.edits {
+            match entry {
+                Some(entry) => names.insert(name.clone(), entry.clone()),
+                None => names.remove(name),
+            };
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+/// A copy of a whole disk, to be restored later.
+#[derive(Default)]
+pub struct DiskImage(Names);
+
+struct State {
+    random: Random,
+    names: Names,
+    /// The names as they were before the journal's changes.
+    durable_names: Names,
+    journal: VecDeque<Change>,
+    last_folder: FolderId,
+    /// Handles from earlier mounts fail: a dead process cleans nothing up.
+    mount: u64,
+    process: Option<Tasks>,
+    capacity_bytes: Option<u64>,
+    syncs_fail: bool,
+    writes_until_death: Option<u64>,
+}
+
+impl SimDisk {
+    pub(super) fn new(random: Random) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            random,
+            names: Names::new(),
+            durable_names: Names::new(),
+            journal: VecDeque::new(),
+            last_folder: ROOT,
+            mount: 0,
+            process: None,
+            capacity_bytes: None,
+            syncs_fail: false,
+            writes_until_death: None,
+        })))
+    }
+
+    pub(super) fn mount(&self, process: &Tasks) -> Disk {
+        let mut state = self.0.lock();
+        state.process = Some(process.clone());
+        Disk(Arc::new(Mount { disk: self.clone(), number: state.mount }))
+    }
+
+    pub(super) fn unmount(&self) {
+        let mut state = self.0.lock();
+        state.mount += 1;
+        state.process = None;
+        state.writes_until_death = None;
+    }
+
+    pub(super) fn lose_power(&self) {
+        let state = &mut *self.0.lock();
+        let kept =
+            if state.random.chance(0.5) { 0 } else { state.random.below(state.journal.len() as u64 + 1) };
+        for (index, change) in (0..).zip(state.journal.drain(..)) {
+            if change.is_synced || index < kept {
+                change.apply(&mut state.durable_names);
+            }
+        }
+        state.names = state.durable_names.clone();
+        for (_, inode) in state.files() {
+            inode.lock().lose_power(&state.random);
+        }
+    }
+
+    /// Stops the node's process just before its `writes`-th write or sync from now, counting from 0. That
+    /// reaches the moments between two steps of one synchronous function. Follow it with a kill or a crash.
+    pub fn stop_process_after(&self, writes: u64) {
+        self.0.lock().writes_until_death = Some(writes);
+    }
+
+    pub fn fail_syncs(&self, fail: bool) {
+        self.0.lock().syncs_fail = fail;
+    }
+
+    /// Appends fail once the files take this much.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// The path of every file.
+    pub fn files(&self) -> Vec<String> {
+        self.0.lock().files().into_iter().map(|(path, _)| path).collect()
+    }
+
+    /// Flips a random bit of a file. False if it is missing or empty.
+    pub fn corrupt(&self, path: impl AsRef<Path>) -> bool {
+        let state = self.0.lock();
+        let Ok(inode) = state.file(path.as_ref()) else { return false };
+        let bytes = &mut inode.lock().bytes;
+        if bytes.is_empty() {
+            return false;
+        }
+        let at = state.random.below(bytes.len() as u64) as usize;
+        bytes[at] ^= 1 << state.random.below(8);
+        true
+    }
+
+    pub fn image(&self) -> DiskImage {
+        DiskImage(deep_copy(&self.0.lock().names))
+    }
+
+    /// Rolls the disk back. The node must not be running.
+    pub fn restore(&self, image: &DiskImage) {
+        let mut state = self.0.lock();
+        assert!(state.process.is_none(), "a disk is swapped only while its node is down");
+        state.names = deep_copy(&image.0);
+        state.durable_names = state.names.clone();
+        state.journal.clear();
+    }
+
+    /// Empties the disk. The node must not be running.
+    pub fn wipe(&self) {
+        self.restore(&DiskImage::default());
+    }
+}
+
+fn deep_copy(names: &Names) -> Names {
+    let copy = |entry: &Entry| match entry {
+        Entry::Folder(id) => Entry::Folder(*id),
+        Entry::File(inode) => Entry::File(Arc::new(Mutex::new(Inode::synced(inode.lock().bytes.clone())))),
+    };
+    names.iter().map(|(name, entry)| (name.clone(), copy(entry))).collect()
+}
+
+fn parts(path: &Path) -> impl Iterator<Item = String> {
+    path.iter().map(|part| part.to_string_lossy().into_owned()).filter(|part| part != ".")
+}
+
+impl State {
+    fn entry(&self, path: &Path) -> io::Result<Entry> {
+        parts(path).try_fold(Entry::Folder(ROOT), |parent, part| match parent {
+            Entry::Folder(id) => self.names.get(&(id, part)).cloned().ok_or(ErrorKind::NotFound.into()),
+            Entry::File(_) => Err(ErrorKind::NotADirectory.into()),
+        })
+    }
+
+    fn folder(&self, path: &Path) -> io::Result<FolderId> {
+        match self.entry(path)? {
+            Entry::Folder(id) => Ok(id),
+            Entry::File(_) => Err(ErrorKind::NotADirectory.into()),
+        }
+    }
+
+    fn file(&self, path: &Path) -> io::Result<Arc<Mutex<Inode>>> {
+        match self.entry(path)? {
+            Entry::File(inode) => Ok(inode),
+            Entry::Folder(_) => Err(ErrorKind::IsADirectory.into()),
+        }
+    }
+
+    fn name(&self, path: &Path) -> io::Result<Name> {
+        let (parent, last) = path.parent().zip(path.file_name()).ok_or(ErrorKind::InvalidInput)?;
+        Ok((self.folder(parent)?, last.to_string_lossy().into_owned()))
+    }
+
+    fn children(&self, folder: FolderId) -> impl Iterator<Item = (&Name, &Entry)> {
+        self.names.range((folder, String::new())..(folder + 1, String::new()))
+    }
+
+    fn files(&self) -> Vec<(String, Arc<Mutex<Inode>>)> {
+        let mut files = Vec::new();
+        let mut folders = vec![(String::new(), ROOT)];
+        while let Some((prefix, folder)) = folders.pop() {
+            for ((_, name), entry) in self.children(folder) {
+                match entry {
+                    Entry::Folder(id) => folders.push((format!("{prefix}{name}/"), *id)),
+                    Entry::File(inode) => files.push((format!("{prefix}{name}"), inode.clone())),
+                }
+            }
+        }
+        files
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.files().iter().map(|(_, inode)| inode.lock().bytes.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.map_or(DEFAULT_CAPACITY_BYTES, |bytes| bytes.saturating_sub(self.used_bytes()))
+    }
+
+    fn add(&mut self, path: &Path, entry: Entry) -> io::Result<()> {
+        let name = self.name(path)?;
+        if self.names.contains_key(&name) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        self.change(vec![(name, Some(entry))]);
+        Ok(())
+    }
+
+    fn empty_folder(&mut self, folder: FolderId) {
+        let children: Vec<_> =
+            self.children(folder).map(|(name, entry)| (name.clone(), entry.clone())).collect();
+        for (name, entry) in children {
+            if let Entry::Folder(id) = entry {
+                self.empty_folder(id);
+            }
+            self.change(vec![(name, None)]);
+        }
+    }
+
+    fn change(&mut self, edits: Vec<(Name, Option<Entry>)>) {
+        let change = Change { edits, is_synced: false };
+        change.apply(&mut self.names);
+        self.journal.push_back(change);
+        if self.journal.len() > MAX_JOURNAL_LEN {
+            self.journal.pop_front().expect("it is long").apply(&mut self.durable_names);
+        }
+    }
+}
+
+/// The disk as one process sees it.
+#[derive(Clone)]
+struct Mount {
+    disk: SimDisk,
+    number: u64,
+}
+
+impl Mount {
+    fn to_read(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.0.lock();
+        if state.mount == self.number { Ok(state) } else { Err(io::Error::other("the process is dead")) }
+    }
+
+    fn to_write(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.to_read()?;
+        if state.writes_until_death == Some(0) {
+            state.mount += 1;
+            state.process.iter().for_each(Tasks::shutdown);
+            return Err(io::Error::other("the process is dead"));
+        }
+        state.writes_until_death = state.writes_until_death.map(|writes| writes - 1);
+        Ok(state)
+    }
+
+    fn handle(&self, inode: Arc<Mutex<Inode>>) -> Box<dyn OpenFile> {
+        Box::new(Handle { mount: self.clone(), inode })
+    }
+}
+
+fn sync_failure() -> io::Error {
+    io::Error::other("input/output error")
+}
+
+impl Volume for Mount {
+    fn create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        let inode = Arc::<Mutex<Inode>>::default();
+        self.to_write()?.add(path, Entry::File(inode.clone()))?;
+        Ok(self.handle(inode))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        Ok(self.handle(self.to_read()?.file(path)?))
+    }
+
+    fn exists(&self, path: &Path) -> bool {
+        self.to_read().is_ok_and(|state| state.entry(path).is_ok())
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.to_write()?;
+        let entry = state.entry(from)?;
+        if state.folder(to).is_ok_and(|id| state.children(id).next().is_some()) {
+            return Err(ErrorKind::DirectoryNotEmpty.into());
+        }
+        if matches!(entry, Entry::File(_)) && state.folder(to).is_ok() {
+            return Err(ErrorKind::IsADirectory.into());
+        }
+        let edits = vec![(state.name(from)?, None), (state.name(to)?, Some(entry))];
+        state.change(edits);
+        Ok(())
+    }
+
+    fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut state = self.to_write()?;
+        let inode = state.file(from)?;
+        state.add(to, Entry::File(inode))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.to_write()?;
+        state.file(path)?;
+        let name = state.name(path)?;
+        state.change(vec![(name, None)]);
+        Ok(())
+    }
+
+    fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.to_write()?;
+        let (folder, name) = (state.folder(path)?, state.name(path)?);
+        state.empty_folder(folder);
+        state.change(vec![(name, None)]);
+        Ok(())
+    }
+
+    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
+        let state = self.to_read()?;
+        Ok(state.children(state.folder(path)?).map(|((_, name), _)| name.clone()).collect())
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.to_write()?;
+        let missing: Vec<_> = path.ancestors().take_while(|folder| state.folder(folder).is_err()).collect();
+        for folder in missing.into_iter().rev() {
+            state.last_folder += 1;
+            let entry = Entry::Folder(state.last_folder);
+            state.add(folder, entry)?;
+        }
+        Ok(())
+    }
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        let state = &mut *self.to_write()?;
+        let folder = state.folder(path)?;
+        if state.syncs_fail {
+            return Err(sync_failure());
+        }
+        for change in &mut state.journal {
+            change.is_synced |= change.edits.iter().any(|((parent, _), _)| *parent == folder);
+        }
+        while let Some(change) = state.journal.pop_front_if(|change| change.is_synced) {
+            change.apply(&mut state.durable_names);
+        }
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.to_read()?.free_bytes())
+    }
+}
+
+struct Handle {
+    mount: Mount,
+    inode: Arc<Mutex<Inode>>,
+}
+
+impl OpenFile for Handle {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _state = self.mount.to_read()?;
+        let inode = self.inode.lock();
+        let bytes = inode.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let state = self.mount.to_write()?;
+        let fitting = state.free_bytes().min(bytes.len() as u64) as usize;
+        self.inode.lock().bytes.extend_from_slice(&bytes[..fitting]);
+        if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if self.mount.to_write()?.syncs_fail {
+            self.inode.lock().fail_sync();
+            return Err(sync_failure());
+        }
+        self.inode.lock().sync();
+        Ok(())
+    }
+
+    fn len(&self) -> io::Result<u64> {
+        let _state = self.mount.to_read()?;
+        Ok(self.inode.lock().bytes.len() as u64)
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        let _state = self.mount.to_write()?;
+        self.inode.lock().truncate(len as usize);
+        Ok(())
+    }
+}

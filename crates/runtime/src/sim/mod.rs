@@ -1,0 +1,177 @@
+//! Simulated machines, for running a whole cluster on one thread under faults that a seed replays.
+//!
+//! The seams are cut low: at files and at byte streams. So the framing, the pings and the write-then-rename
+//! dances that run here are the ones that run on real machines. Time is tokio's paused clock, which jumps
+//! ahead whenever every task is waiting; an hour of timeouts costs no more than the work done in it.
+//!
+//! Left out: threads (so no data race can show here), the cost of computing, and clocks that differ.
+
+mod disk;
+mod inode;
+mod network;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use parking_lot::Mutex;
+
+pub use self::disk::{DiskImage, SimDisk};
+use self::network::Switch;
+use crate::{Env, Memory, Random, Tasks};
+
+const DEFAULT_MEMORY_BYTES: usize = 256 << 20;
+
+/// Runs `test` on one thread with a paused clock. The same seed gives the same run.
+pub fn run<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().start_paused(true);
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    let runtime = builder.build().expect("a runtime without I/O needs nothing that can fail");
+    runtime.block_on(test(World::new(seed)))
+}
+
+/// Machines, their disks and the network between them. Addresses are ignored: a node is found by its id.
+#[derive(Clone)]
+pub struct World(Arc<Shared>);
+
+struct Shared {
+    random: Random,
+    switch: Switch,
+    machines: Mutex<Machines>,
+}
+
+#[derive(Default)]
+struct Machines {
+    disks: BTreeMap<NodeId, SimDisk>,
+    running: BTreeMap<NodeId, Env>,
+    /// Of processes that have ended.
+    panics: usize,
+}
+
+impl World {
+    /// The cluster that simulated nodes name when they greet each other.
+    pub const CLUSTER: &str = "simulated";
+
+    pub fn new(seed: u64) -> Self {
+        let random = Random::from_seed(seed);
+        Self(Arc::new(Shared { switch: Switch::new(random.fork()), random, machines: Mutex::default() }))
+    }
+
+    pub fn random(&self) -> &Random {
+        &self.0.random
+    }
+
+    /// Starts a process on the node's machine, with the disk as the last one left it. One that is still
+    /// running is killed first.
+    pub fn start(&self, node: NodeId) -> Env {
+        self.start_with_memory(node, DEFAULT_MEMORY_BYTES)
+    }
+
+    pub fn start_with_memory(&self, node: NodeId, memory_bytes: usize) -> Env {
+        self.kill(node);
+        let tasks = Tasks::simulated(self.0.random.fork());
+        let env = Env {
+            node,
+            net: self.0.switch.plug_in(node, &tasks),
+            disk: self.disk(node).mount(&tasks),
+            memory: Memory::new(memory_bytes),
+            tasks,
+            random: self.0.random.fork(),
+        };
+        self.0.machines.lock().running.insert(node, env.clone());
+        env
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.0.machines.lock().running.get(&node).is_some_and(|env| !env.tasks.is_shut_down())
+    }
+
+    /// Ends the process, as `kill -9` does: its connections break, and the kernel keeps what it wrote.
+    pub fn kill(&self, node: NodeId) {
+        let Some(env) = self.0.machines.lock().running.remove(&node) else { return };
+        self.disk(node).unmount();
+        self.0.switch.unplug(node);
+        env.shutdown();
+        self.0.machines.lock().panics += env.tasks.panics();
+    }
+
+    /// As [`World::kill`], and the disk loses or tears what was not synced. To keep the peers from being
+    /// told, as in a real power cut, [`World::isolate`] the node too.
+    pub fn crash(&self, node: NodeId) {
+        self.kill(node);
+        self.disk(node).lose_power();
+    }
+
+    /// Freezes the process while its clock runs on.
+    pub fn pause(&self, node: NodeId) {
+        self.set_paused(node, true);
+    }
+
+    pub fn resume(&self, node: NodeId) {
+        self.set_paused(node, false);
+    }
+
+    pub fn disk(&self, node: NodeId) -> SimDisk {
+        let mut machines = self.0.machines.lock();
+        machines.disks.entry(node).or_insert_with(|| SimDisk::new(self.0.random.fork())).clone()
+    }
+
+    /// Holds up all that goes from one node to the other, in that direction only.
+    pub fn cut(&self, from: NodeId, to: NodeId) {
+        self.0.switch.set_cut(from, to, true);
+    }
+
+    pub fn mend(&self, from: NodeId, to: NodeId) {
+        self.0.switch.set_cut(from, to, false);
+    }
+
+    /// Cuts a node off from all others, both ways.
+    pub fn isolate(&self, node: NodeId) {
+        self.0.switch.set_isolated(node, true);
+    }
+
+    pub fn rejoin(&self, node: NodeId) {
+        self.0.switch.set_isolated(node, false);
+    }
+
+    /// Ends every cut and isolation. What was held up on connections that survived arrives now.
+    pub fn heal(&self) {
+        self.0.switch.heal();
+    }
+
+    /// Each write takes up to `usual` to arrive, and one in fifty takes up to `rare`. A connection keeps its
+    /// order, but connections overtake each other.
+    pub fn set_delay(&self, usual: Duration, rare: Duration) {
+        self.0.switch.set_delay(usual, rare);
+    }
+
+    /// The chance that a write is lost, and its connection with it.
+    pub fn set_loss(&self, probability: f64) {
+        self.0.switch.set_loss(probability);
+    }
+
+    /// How many tasks have panicked, in all processes so far.
+    pub fn panics(&self) -> usize {
+        let machines = self.0.machines.lock();
+        machines.panics + machines.running.values().map(|env| env.tasks.panics()).sum::<usize>()
+    }
+
+    fn set_paused(&self, node: NodeId, paused: bool) {
+        if let Some(env) = self.0.machines.lock().running.get(&node) {
+            env.tasks.set_paused(paused);
+        }
+    }
+}
+
+impl Drop for Shared {
+    /// Handlers keep their nodes alive, and would leak them.
+    fn drop(&mut self) {
+        for (&node, env) in &self.machines.get_mut().running {
+            self.switch.unplug(node);
+            env.shutdown();
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! Byte streams between simulated nodes, which behave as TCP does under faults.
+//!
+//! A stream never loses or reorders bytes and carries on: a cut holds them up, and a loss ends the stream.
+//! Messages are reordered, lost and delivered late all the same, because a pair of nodes has several streams
+//! and gives up on those that stall.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use hexad_model::NodeId;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
+
+use super::World;
+use crate::network::{Dialer, Stream};
+use crate::{Network, Random, Tasks};
+
+/// A writer waits once this much is on its way.
+const WINDOW_BYTES: usize = 1 << 20;
+const RARE_DELAY_CHANCE: f64 = 0.02;
+
+#[derive(Clone)]
+pub(super) struct Switch(Arc<Mutex<State>>);
+
+struct State {
+    random: Random,
+    listeners: BTreeMap<NodeId, Network>,
+    cuts: BTreeSet<(NodeId, NodeId)>,
+    isolated: BTreeSet<NodeId>,
+    /// Readers whose bytes are behind a cut.
+    held_up: Vec<Waker>,
+    usual_delay: Duration,
+    rare_delay: Duration,
+    loss: f64,
+}
+
+impl State {
+    fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts.contains(&(from, to)) || self.isolated.contains(&from) || self.isolated.contains(&to)
+    }
+
+    fn delay(&self) -> Duration {
+        let longest = if self.random.chance(RARE_DELAY_CHANCE) { self.rare_delay } else { self.usual_delay };
+        self.random.duration(Duration::ZERO, longest)
+    }
+}
+
+impl Switch {
+    pub fn new(random: Random) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            random,
+            listeners: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            isolated: BTreeSet::new(),
+            held_up: Vec::new(),
+            usual_delay: Duration::from_millis(2),
+            rare_delay: Duration::from_millis(2),
+            loss: 0.0,
+        })))
+    }
+
+    pub fn plug_in(&self, node: NodeId, tasks: &Tasks) -> Network {
+        let network = Network::new(node, World::CLUSTER, tasks, Port { switch: self.clone(), node });
+        self.0.lock().listeners.insert(node, network.clone());
+        network
+    }
+
+    pub fn unplug(&self, node: NodeId) {
+        let _listener = self.0.lock().listeners.remove(&node);
+    }
+
+    pub fn set_cut(&self, from: NodeId, to: NodeId, is_cut: bool) {
+        self.rewire(|state| set_member(&mut state.cuts, (from, to), is_cut));
+    }
+
+    pub fn set_isolated(&self, node: NodeId, is_isolated: bool) {
+        self.rewire(|state| set_member(&mut state.isolated, node, is_isolated));
+    }
+
+    pub fn heal(&self) {
+        self.rewire(|state| (state.cuts, state.isolated) = Default::default());
+    }
+
+    pub fn set_delay(&self, usual: Duration, rare: Duration) {
+        let mut state = self.0.lock();
+        (state.usual_delay, state.rare_delay) = (usual, rare);
+    }
+
+    pub fn set_loss(&self, probability: f64) {
+        self.0.lock().loss = probability;
+    }
+
+    fn rewire(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.0.lock();
+        change(&mut state);
+        state.held_up.drain(..).for_each(Waker::wake);
+    }
+
+    fn pipe(&self, from: NodeId, to: NodeId) -> (Box<Writer>, Box<Reader>) {
+        let pipe = Arc::<Mutex<Pipe>>::default();
+        let timer = Box::pin(sleep_until(Instant::now()));
+        let reader = Reader { switch: self.clone(), from, to, pipe: pipe.clone(), timer };
+        (Box::new(Writer { switch: self.clone(), pipe }), Box::new(reader))
+    }
+}
+
+fn set_member<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) {
+    if is_member {
+        set.insert(item);
+    } else {
+        set.remove(&item);
+    }
+}
+
+struct Port {
+    switch: Switch,
+    node: NodeId,
+}
+
+impl Dialer for Port {
+    fn dial(&self, to: NodeId, _: Option<String>) -> BoxFuture<'_, io::Result<Stream>> {
+        Box::pin(async move {
+            let delay = self.switch.0.lock().delay();
+            sleep(delay).await;
+            let (is_cut, listener) = {
+                let state = self.switch.0.lock();
+                (
+                    state.is_cut(self.node, to) || state.is_cut(to, self.node),
+                    state.listeners.get(&to).cloned(),
+                )
+            };
+            if is_cut {
+                return std::future::pending().await;
+            }
+            let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
+            let (our_writer, their_reader) = self.switch.pipe(self.node, to);
+            let (their_writer, our_reader) = self.switch.pipe(to, self.node);
+            listener.accept(async { Ok(Stream { reader: their_reader, writer: their_writer }) });
+            Ok(Stream { reader: our_reader, writer: our_writer })
+        })
+    }
+}
+
+/// One direction of a stream.
+#[derive(Default)]
+struct Pipe {
+    /// Each with the time at which it arrives. An empty one is the end of the stream.
+    segments: VecDeque<(Instant, VecDeque<u8>)>,
+    bytes: usize,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+impl Pipe {
+    fn push(&mut self, delay: Duration, bytes: &[u8]) {
+        self.segments.push_back((Instant::now() + delay, bytes.to_vec().into()));
+        self.bytes += bytes.len();
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+struct Writer {
+    switch: Switch,
+    pipe: Arc<Mutex<Pipe>>,
+}
+
+impl AsyncWrite for Writer {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let (state, mut pipe) = (self.switch.0.lock(), self.pipe.lock());
+        if pipe.bytes >= WINDOW_BYTES {
+            pipe.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        if state.random.chance(state.loss) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
+        }
+        let bytes = &bytes[..bytes.len().min(WINDOW_BYTES)];
+        pipe.push(state.delay(), bytes);
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        let delay = self.switch.0.lock().delay();
+        self.pipe.lock().push(delay, &[]);
+    }
+}
+
+struct Reader {
+    switch: Switch,
+    from: NodeId,
+    to: NodeId,
+    pipe: Arc<Mutex<Pipe>>,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl AsyncRead for Reader {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        let (mut state, pipe) = (this.switch.0.lock(), &mut *this.pipe.lock());
+        let Some((arrival, segment)) = pipe.segments.front_mut() else {
+            pipe.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        if *arrival > Instant::now() {
+            this.timer.as_mut().reset(*arrival);
+            ready!(this.timer.as_mut().poll(context));
+        }
+        if state.is_cut(this.from, this.to) {
+            state.held_up.push(context.waker().clone());
+            return Poll::Pending;
+        }
+        let len = segment.len().min(buffer.remaining());
+        buffer.put_slice(&segment.make_contiguous()[..len]);
+        segment.drain(..len);
+        if len > 0 && segment.is_empty() {
+            pipe.segments.pop_front();
+        }
+        pipe.bytes -= len;
+        pipe.writer.take().into_iter().for_each(Waker::wake);
+        Poll::Ready(Ok(()))
+    }
+}

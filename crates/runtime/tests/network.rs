@@ -1,0 +1,200 @@
+//! The transport's promises, over simulated streams and over real sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use hexad_model::{Error, NodeId};
+use hexad_runtime::{Env, EnvConfig, Lane, Message, sim, was_never_sent};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    text: String,
+    after: Duration,
+}
+
+impl Message for Echo {
+    const NAME: &'static str = "echo";
+    const LANE: Lane = Lane::Query;
+    type Reply = (NodeId, String);
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hang;
+
+impl Message for Hang {
+    const NAME: &'static str = "hang";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+    type Reply = ();
+}
+
+fn echo(text: &str) -> Echo {
+    Echo { text: text.to_owned(), after: Duration::ZERO }
+}
+
+fn echoing(env: Env) -> Env {
+    env.net.handle(async |from, echo: Echo| {
+        sleep(echo.after).await;
+        match echo.text.as_str() {
+            "fail" => Err(Error::Conflict("as asked".to_owned())),
+            "panic" => panic!("as asked"),
+            _ => Ok((from, echo.text)),
+        }
+    });
+    env
+}
+
+async fn real(node: NodeId, cluster: &str) -> (Env, TempDir) {
+    let folder = TempDir::new().unwrap();
+    let (cluster, listen) = (cluster.to_owned(), "127.0.0.1:0".to_owned());
+    let config = EnvConfig { node, cluster, listen, folder: folder.path().into(), memory_bytes: 128 << 20 };
+    (echoing(Env::start(config).await.unwrap()), folder)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn real_sockets_match_replies_of_every_size_to_their_calls() {
+    let ((one, _a), (two, _b)) = (real(1, "c").await, real(2, "c").await);
+    one.net.set_address(2, &two.net.address(2).unwrap());
+    let texts: Vec<_> =
+        (0..2000).map(|n| format!("{n} ").repeat(if n % 200 == 0 { 600_000 } else { n })).collect();
+    let replies = try_join_all(texts.iter().map(|text| one.net.call(2, echo(text)))).await.unwrap();
+    assert!(replies.iter().zip(&texts).all(|((from, reply), text)| *from == 1 && reply == text));
+    assert_eq!(one.net.traffic().messages_sent, 2000);
+    assert_eq!(one.net.traffic().bytes_sent, two.net.traffic().bytes_received);
+}
+
+#[tokio::test]
+async fn strangers_are_refused_and_do_no_harm() {
+    let ((one, _a), (two, _b), (alien, _c)) =
+        (real(1, "c").await, real(2, "c").await, real(1, "other").await);
+    let address = two.net.address(2).unwrap();
+    alien.net.set_address(2, &address);
+    one.net.set_address(3, &address);
+    let error = alien.net.call(2, echo("")).await.unwrap_err();
+    assert!(was_never_sent(&error) && error.to_string().contains("belongs to cluster"), "{error}");
+    let error = one.net.call(3, echo("")).await.unwrap_err();
+    assert!(error.to_string().contains("this is node 2, not node 3"), "{error}");
+
+    let mut browser = tokio::net::TcpStream::connect(&address).await.unwrap();
+    browser.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+    assert_eq!(browser.read(&mut [0; 64]).await.unwrap_or(0), 0);
+    one.net.set_address(2, &address);
+    one.net.call(2, echo("")).await.unwrap();
+}
+
+#[test]
+fn errors_keep_their_class_and_a_panic_becomes_one() {
+    sim::run(1, async |world| {
+        let (one, _two) = (echoing(world.start(1)), echoing(world.start(2)));
+        for to in [1, 2] {
+            assert!(matches!(one.net.call(to, echo("fail")).await, Err(Error::Conflict(_))));
+            assert!(matches!(one.net.call(to, echo("panic")).await, Err(Error::Internal(_))));
+            assert!(matches!(one.net.call(to, Hang).await, Err(Error::Unreachable { .. })));
+        }
+        assert_eq!(world.panics(), 2);
+    });
+}
+
+#[test]
+fn a_slow_handler_is_waited_for_but_a_silent_peer_is_not() {
+    sim::run(2, async |world| {
+        let (one, _two) = (world.start(1), echoing(world.start(2)));
+        let slow = || Echo { text: String::new(), after: 600 * SECOND };
+        one.net.call(2, slow()).await.unwrap();
+
+        let faults: [&dyn Fn(); 3] = [&|| world.cut(1, 2), &|| world.cut(2, 1), &|| world.pause(2)];
+        for fault in faults {
+            fault();
+            let error = timeout(5 * SECOND, one.net.call(2, slow())).await.unwrap().unwrap_err();
+            assert!(
+                matches!(error, Error::Unreachable { node: 2, .. }) && !was_never_sent(&error),
+                "{error}"
+            );
+            assert!(was_never_sent(&one.net.call(2, echo("")).await.unwrap_err()));
+            world.heal();
+            world.resume(2);
+            one.net.call(2, echo("")).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_killed_peer_fails_its_calls_without_a_timeout() {
+    sim::run(3, async |world| {
+        let (one, _two) = (world.start(1), echoing(world.start(2)));
+        let call = one.net.call(2, Echo { text: String::new(), after: 600 * SECOND });
+        let kill = async {
+            sleep(SECOND).await;
+            world.kill(2);
+        };
+        let (outcome, ()) = tokio::join!(timeout(SECOND + SECOND / 10, call), kill);
+        assert!(matches!(outcome, Ok(Err(Error::Unreachable { node: 2, .. }))));
+        echoing(world.start(2));
+        one.net.call(2, echo("")).await.unwrap();
+    });
+}
+
+#[test]
+fn a_cancellable_handler_ends_with_its_caller() {
+    sim::run(4, async |world| {
+        let (one, two) = (world.start(1), world.start(2));
+        let held = Arc::new(());
+        let weak = Arc::downgrade(&held);
+        two.net.handle(move |_, Hang| {
+            let held = weak.upgrade();
+            async move {
+                let _held = held;
+                std::future::pending().await
+            }
+        });
+        for (caller, is_cut) in [(&one, false), (&two, false), (&one, true)] {
+            let mut call = Box::pin(caller.net.call(2, Hang));
+            assert!(timeout(60 * SECOND, &mut call).await.is_err());
+            assert_eq!(Arc::strong_count(&held), 2);
+            if is_cut {
+                world.isolate(1);
+            }
+            drop(call);
+            sleep(if is_cut { 10 * SECOND } else { SECOND / 10 }).await;
+            assert_eq!(Arc::strong_count(&held), 1);
+        }
+    });
+}
+
+#[test]
+fn an_idle_connection_closes_and_reopens() {
+    sim::run(5, async |world| {
+        let (one, two) = (world.start(1), echoing(world.start(2)));
+        for _ in 0..2 {
+            one.net.call(2, echo("")).await.unwrap();
+            assert_eq!((one.tasks.running(), two.tasks.running()), (1, 1));
+            sleep(130 * SECOND).await;
+            assert_eq!((one.tasks.running(), two.tasks.running()), (0, 0));
+        }
+    });
+}
+
+#[test]
+fn a_seed_replays_and_another_does_not() {
+    let record = |seed| {
+        sim::run(seed, async |world| {
+            let (one, _two, began) = (world.start(1), echoing(world.start(2)), Instant::now());
+            world.set_loss(0.05);
+            let mut record = Vec::new();
+            for _ in 0..200 {
+                let branch = tokio::select! { () = async {} => 0, () = async {} => 1 };
+                record.push((branch, one.net.call(2, echo("")).await.is_ok(), began.elapsed()));
+            }
+            record
+        })
+    };
+    assert_eq!(record(6), record(6));
+    assert_ne!(record(6), record(7));
+}
