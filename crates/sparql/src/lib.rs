@@ -14,6 +14,8 @@ mod value;
 pub use aggregate::{Accumulator, AggregateKind};
 pub use eval::{Context, Evaluator, Row};
 pub use expr::{Comparison, Expr, Function, Scope};
-pub use parse::{DEPTH_MAX, parse_query, parse_update, parsed_bytes_max, variables};
+pub use parse::{
+    DEPTH_MAX, Reserve, parse_query, parse_query_within, parse_update, parse_update_within, variables,
+};
 pub use sort_key::sort_key;
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX};

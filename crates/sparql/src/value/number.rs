@@ -102,11 +102,8 @@ impl Number {
 
     pub fn to_decimal(self) -> Option<Self> {
         match self {
-            Self::Float(value) => format!("{value:.18}").parse().ok().map(Self::Decimal),
-            Self::Double(value) => {
-                let shortest = value.to_string().parse();
-                shortest.or_else(|_| format!("{value:.18}").parse()).ok().map(Self::Decimal)
-            }
+            Self::Float(value) => nearest_decimal(value),
+            Self::Double(value) => nearest_decimal(value),
             _ => self.units()?.try_into().ok().map(Self::from_units),
         }
     }
@@ -224,6 +221,11 @@ impl fmt::Display for Number {
             Self::Double(value) => write_floating(value, f),
         }
     }
+}
+
+/// By the shortest spelling, so that 0.1 stays 0.1.
+fn nearest_decimal(value: impl fmt::Display) -> Option<Number> {
+    value.to_string().parse().or_else(|_| format!("{value:.18}").parse()).ok().map(Number::Decimal)
 }
 
 fn write_floating<T>(value: T, f: &mut fmt::Formatter<'_>) -> fmt::Result

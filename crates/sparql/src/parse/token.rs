@@ -1,0 +1,231 @@
+//! The [terminals](https://www.w3.org/TR/sparql11-query/#sparqlGrammar) of SPARQL. The longest match wins.
+//!
+//! `\u` escapes count only in strings and IRIs, as in Turtle and the W3C's tests.
+
+use hexad_model::{Error, Result};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Iri,
+    PrefixedName,
+    Blank,
+    Variable,
+    String,
+    Language,
+    Integer,
+    Decimal,
+    Double,
+    /// A keyword, or something that is spelled like one.
+    Word,
+    Symbol,
+    End,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Token<'a> {
+    pub kind: Kind,
+    /// As written, with any quotes or brackets.
+    pub text: &'a str,
+    /// In bytes from the start of the request.
+    pub at: usize,
+}
+
+impl Token<'_> {
+    /// Whether it is this symbol, or this keyword in any case.
+    pub fn is(&self, text: &str) -> bool {
+        self.text.eq_ignore_ascii_case(text)
+    }
+
+    pub fn is_any(&self, texts: &[&str]) -> bool {
+        texts.iter().any(|text| self.is(text))
+    }
+
+    /// For error messages.
+    pub fn describe(&self) -> String {
+        match self.kind {
+            Kind::End => "end of the request".to_owned(),
+            _ => format!("`{}`", &self.text[..self.text.floor_char_boundary(60)]),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Tokens<'a> {
+    text: &'a str,
+    at: usize,
+    peeked: Option<Token<'a>>,
+}
+
+impl<'a> Tokens<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self { text, at: if text.starts_with('\u{FEFF}') { 3 } else { 0 }, peeked: None }
+    }
+
+    pub fn peek(&mut self) -> Result<Token<'a>> {
+        let token = self.next()?;
+        self.peeked = Some(token);
+        Ok(token)
+    }
+
+    pub fn next(&mut self) -> Result<Token<'a>> {
+        if let Some(token) = self.peeked.take() {
+            return Ok(token);
+        }
+        self.at += space_bytes(&self.text[self.at..]);
+        let (at, rest) = (self.at, &self.text[self.at..]);
+        let (kind, bytes) = scan(rest).map_err(|message| self.error(at, message))?;
+        self.at += bytes;
+        Ok(Token { kind, text: &rest[..bytes], at })
+    }
+
+    /// Passes the next token if it is this symbol or keyword.
+    pub fn take(&mut self, text: &str) -> Result<bool> {
+        let matches = self.peek()?.is(text);
+        self.peeked = self.peeked.filter(|_| !matches);
+        Ok(matches)
+    }
+
+    pub fn expect(&mut self, kind: Kind, what: &str) -> Result<Token<'a>> {
+        let token = self.next()?;
+        if token.kind != kind {
+            return Err(self.error(token.at, format!("unexpected {}: expected {what}", token.describe())));
+        }
+        Ok(token)
+    }
+
+    /// The token that was read at `at`.
+    pub fn at(&self, at: usize) -> Result<Token<'a>> {
+        Self { text: self.text, at, peeked: None }.next()
+    }
+
+    pub fn error(&self, at: usize, message: impl Into<String>) -> Error {
+        let before = &self.text[..at];
+        let column = before.chars().rev().take_while(|&character| character != '\n').count() as u64 + 1;
+        Error::Syntax { message: message.into(), line: before.matches('\n').count() as u64 + 1, column }
+    }
+}
+
+fn space_bytes(text: &str) -> usize {
+    let mut is_comment = false;
+    count(text.as_bytes(), |byte| {
+        is_comment = byte == b'#' || is_comment && !matches!(byte, b'\n' | b'\r');
+        is_comment || matches!(byte, b' ' | b'\t' | b'\n' | b'\r')
+    })
+}
+
+fn count(bytes: &[u8], mut test: impl FnMut(u8) -> bool) -> usize {
+    bytes.iter().position(|&byte| !test(byte)).unwrap_or(bytes.len())
+}
+
+/// The kind and length of the token with which `text` begins.
+fn scan(text: &str) -> Result<(Kind, usize), &'static str> {
+    let bytes = text.as_bytes();
+    Ok(match bytes {
+        [] => (Kind::End, 0),
+        [b'<', rest @ ..] => {
+            let inside = count(rest, |byte| {
+                byte > b' ' && !matches!(byte, b'<' | b'>' | b'"' | b'{' | b'}' | b'|' | b'^' | b'`')
+            });
+            match rest.get(inside) {
+                Some(b'>') => (Kind::Iri, inside + 2),
+                _ => (Kind::Symbol, 1 + usize::from(rest.starts_with(b"="))),
+            }
+        }
+        [b'"' | b'\'', ..] => (Kind::String, string_bytes(bytes).ok_or("this string is not closed")?),
+        [b'?' | b'$', ..] if text[1..].starts_with(starts_label) => {
+            let name = text[1..].find(|character| !is_name_part(character) || character == '-');
+            (Kind::Variable, name.map_or(text.len(), |name| name + 1))
+        }
+        [b'_', b':', ..] if text[2..].starts_with(starts_label) => {
+            (Kind::Blank, 2 + name_bytes(&text[2..], false))
+        }
+        [b'@', rest @ ..] => {
+            (Kind::Language, 1 + count(rest, |byte| byte.is_ascii_alphanumeric() || byte == b'-'))
+        }
+        [b'>' | b'!', b'=', ..] | [b'|', b'|', ..] | [b'&', b'&', ..] | [b'^', b'^', ..] => (Kind::Symbol, 2),
+        [b'0'..=b'9' | b'+' | b'-' | b'.', ..] => number(bytes).unwrap_or((Kind::Symbol, 1)),
+        [symbol, ..] if b"{}()[];,*/|^?!=>".contains(symbol) => (Kind::Symbol, 1),
+        _ if text.starts_with(|character| is_letter(character) || character == ':') => name(text),
+        _ => return Err("unexpected character"),
+    })
+}
+
+fn string_bytes(bytes: &[u8]) -> Option<usize> {
+    let quote = bytes[0];
+    let quotes = if bytes.starts_with(&[quote; 3]) { 3 } else { 1 };
+    let mut at = quotes;
+    loop {
+        match *bytes.get(at)? {
+            b'\\' => at += 2,
+            b'\n' | b'\r' if quotes == 1 => return None,
+            byte if byte == quote && bytes[at..].starts_with(&bytes[..quotes]) => return Some(at + quotes),
+            _ => at += 1,
+        }
+    }
+}
+
+fn number(bytes: &[u8]) -> Option<(Kind, usize)> {
+    let digits = |at: usize| count(&bytes[at..], |byte| byte.is_ascii_digit());
+    let is = |at: usize, any: &[u8]| usize::from(bytes.get(at).is_some_and(|byte| any.contains(byte)));
+    let sign = is(0, b"+-");
+    let whole = digits(sign);
+    let point = is(sign + whole, b".");
+    let fraction = digits(sign + whole + point);
+    let end = sign + whole + point + fraction;
+    let marker = is(end, b"eE") * (1 + is(end + 1, b"+-"));
+    match (whole, fraction, digits(end + marker)) {
+        (0, 0, _) => None,
+        (.., exponent @ 1..) => Some((Kind::Double, end + marker + exponent)),
+        (_, 0, _) => Some((Kind::Integer, sign + whole)),
+        _ => Some((Kind::Decimal, end)),
+    }
+}
+
+fn name(text: &str) -> (Kind, usize) {
+    let prefix = name_bytes(text, false);
+    if let Some(local) = text[prefix..].strip_prefix(':') {
+        let has_local = local.starts_with(|first| starts_label(first) || matches!(first, ':' | '%' | '\\'));
+        return (Kind::PrefixedName, prefix + 1 + if has_local { name_bytes(local, true) } else { 0 });
+    }
+    let word = &text[..text[..prefix].find(['.', '-']).unwrap_or(prefix)];
+    let is_limit =
+        |keyword: &&str| word.get(..keyword.len()).is_some_and(|start| start.eq_ignore_ascii_case(keyword));
+    (Kind::Word, ["LIMIT", "OFFSET"].into_iter().find(is_limit).unwrap_or(word).len())
+}
+
+/// A name may hold dots, but not end with one. A local name may also hold colons and escapes.
+fn name_bytes(text: &str, is_local: bool) -> usize {
+    let (mut at, mut end) = (0, 0);
+    while let Some(character) = text[at..].chars().next() {
+        at += match text.as_bytes()[at..] {
+            _ if is_name_part(character) || character == '.' => character.len_utf8(),
+            [b':', ..] if is_local => 1,
+            [b'%', high, low, ..] if is_local && high.is_ascii_hexdigit() && low.is_ascii_hexdigit() => 3,
+            [b'\\', escaped, ..] if is_local && b"_~.-!$&'()*+,;=/?#@%".contains(&escaped) => 2,
+            _ => break,
+        };
+        if character != '.' {
+            end = at;
+        }
+    }
+    end
+}
+
+/// `PN_CHARS_BASE`.
+fn is_letter(character: char) -> bool {
+    matches!(character,
+        'A'..='Z' | 'a'..='z' | '\u{C0}'..='\u{D6}' | '\u{D8}'..='\u{F6}' | '\u{F8}'..='\u{2FF}'
+        | '\u{370}'..='\u{37D}' | '\u{37F}'..='\u{1FFF}' | '\u{200C}'..='\u{200D}' | '\u{2070}'..='\u{218F}'
+        | '\u{2C00}'..='\u{2FEF}' | '\u{3001}'..='\u{D7FF}' | '\u{F900}'..='\u{FDCF}' | '\u{FDF0}'..='\u{FFFD}'
+        | '\u{10000}'..='\u{EFFFF}')
+}
+
+fn starts_label(character: char) -> bool {
+    character.is_ascii_digit() || character == '_' || is_letter(character)
+}
+
+/// `PN_CHARS`.
+fn is_name_part(character: char) -> bool {
+    starts_label(character)
+        || matches!(character, '-' | '\u{B7}' | '\u{300}'..='\u{36F}' | '\u{203F}'..='\u{2040}')
+}

@@ -1,0 +1,162 @@
+//! The parser reads what the specification says, explains what it refuses, and survives anything.
+
+use hexad_model::Error;
+use hexad_sparql::{parse_query, parse_update, parse_update_within, variables};
+use proptest::prelude::*;
+use spargebra::SparqlParser;
+
+const BASE: Option<&str> = Some("http://e/");
+
+fn syntax_error(text: &str) -> (u64, u64, String) {
+    match parse_query(text, BASE) {
+        Err(Error::Syntax { line, column, message }) => (line, column, message),
+        other => panic!("{text}: {other:?}"),
+    }
+}
+
+#[test]
+fn errors_name_the_token_and_its_place() {
+    let cases = [
+        ("SELECT *\nWHERE { ?s ?p ?o ?x }", 2, 18, "unexpected `?x`"),
+        ("SELECT * { ?s ?p \"é\" . FILTER(?s + ) }", 1, 36, "unexpected `)`"),
+        ("SELECT * { ?s ?p '''a\nb''' ; ex:p 1 }", 2, 8, "the prefix is not declared"),
+        ("SELEC * {}", 1, 1, "unexpected `SELEC`"),
+        ("ASK { ?s ?p 'open }", 1, 13, "not closed"),
+        ("ASK { ?s ?p ?o", 1, 15, "end of the request"),
+        ("ASK { ?s ?p ?o BIND(1 AS ?o) } LIMIT 1", 1, 30, "already in use"),
+        ("SELECT ?o { ?s ?p ?o } GROUP BY ?s", 1, 35, "neither grouped"),
+        ("SELECT * { FILTER(COUNT(*) > 1) }", 1, 19, "aggregates belong"),
+        ("ASK { ?s ?p - 1 }", 1, 15, "unexpected `1`"),
+    ];
+    for (text, line, column, message) in cases {
+        let error = syntax_error(text);
+        assert!((error.0, error.1) == (line, column) && error.2.contains(message), "{text}: {error:?}");
+    }
+}
+
+#[test]
+fn what_the_bare_grammar_misreads_is_corrected() {
+    let printed = |text: &str| parse_query(text, BASE).unwrap_or_else(|e| panic!("{text}: {e}")).to_string();
+    assert!(printed("PREFIX : <x/> ASK { :a.b.c ?p ?o }").contains("<http://e/x/a.b.c>"));
+    assert!(printed("ASK { FILTER(sameTerm(?a, -1.50)) }").contains("\"-1.50\""));
+    assert!(printed("ASK { ?s <p> +1 }").contains("<http://e/p> \"+1\""));
+    printed("ASK { FILTER(TRUE && CONCAT ('a') = COALESCE (BNODE ())) } LIMIT1");
+    printed("SELECT (SUM(?x) AS ?sum) (?sum * 2 AS ?twice) { ?s ?p ?x }");
+    let grouped = parse_query("SELECT ?b { ?a ?p ?o } GROUP BY (?a AS ?b)", BASE).unwrap();
+    assert_eq!(variables(&grouped)[0].as_str(), "b");
+    let update = parse_update("PREFIX : <a/> CLEAR GRAPH :g ; PREFIX : <b/> CLEAR GRAPH :g", BASE).unwrap();
+    assert!(update.to_string().contains("<http://e/b/g>"));
+}
+
+/// Each is a start, a piece to repeat, a middle, another piece to repeat, and an end.
+const HOSTILE: &[[&str; 5]] = &[
+    ["ASK { FILTER(", "(", "1", ")", ") }"],
+    ["ASK { FILTER(", "!(", "1", ")", ") }"],
+    ["ASK { FILTER(", "!", "1", "", ") }"],
+    ["ASK { FILTER(", "!-STR(", "1", ")", ") }"],
+    ["ASK { FILTER(", "REGEX(", "1", ",1)", ") }"],
+    ["ASK { FILTER(", "SUBSTR(", "", "", ") }"],
+    ["ASK { FILTER(", "!EXISTS{FILTER(", "1", ")}", ") }"],
+    ["ASK { ", "FILTER <f>(EXISTS{", "?", "})", " }"],
+    ["ASK { FILTER(?a <", "(", "1", ")", ">1) }"],
+    ["ASK { FILTER(?a <x:'> ", "", "'", "(", "') }"],
+    ["ASK { FILTER(1", "+1", "", "", ") }"],
+    ["ASK { FILTER(1", " -1", "", "", ") }"],
+    ["ASK { FILTER(1", "||1", "", "", ") }"],
+    ["ASK { FILTER(1", "&&1", "", "", ") ) }"],
+    ["ASK ", "{", "", "}", ""],
+    ["ASK ", "{SELECT*", "{}", "}", ""],
+    ["ASK { {}", "UNION{}", "", "", "}"],
+    ["ASK { ", "OPTIONAL{}", "", "", "}"],
+    ["ASK { ", "FILTER(1)", "", "", "}"],
+    ["ASK { ", "VALUES ?a {}", "", "", "}"],
+    ["ASK { ", "<<", "", "", "}"],
+    ["ASK { ?s ?p ", "[?p ", "1", "]", "}"],
+    ["ASK { ?s ?p ", "(", "1", ")", "}"],
+    ["ASK { ?s a", "/a", "", "", " ?o }"],
+    ["ASK { ?s a", "|a", "", "", " ?o }"],
+    ["ASK { ?s ", "^(", "a", ")*", " ?o }"],
+    ["ASK { ?s a* 1", ",1", "", "", "}"],
+    ["ASK { ?s a*", "/a*", " 1", ",1", "}"],
+    ["SELECT (1 AS ?a) {} HAVING", "(1)", "", "", ""],
+    ["SELECT (1 AS ?a) {} GROUP BY", "(1)", "", "", ""],
+    ["DESCRIBE ", "<a>", "", "", ""],
+    ["DELETE WHERE { GRAPH ?g { ?s ?p 1", ",1", "", "", "} }"],
+    ["INSERT DATA { <s> <p> ", "[<p> ", "1", "]", "}"],
+];
+
+#[test]
+fn nothing_overflows_a_small_stack_or_runs_for_ever() {
+    let attack = || {
+        for [start, open, middle, close, end] in HOSTILE {
+            // Sizes on both sides of every limit.
+            for count in [9, 15, 20, 31, 62, 120, 500, 1000, 2000, 4000, 100_000] {
+                let text = [*start, &open.repeat(count), middle, &close.repeat(count), end].concat();
+                println!("{start}{open}… {count} times");
+                let query = parse_query(&text, BASE).map(|query| (query.clone(), query.to_string()));
+                let update = parse_update(&text, BASE).map(|update| (update.clone(), update.to_string()));
+                assert!(count < 100_000 || query.is_err() && update.is_err(), "{start}{open}…");
+            }
+        }
+    };
+    std::thread::Builder::new().stack_size(1 << 20).spawn(attack).unwrap().join().unwrap();
+}
+
+#[test]
+fn long_but_fair_requests_are_accepted() {
+    let repeat = |start: &str, piece: &str, count, end: &str| [start, &piece.repeat(count), end].concat();
+    for text in [
+        repeat("ASK { FILTER(?a = 0", " || ?a = 1", 2000, ") }"),
+        repeat("ASK { {}", " UNION { ?s ?p 1 }", 1000, "}"),
+        repeat("ASK { FILTER(?a IN (0", ", -1", 50_000, ")) }"),
+        repeat("ASK { VALUES (?a ?b) {", " (<a> -1)", 50_000, "} }"),
+        repeat("ASK { ?s ?p ?o", " OPTIONAL { ?s ?p ?o }", 100, "}"),
+    ] {
+        parse_query(&text, BASE).unwrap_or_else(|error| panic!("{}: {error}", &text[..40]));
+    }
+}
+
+#[test]
+fn expansion_is_reserved_before_it_happens() {
+    let long = "x".repeat(10_000);
+    for text in [
+        format!("PREFIX : <{long}> INSERT DATA {{ :a :b :c{} }}", ",:c".repeat(1000)),
+        format!("INSERT DATA {{ <{long}> <p> []{} }}", ",[]".repeat(1000)),
+        format!("INSERT {{ GRAPH <{long}> {{ {} }} }} WHERE {{}}", "?s ?p 1.".repeat(1000)),
+        format!("WITH <{long}> INSERT {{ {} }} WHERE {{}}", "?s ?p 1.".repeat(1000)),
+        format!("INSERT {{}} WHERE {{ '{long}' ?p 1{} }}", ";?p 1".repeat(1000)),
+    ] {
+        let mut reserved_bytes = 0;
+        let update = parse_update_within(&text, BASE, &mut |bytes| {
+            reserved_bytes = bytes;
+            Ok(())
+        })
+        .unwrap();
+        assert!(reserved_bytes > format!("{update:?}").matches('x').count());
+        let refusal = Error::OverBudget("full".into());
+        assert_eq!(parse_update_within(&text, BASE, &mut |_| Err(refusal.clone())), Err(refusal));
+    }
+}
+
+fn data_block() -> impl Strategy<Value = String> {
+    let iri = r"<s>|<http://e/\\u00e9#x>|:a|:a\\-%20b|:";
+    let object = format!(r#"({iri}|_:b|[+-]?01|1\.50|1e3|true|'a\\n'|"""a"b"""|"é"@EN-gb|"1"\^\^:t|\?v)"#);
+    let objects = format!("({iri}|a) {object}( , {object})?");
+    let statement = format!("({iri}|_:b) {objects}( ; {objects})?( ;)?");
+    let statements = format!(r"({statement} \. ){{0,2}}({statement} )?");
+    let block = format!(
+        r"(INSERT|DELETE) DATA \{{ {statements}(GRAPH <g> \{{ {statements}\}} (\. )?)?{statements}\}}"
+    );
+    proptest::string::string_regex(&block).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn data_blocks_mean_what_the_full_grammar_says(block in data_block()) {
+        let text = format!("PREFIX : <http://p/> {block}");
+        let full = SparqlParser::new().with_base_iri(BASE.unwrap()).unwrap().parse_update(&text);
+        assert_eq!(parse_update(&text, BASE).ok(), full.ok());
+    }
+}
