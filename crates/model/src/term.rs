@@ -164,6 +164,14 @@ pub struct TermList {
 }
 
 impl TermList {
+    /// Both lists in one, without spare capacity.
+    pub fn concat(first: &Self, second: &Self) -> Self {
+        let text = [first.text.as_str(), &second.text].concat();
+        assert!(u32::try_from(text.len()).is_ok(), "a term list holds less than 4 GiB");
+        let shifted = second.ends.iter().map(|end| end + first.text.len() as u32);
+        Self { text, ends: first.ends.iter().copied().chain(shifted).collect() }
+    }
+
     #[inline]
     pub fn push(&mut self, term: TermRef<'_>) {
         self.text.push_str(term.0);

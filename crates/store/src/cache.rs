@@ -1,0 +1,175 @@
+//! The node's block cache: verified copies of what is on disk, within [`Pool::Cache`].
+//!
+//! There is no hash table. Whoever knows where a page is on disk also owns a slot for it on a [`Shelf`], so
+//! a hit is an array index and a reference count. Eviction is CLOCK over a queue of the filled slots. A page
+//! is charged until its last reader lets go, whether or not it is still on its shelf.
+
+use std::collections::VecDeque;
+use std::ops::Deref;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+
+use hexad_model::Result;
+use hexad_runtime::{Memory, Pool, Reservation};
+use parking_lot::Mutex;
+
+/// A page's reference counts, its place in the queue, and the allocator's headers.
+const PAGE_OVERHEAD_BYTES: usize = 96;
+/// The queue is not swept for the slots of dropped shelves while it is shorter than this.
+const SWEEP_LEN_MIN: usize = 1024;
+
+/// One for each node, shared by its shards.
+#[derive(Clone)]
+pub struct Cache(Arc<Inner>);
+
+struct Inner {
+    memory: Memory,
+    queue: Mutex<Queue>,
+    misses: AtomicU64,
+}
+
+#[derive(Default)]
+struct Queue {
+    slots: VecDeque<(Weak<dyn Evict>, usize)>,
+    len_after_sweep: usize,
+}
+
+pub(crate) struct Page<T> {
+    value: T,
+    _charge: Option<Reservation>,
+}
+
+impl<T> Page<T> {
+    /// A page that passes the cache by. Its reader has reserved the memory.
+    pub fn uncached(value: T) -> Arc<Self> {
+        Arc::new(Self { value, _charge: None })
+    }
+}
+
+impl<T> Deref for Page<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+struct Slot<T> {
+    page: Mutex<Option<Arc<Page<T>>>>,
+    was_used: AtomicBool,
+}
+
+pub(crate) struct Shelf<T>(Box<[Slot<T>]>);
+
+impl<T> Shelf<T> {
+    pub const SLOT_BYTES: usize = size_of::<Slot<T>>();
+
+    pub fn new(len: usize) -> Arc<Self> {
+        Arc::new(Self((0..len).map(|_| Slot { page: Mutex::new(None), was_used: false.into() }).collect()))
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Option<Arc<Page<T>>> {
+        let slot = &self.0[index];
+        let page = slot.page.lock().clone()?;
+        slot.was_used.store(true, Relaxed);
+        Some(page)
+    }
+}
+
+trait Evict: Send + Sync {
+    /// Empties the slot, unless it was used since the last call.
+    fn try_evict(&self, index: usize) -> bool;
+}
+
+impl<T: Send + Sync> Evict for Shelf<T> {
+    fn try_evict(&self, index: usize) -> bool {
+        let slot = &self.0[index];
+        if slot.was_used.swap(false, Relaxed) {
+            return false;
+        }
+        let page = slot.page.lock().take();
+        drop(page);
+        true
+    }
+}
+
+impl Cache {
+    pub fn new(memory: &Memory) -> Self {
+        Self(Arc::new(Inner { memory: memory.clone(), queue: Mutex::default(), misses: 0.into() }))
+    }
+
+    /// Pages read from disk so far.
+    pub fn misses(&self) -> u64 {
+        self.0.misses.load(Relaxed)
+    }
+
+    /// Counts `bytes` against the pool, and evicts to make room. It never refuses: what cannot be evicted is
+    /// in use, and bounded by the number of readers.
+    pub(crate) fn charge(&self, bytes: usize) -> Reservation {
+        self.make_room(&mut self.0.queue.lock(), bytes)
+    }
+
+    fn make_room(&self, queue: &mut Queue, bytes: usize) -> Reservation {
+        let mut charge = self.0.memory.empty(Pool::Cache);
+        // Two rounds: the first may only clear the marks.
+        for _ in 0..2 * queue.slots.len() {
+            if charge.try_grow(bytes) {
+                return charge;
+            }
+            let Some((shelf, index)) = queue.slots.pop_front() else { break };
+            if shelf.upgrade().is_some_and(|shelf| !shelf.try_evict(index)) {
+                queue.slots.push_back((shelf, index));
+            }
+        }
+        charge.force_grow(bytes);
+        charge
+    }
+
+    /// Fills a slot that was found empty. `read` gives the page and its size on the heap.
+    #[cold]
+    pub(crate) fn load<T: Send + Sync + 'static>(
+        &self,
+        shelf: &Arc<Shelf<T>>,
+        index: usize,
+        read: impl FnOnce() -> Result<(T, usize)>,
+    ) -> Result<Arc<Page<T>>> {
+        self.0.misses.fetch_add(1, Relaxed);
+        let (value, heap_bytes) = read()?;
+        let mut queue = self.0.queue.lock();
+        if let Some(page) = shelf.get(index) {
+            return Ok(page);
+        }
+        let charge = self.make_room(&mut queue, heap_bytes + size_of::<Page<T>>() + PAGE_OVERHEAD_BYTES);
+        let page = Arc::new(Page { value, _charge: Some(charge) });
+        *shelf.0[index].page.lock() = Some(page.clone());
+        queue.slots.push_back((Arc::downgrade(shelf) as Weak<dyn Evict>, index));
+        if queue.slots.len() > SWEEP_LEN_MIN.max(2 * queue.len_after_sweep) {
+            queue.slots.retain(|(shelf, _)| shelf.strong_count() > 0);
+            queue.len_after_sweep = queue.slots.len();
+        }
+        Ok(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stays_within_its_pool_and_keeps_what_is_used() {
+        let memory = Memory::new(8 << 20);
+        let cache = Cache::new(&memory);
+        let shelf = Shelf::new(10_000);
+        for index in 0..10_000 {
+            cache.load(&shelf, index, || Ok((index, 4096))).unwrap();
+            assert!(memory.used(Pool::Cache) <= memory.limit(Pool::Cache));
+            assert!(shelf.get(0).is_some(), "a page in constant use was evicted");
+        }
+        assert!(shelf.get(1).is_none());
+        drop(shelf);
+        assert_eq!(memory.used(Pool::Cache), 0);
+    }
+}

@@ -1,0 +1,307 @@
+//! A column of 64-bit integers, bit-packed, with random access.
+//!
+//! Every value is a code of the same width. There are two ways to read a code:
+//!
+//! ```text
+//! line:      value[i] = base + slope * i + code            (slope 0 is plain frame of reference)
+//! clusters:  value[i] = bases[high bits of code] + low bits of code
+//! ```
+//!
+//! A line suits sorted columns. It also says roughly where a value must be, which shortens a search.
+//! Clusters suit columns that mix IRIs, literals and inline numbers, whose ids are close within a tag and
+//! 2^60 apart between tags. With no low bits they are a dictionary, which suits predicates. The encoder
+//! prices each way and takes the smallest. A constant column takes no bits at all.
+
+use std::ops::Range;
+
+use hexad_model::Result;
+
+use super::{Reader, malformed, put_varint};
+
+/// A wider code could straddle nine bytes. Such columns are stored as whole words.
+const PACKED_BITS_MAX: u32 = 57;
+const SLOPE_FRACTION_BITS: u32 = 16;
+/// Keeps `slope * index` within 64 bits.
+const SLOPED_SPAN_MAX: u64 = 1 << 44;
+const CLUSTERS_MAX: usize = 256;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Column {
+    /// The line's base, or the offset of the clusters' bases.
+    base: u64,
+    slope: u64,
+    codes_offset: u32,
+    bits: u8,
+    /// Less than `bits` exactly when there are clusters.
+    low_bits: u8,
+}
+
+#[inline(always)]
+fn word(bytes: &[u8], offset: usize) -> u64 {
+    bytes.get(offset..offset + 8).and_then(|word| word.try_into().ok()).map_or(0, u64::from_le_bytes)
+}
+
+#[inline(always)]
+fn mask(bits: u8) -> u64 {
+    u64::MAX.checked_shr(64 - u32::from(bits)).unwrap_or(0)
+}
+
+impl Column {
+    /// Reads a column's header and steps over its `len` codes.
+    pub fn decode(reader: &mut Reader<'_>, len: usize) -> Result<Self> {
+        let bits = reader.at_most(64)?;
+        let low_bits = reader.at_most(bits)?;
+        let (base, slope) = if low_bits < bits {
+            let clusters = reader.at_most(CLUSTERS_MAX)?;
+            if bits - low_bits > CLUSTERS_MAX.ilog2() as usize {
+                return Err(malformed());
+            }
+            (reader.skip(clusters * 8)?.into(), 0)
+        } else {
+            (reader.varint()?, reader.varint()?)
+        };
+        let codes_offset = reader.skip((len * bits).div_ceil(8))?;
+        Ok(Self { base, slope, codes_offset, bits: bits as u8, low_bits: low_bits as u8 })
+    }
+
+    #[inline(always)]
+    pub fn constant(&self) -> Option<u64> {
+        (self.bits == 0 && self.slope == 0).then_some(self.base)
+    }
+
+    #[inline(always)]
+    pub fn get(&self, bytes: &[u8], index: usize) -> u64 {
+        let line = self.base.wrapping_add(self.slope.wrapping_mul(index as u64) >> SLOPE_FRACTION_BITS);
+        if self.bits == 0 {
+            return line;
+        }
+        let bit = index * usize::from(self.bits);
+        let code = (word(bytes, self.codes_offset as usize + bit / 8) >> (bit % 8)) & mask(self.bits);
+        if self.low_bits == self.bits {
+            return line.wrapping_add(code);
+        }
+        let base = word(bytes, self.base as usize + (code >> self.low_bits) as usize * 8);
+        base.wrapping_add(code & mask(self.low_bits))
+    }
+
+    /// The part of `range` that can hold the first value at or above `target`, going by the line alone.
+    #[inline(always)]
+    fn window(&self, range: Range<usize>, target: u64) -> Range<usize> {
+        if self.slope == 0 {
+            return range;
+        }
+        // A target far from the line, or a base that wrapped below zero, would overflow the arithmetic.
+        let height = target.saturating_sub(self.base);
+        if height >= 2 * SLOPED_SPAN_MAX || self.base > u64::MAX - SLOPED_SPAN_MAX {
+            return range;
+        }
+        let index_at = |height: u64| ((height << SLOPE_FRACTION_BITS) / self.slope) as usize;
+        let start = index_at(height.saturating_sub(mask(self.bits))).max(range.start).min(range.end);
+        start..(index_at(height) + 1).max(start).min(range.end)
+    }
+
+    /// The first index in `range`, which must be sorted, whose value is at least `target`.
+    #[inline(always)]
+    pub fn lower_bound(&self, bytes: &[u8], range: Range<usize>, target: u64) -> usize {
+        let window = self.window(range, target);
+        let (mut low, mut len) = (window.start, window.len());
+        if len == 0 {
+            return low;
+        }
+        while len > 1 {
+            let half = len / 2;
+            low = std::hint::select_unpredictable(self.get(bytes, low + half) < target, low + half, low);
+            len -= half;
+        }
+        low + usize::from(self.get(bytes, low) < target)
+    }
+}
+
+fn width(span: u64) -> u32 {
+    64 - span.leading_zeros()
+}
+
+#[derive(Clone, Copy)]
+struct Line {
+    base: u64,
+    slope: u64,
+    bits: u32,
+}
+
+impl Line {
+    fn rise(slope: u64, index: usize) -> u64 {
+        (slope * index as u64) >> SLOPE_FRACTION_BITS
+    }
+
+    /// The flat line, or for sorted values the one from the first to the last if that is closer.
+    fn fit(values: &[u64], is_sorted: bool) -> Self {
+        let (min, max) = values.iter().fold((u64::MAX, 0), |(min, max), &v| (min.min(v), max.max(v)));
+        let bits = if width(max - min) > PACKED_BITS_MAX { 64 } else { width(max - min) };
+        let flat = Self { base: min, slope: 0, bits };
+        if !is_sorted || min == max || max - min >= SLOPED_SPAN_MAX {
+            return flat;
+        }
+        let slope = ((max - min) << SLOPE_FRACTION_BITS) / (values.len() as u64 - 1);
+        let (below, above) = values.iter().enumerate().fold((0, 0), |(below, above), (index, value)| {
+            let residual = (value - min) as i64 - Self::rise(slope, index) as i64;
+            (residual.min(below), residual.max(above))
+        });
+        let sloped =
+            Self { base: min.wrapping_add(below as u64), slope, bits: width((above - below) as u64) };
+        if sloped.bits < flat.bits { sloped } else { flat }
+    }
+}
+
+/// Holds the encoder's scratch space.
+#[derive(Default)]
+pub(super) struct ColumnEncoder {
+    sorted: Vec<u64>,
+    bases: Vec<u64>,
+}
+
+impl ColumnEncoder {
+    /// `values` is not empty.
+    pub fn encode(&mut self, values: &[u64], out: &mut Vec<u8>) {
+        let is_sorted = values.is_sorted();
+        let line = Line::fit(values, is_sorted);
+        // Clusters read more slowly, so they must save a bit for each value.
+        let bits_to_beat = values.len() * line.bits.saturating_sub(1) as usize;
+        let worth_trying = line.bits > if line.slope == 0 { 2 } else { 12 };
+        if worth_trying && let Some(low_bits) = self.find_clusters(values, bits_to_beat) {
+            let bits = low_bits + width(self.bases.len() as u64 - 1);
+            out.extend([bits as u8, low_bits as u8]);
+            put_varint(out, self.bases.len() as u64);
+            out.extend(self.bases.iter().flat_map(|base| base.to_le_bytes()));
+            let code = |&value: &u64| {
+                let cluster = self.bases.partition_point(|base| *base <= value) - 1;
+                (cluster as u64) << low_bits | (value - self.bases[cluster])
+            };
+            return pack(values.iter().map(code), bits, out);
+        }
+        out.extend([line.bits as u8; 2]);
+        put_varint(out, line.base);
+        put_varint(out, line.slope);
+        let code = |(index, value): (usize, &u64)| {
+            value.wrapping_sub(line.base).wrapping_sub(Line::rise(line.slope, index))
+        };
+        pack(values.iter().enumerate().map(code), line.bits, out);
+    }
+
+    /// Leaves the best clusters in `self.bases` and returns their low bits, if they beat `bits_to_beat`.
+    fn find_clusters(&mut self, values: &[u64], bits_to_beat: usize) -> Option<u32> {
+        self.sorted.clear();
+        self.sorted.extend_from_slice(values);
+        self.sorted.sort_unstable();
+        self.sorted.dedup();
+        let price = |low_bits: u32, clusters: usize| {
+            let bits = low_bits + width(clusters as u64 - 1);
+            let fits = (2..=CLUSTERS_MAX).contains(&clusters) && bits <= PACKED_BITS_MAX;
+            if fits { values.len() * bits as usize + clusters * 64 } else { usize::MAX }
+        };
+        // Two neighbours are in different aligned clusters when they differ above the low bits, so one
+        // histogram prices every width.
+        let mut differ_at = [0; 65];
+        for pair in self.sorted.windows(2) {
+            differ_at[width(pair[0] ^ pair[1]) as usize] += 1;
+        }
+        let mut clusters = self.sorted.len();
+        let (_, aligned) = (0..=PACKED_BITS_MAX)
+            .map(|low_bits| {
+                clusters -= differ_at[low_bits as usize];
+                (price(low_bits, clusters), low_bits)
+            })
+            .min()?;
+        // Clusters that start at a value instead are never more, and sometimes allow a bit less.
+        let (best, low_bits) = [aligned.saturating_sub(1), aligned]
+            .into_iter()
+            .map(|low_bits| (price(low_bits, self.cover(low_bits)), low_bits))
+            .min()?;
+        self.cover(low_bits);
+        (best < bits_to_beat).then_some(low_bits)
+    }
+
+    /// Covers the values with as few clusters as possible, or gives up past [`CLUSTERS_MAX`].
+    fn cover(&mut self, low_bits: u32) -> usize {
+        self.bases.clear();
+        let mut rest = self.sorted.as_slice();
+        while let Some(&base) = rest.first()
+            && self.bases.len() <= CLUSTERS_MAX
+        {
+            self.bases.push(base);
+            rest = &rest[crate::entry::gallop(rest, |value| (value - base) >> low_bits == 0)..];
+        }
+        self.bases.len()
+    }
+}
+
+fn pack(codes: impl Iterator<Item = u64>, bits: u32, out: &mut Vec<u8>) {
+    if bits == 0 {
+        return;
+    }
+    let (mut pending, mut filled) = (0u128, 0);
+    for code in codes {
+        pending |= u128::from(code) << filled;
+        filled += bits;
+        if filled >= 64 {
+            out.extend((pending as u64).to_le_bytes());
+            pending >>= 64;
+            filled -= 64;
+        }
+    }
+    out.extend(&pending.to_le_bytes()[..filled.div_ceil(8) as usize]);
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn round_trip(values: &[u64]) -> (Column, Vec<u8>) {
+        let mut bytes = Vec::new();
+        ColumnEncoder::default().encode(values, &mut bytes);
+        bytes.extend(crate::codec::PADDING);
+        (Column::decode(&mut Reader { bytes: &bytes, offset: 0 }, values.len()).unwrap(), bytes)
+    }
+
+    /// Up to six clusters of one width, anywhere, including both ends of the range.
+    fn columns() -> impl Strategy<Value = Vec<u64>> {
+        let base = prop_oneof![Just(0), Just(u64::MAX - 40), Just((1 << 63) - 9), any::<u64>()];
+        let codes = prop::collection::vec(any::<(usize, u64)>(), 1..300);
+        (prop::collection::vec(base, 1..6), 0..=64u8, codes).prop_map(|(bases, bits, codes)| {
+            codes.iter().map(|(at, code)| bases[at % bases.len()].saturating_add(code & mask(bits))).collect()
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
+        #[test]
+        fn values_read_back(values in columns()) {
+            let (column, bytes) = round_trip(&values);
+            prop_assert_eq!((0..values.len()).map(|i| column.get(&bytes, i)).collect::<Vec<_>>(), values);
+        }
+
+        #[test]
+        fn search_agrees_with_a_slice(mut values in columns(), cut in any::<(usize, usize)>()) {
+            values.sort_unstable();
+            let (column, bytes) = round_trip(&values);
+            let start = cut.0 % values.len();
+            let end = values.len() - cut.1 % (values.len() - start + 1);
+            let near = values.iter().flat_map(|v| [v.wrapping_sub(1), *v, v.wrapping_add(1)]);
+            for target in near.chain([0, u64::MAX]) {
+                let expected = start + values[start..end].partition_point(|value| *value < target);
+                prop_assert_eq!(column.lower_bound(&bytes, start..end, target), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn each_shape_takes_the_bits_that_it_needs() {
+        let bits = |value: fn(u64) -> u64| round_trip(&(0..1000).map(value).collect::<Vec<_>>()).0.bits;
+        assert_eq!(bits(|_| 7 << 60), 0);
+        assert_eq!(bits(|i| (1 << 60) + 5 * i), 0);
+        assert_eq!(bits(|i| (i % 4) << 60 | (i * 7919 % 1024)), 12);
+        assert_eq!(bits(|i| (i % 8).wrapping_mul(0x9E37_79B9_7F4A_7C15)), 3);
+    }
+}

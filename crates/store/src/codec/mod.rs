@@ -1,0 +1,98 @@
+//! How blocks are laid out in bytes. Pure functions: no files, no cache.
+//!
+//! A block is never decompressed. It is searched and read in place, so the cache holds it at its size on
+//! disk, and a seek touches a few cache lines of it.
+//!
+//! Checksums are what keep damaged bytes out (see [`crate::file`]). Decoders still take nothing on trust:
+//! whatever the bytes, they return an error or nonsense, and never panic or loop.
+
+mod column;
+mod index_block;
+mod term_block;
+
+use hexad_model::{Error, Result};
+
+pub(crate) use index_block::{BLOCK_ENTRIES_MAX, Found, IndexBlock, IndexEncoder, Place};
+pub(crate) use term_block::{TermBlock, TermEncoder};
+
+/// A kind of block that a table can hold.
+pub(crate) trait Block: Sized + Send + Sync + 'static {
+    /// What the blocks of one chapter have in common.
+    type Shared: Send + Sync + 'static;
+
+    fn decode(bytes: Vec<u8>) -> Result<Self>;
+    fn decode_shared(bytes: &[u8]) -> Result<Self::Shared>;
+}
+
+/// Ends every block, so that any field can be read with one eight-byte load.
+const PADDING: [u8; 7] = [0; 7];
+
+fn malformed() -> Error {
+    Error::Corrupt("a block is malformed".into())
+}
+
+fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Walks through a block's header.
+struct Reader<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+}
+
+impl Reader<'_> {
+    fn varint(&mut self) -> Result<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = *self.bytes.get(self.offset).ok_or_else(malformed)?;
+            self.offset += 1;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(malformed())
+    }
+
+    fn at_most(&mut self, max: usize) -> Result<usize> {
+        let value = self.varint()?;
+        if value > max as u64 { Err(malformed()) } else { Ok(value as usize) }
+    }
+
+    /// Steps over `len` bytes, and returns where they start.
+    fn skip(&mut self, len: usize) -> Result<u32> {
+        let start = self.offset;
+        self.offset = start.checked_add(len).filter(|end| *end <= self.bytes.len()).ok_or_else(malformed)?;
+        u32::try_from(start).map_err(|_| malformed())
+    }
+}
+
+/// Decodes arbitrary bytes as each kind of block, and reads all of it. This is the fuzzer's way in.
+#[doc(hidden)]
+pub fn exercise_decoders(bytes: &[u8]) {
+    if let Ok(block) = IndexBlock::decode(bytes.to_vec()) {
+        let mut entries = Vec::new();
+        block.read(0, &[0; 3], 0..block.len(), &Place::default(), None, &mut entries);
+        for prefix_len in 0..=3 {
+            let mut place = Place::default();
+            for entry in entries.iter().step_by(entries.len() / 8 + 1) {
+                block.rank(&entry.key());
+                if let Found::Range(range) = block.find(prefix_len, &entry.key(), &mut place) {
+                    block.read(prefix_len, &entry.key(), range, &place, None, &mut Vec::new());
+                }
+            }
+        }
+    }
+    if let (Ok(block), Ok(symbols)) = (TermBlock::decode(bytes.to_vec()), TermBlock::decode_shared(bytes)) {
+        let mut text = Vec::new();
+        for index in 0..block.len() {
+            block.position(block.key(index));
+            block.read(index, &symbols, &mut text).ok();
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A few hundred terms, each readable without touching the others.
+//!
+//! What all of a block's terms start with is stored once. The rest is compressed with FSST (Boncz, Neumann
+//! and Leis, 2020): each byte of output stands for up to eight bytes of text, from a table of 255 symbols
+//! that a chapter's blocks share.
+
+use fsst::{Compressor, ESCAPE_CODE};
+use hexad_model::Result;
+
+use super::column::{Column, ColumnEncoder};
+use super::{Block, PADDING, Reader, malformed, put_varint};
+
+const BLOCK_TERMS_MAX: usize = 256;
+/// Before compression. A block is cut once it has this much, so one long term makes a long block.
+const BLOCK_TEXT_BYTES: usize = 8 << 10;
+/// A shorter block is not cut at a gap in the keys.
+const BLOCK_TERMS_MIN: usize = 48;
+
+pub(crate) struct TermBlock {
+    bytes: Box<[u8]>,
+    count: u32,
+    prefix_offset: u32,
+    text_offset: u32,
+    keys: Column,
+    starts: Column,
+}
+
+pub(crate) struct Symbols {
+    texts: [[u8; 8]; 256],
+    lens: [u8; 256],
+}
+
+impl Block for TermBlock {
+    type Shared = Symbols;
+
+    fn decode(bytes: Vec<u8>) -> Result<Self> {
+        let reader = &mut Reader { bytes: &bytes, offset: 0 };
+        let count = reader.at_most(BLOCK_TERMS_MAX)?;
+        let prefix_len = reader.at_most(bytes.len())?;
+        Ok(Self {
+            count: count as u32,
+            keys: Column::decode(reader, count)?,
+            starts: Column::decode(reader, count + 1)?,
+            prefix_offset: reader.skip(prefix_len)?,
+            text_offset: reader.skip(0)?,
+            bytes: bytes.into(),
+        })
+    }
+
+    fn decode_shared(bytes: &[u8]) -> Result<Symbols> {
+        let mut symbols = Symbols { texts: [[0; 8]; 256], lens: [0; 256] };
+        for (code, [len, text @ ..]) in bytes.as_chunks::<9>().0.iter().take(255).enumerate() {
+            (symbols.lens[code], symbols.texts[code]) = ((*len).min(8), *text);
+        }
+        Ok(symbols)
+    }
+}
+
+impl TermBlock {
+    pub fn len(&self) -> usize {
+        self.count as usize
+    }
+
+    #[inline]
+    pub fn key(&self, index: usize) -> u64 {
+        self.keys.get(&self.bytes, index)
+    }
+
+    #[inline]
+    pub fn position(&self, key: u64) -> Option<usize> {
+        let index = self.keys.lower_bound(&self.bytes, 0..self.len(), key);
+        (index < self.len() && self.key(index) == key).then_some(index)
+    }
+
+    /// Decodes a term into `scratch`, which only ever grows.
+    #[inline]
+    pub fn read<'a>(&self, index: usize, symbols: &Symbols, scratch: &'a mut Vec<u8>) -> Result<&'a str> {
+        let prefix = &self.bytes[self.prefix_offset as usize..self.text_offset as usize];
+        let [start, end] = [index, index + 1].map(|index| self.starts.get(&self.bytes, index) as usize);
+        let codes = self.bytes[self.text_offset as usize..].get(start..end).ok_or_else(malformed)?;
+        let capacity = prefix.len() + 8 * codes.len();
+        if scratch.len() < capacity {
+            scratch.resize(capacity, 0);
+        }
+        let text = scratch.as_mut_slice();
+        text[..prefix.len()].copy_from_slice(prefix);
+        let mut len = prefix.len();
+        let mut codes = codes.iter();
+        while let Some(&code) = codes.next() {
+            if code == ESCAPE_CODE {
+                text[len] = *codes.next().ok_or_else(malformed)?;
+                len += 1;
+            } else {
+                text[len..len + 8].copy_from_slice(&symbols.texts[usize::from(code)]);
+                len += usize::from(symbols.lens[usize::from(code)]);
+            }
+        }
+        std::str::from_utf8(&text[..len]).map_err(|_| malformed())
+    }
+}
+
+/// Collects the terms of one chapter, since its symbols must be chosen before any block is written.
+#[derive(Default)]
+pub(crate) struct TermEncoder {
+    keys: Vec<u64>,
+    text: Vec<u8>,
+    ends: Vec<usize>,
+    /// The index of each block's first term.
+    block_starts: Vec<usize>,
+}
+
+impl TermEncoder {
+    pub fn block_count(&self) -> usize {
+        self.block_starts.len()
+    }
+
+    pub fn text_bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    fn start(&self, term: usize) -> usize {
+        term.checked_sub(1).map_or(0, |previous| self.ends[previous])
+    }
+
+    fn term(&self, term: usize) -> &[u8] {
+        &self.text[self.start(term)..self.ends[term]]
+    }
+
+    /// Whether a term with this key would start a block. Blocks end at gaps, because consecutive keys take
+    /// no space and need no search.
+    pub fn starts_block(&self, key: u64) -> bool {
+        let Some(&first) = self.block_starts.last() else { return true };
+        let terms = self.keys.len() - first;
+        terms == BLOCK_TERMS_MAX
+            || self.text.len() - self.start(first) >= BLOCK_TEXT_BYTES
+            || (terms >= BLOCK_TERMS_MIN
+                && self.keys[first] + terms as u64 - 1 == self.keys[first + terms - 1]
+                && key != self.keys[first] + terms as u64)
+    }
+
+    pub fn push(&mut self, key: u64, term: &str) {
+        if self.starts_block(key) {
+            self.block_starts.push(self.keys.len());
+        }
+        self.keys.push(key);
+        self.text.extend(term.as_bytes());
+        self.ends.push(self.text.len());
+    }
+
+    /// Hands each block to `write` with its last key and its number of terms. Returns the chapter's symbols.
+    pub fn finish(self, mut write: impl FnMut(&[u8], u64, usize) -> Result<()>) -> Result<Vec<u8>> {
+        let block_ends = self.block_starts.iter().skip(1).copied().chain([self.keys.len()]);
+        let mut blocks = Vec::new();
+        let mut suffixes = Vec::with_capacity(self.keys.len());
+        for (&start, end) in self.block_starts.iter().zip(block_ends) {
+            let shared =
+                |prefix: &[u8], term| prefix.iter().zip(self.term(term)).take_while(|(a, b)| a == b).count();
+            let prefix =
+                (start + 1..end).fold(self.term(start), |prefix, term| &prefix[..shared(prefix, term)]);
+            suffixes.extend((start..end).map(|term| &self.term(term)[prefix.len()..]));
+            blocks.push((start..end, prefix));
+        }
+        let compressor = Compressor::train(&suffixes);
+        let (mut encoder, mut bytes, mut codes) = (ColumnEncoder::default(), Vec::new(), Vec::new());
+        for (terms, prefix) in blocks {
+            let mut starts = vec![0];
+            for suffix in &suffixes[terms.clone()] {
+                codes.extend(compressor.compress(suffix));
+                starts.push(codes.len() as u64);
+            }
+            bytes.clear();
+            put_varint(&mut bytes, terms.len() as u64);
+            put_varint(&mut bytes, prefix.len() as u64);
+            encoder.encode(&self.keys[terms.clone()], &mut bytes);
+            encoder.encode(&starts, &mut bytes);
+            bytes.extend(prefix);
+            bytes.append(&mut codes);
+            bytes.extend(PADDING);
+            write(&bytes, self.keys[terms.end - 1], terms.len())?;
+        }
+        let symbols = compressor.symbol_lengths().iter().zip(compressor.symbol_table());
+        Ok(symbols.flat_map(|(len, text)| [*len].into_iter().chain(text.to_u64().to_le_bytes())).collect())
+    }
+}

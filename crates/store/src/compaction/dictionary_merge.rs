@@ -1,0 +1,113 @@
+//! Merging dictionary runs: first the terms, then the hashes. Terms are never removed.
+
+use std::sync::Arc;
+
+use hexad_model::{Result, ShardId};
+
+use super::index_merge::EntryReader;
+use crate::codec::TermBlock;
+use crate::entry::Key;
+use crate::file::{Cursor, DictionaryWriter, Sink, bucket_of_hash_key, bucket_of_term_key};
+use crate::run::DictionaryRun;
+
+struct Input {
+    run: Arc<DictionaryRun>,
+    terms: Cursor<TermBlock>,
+    /// The position of the next term in its block, and its key.
+    index: usize,
+    key: Option<u64>,
+    hashes: EntryReader,
+}
+
+impl Input {
+    fn move_to(&mut self, index: usize) -> Result<()> {
+        self.index = index;
+        if self.terms.block().is_none_or(|block| index >= block.len()) {
+            self.terms.advance(&self.run.terms)?;
+            self.index = 0;
+        }
+        self.key = self.terms.block().map(|block| block.key(self.index));
+        Ok(())
+    }
+}
+
+pub(crate) struct DictionaryMerge {
+    /// Oldest first.
+    inputs: Vec<Input>,
+    /// Terms of other buckets are left out, which is how a shard's dictionary is split.
+    shard: ShardId,
+    writer: DictionaryWriter<Sink>,
+    scratch: Vec<u8>,
+    same_hash: Vec<Key>,
+}
+
+impl DictionaryMerge {
+    pub fn new(runs: &[Arc<DictionaryRun>], shard: ShardId, sink: Sink) -> Result<Self> {
+        let open = |run: &Arc<DictionaryRun>| {
+            let mut input = Input {
+                run: run.clone(),
+                terms: Cursor::uncached(),
+                index: 0,
+                key: None,
+                hashes: EntryReader::new(),
+            };
+            input.move_to(0).map(|()| input)
+        };
+        let inputs = runs.iter().map(open).collect::<Result<_>>()?;
+        Ok(Self {
+            inputs,
+            shard,
+            writer: DictionaryWriter::new(sink),
+            scratch: Vec::new(),
+            same_hash: Vec::new(),
+        })
+    }
+
+    /// True when done.
+    pub fn step(&mut self, terms: usize) -> Result<bool> {
+        for _ in 0..terms {
+            if !self.merge_term()? && !self.merge_hash()? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn merge_term(&mut self) -> Result<bool> {
+        let Some(key) = self.inputs.iter().filter_map(|input| input.key).min() else { return Ok(false) };
+        let mut is_wanted = self.shard.contains(bucket_of_term_key(key));
+        for input in self.inputs.iter_mut().filter(|input| input.key == Some(key)) {
+            if std::mem::take(&mut is_wanted)
+                && let Some((block, symbols)) = input.terms.block_and_shared()
+            {
+                self.writer.push_term(key, block.read(input.index, symbols, &mut self.scratch)?)?;
+            }
+            input.move_to(input.index + 1)?;
+        }
+        Ok(true)
+    }
+
+    /// Entries with equal hashes keep their order of age.
+    fn merge_hash(&mut self) -> Result<bool> {
+        let mut least: Option<(Key, usize)> = None;
+        for (index, input) in self.inputs.iter_mut().enumerate() {
+            if let Some(head) = input.hashes.peek(&input.run.hashes, Some(0))?.first()
+                && least.is_none_or(|(entry, _)| head.columns[0] < entry[0])
+            {
+                least = Some((head.key(), index));
+            }
+        }
+        let Some((entry, index)) = least else { return Ok(false) };
+        self.inputs[index].hashes.taken += 1;
+        self.same_hash.retain(|earlier| earlier[0] == entry[0]);
+        if self.shard.contains(bucket_of_hash_key(entry[0])) && !self.same_hash.contains(&entry) {
+            self.same_hash.push(entry);
+            self.writer.push_hash(entry)?;
+        }
+        Ok(true)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.writer.finish()?.finish()
+    }
+}

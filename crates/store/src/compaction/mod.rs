@@ -1,0 +1,161 @@
+//! Merging neighbouring runs, so that a scan has few to consult and dead entries go.
+//!
+//! Each list of runs is kept geometric: a run is merged with those after it once they amount to a third of
+//! it. So a list of n bytes has at most log4(n / flush) runs. A merge advances in short steps, and smaller
+//! merges go ahead of larger ones, so that rewriting a huge run never lets young ones pile up.
+
+mod dictionary_merge;
+mod index_merge;
+
+use std::ops::Range;
+
+use hexad_model::{Commit, GraphTarget, Order, Result};
+use hexad_runtime::Reservation;
+
+pub(crate) use dictionary_merge::DictionaryMerge;
+pub(crate) use index_merge::{IndexMerge, merge_into};
+
+use crate::clears::Clears;
+use crate::file::Sink;
+use crate::run::{IndexRun, RunFile};
+use crate::store::{Layers, ShardStore};
+
+const SIZE_RATIO: u64 = 3;
+/// A merge holds a block and a chapter of each input.
+const MERGE_WIDTH_MAX: usize = 16;
+/// Covers the inputs' blocks, a chapter of terms, the compressor's tables and the output buffer.
+pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
+/// A step takes some milliseconds.
+const STEP_ENTRIES: usize = 256 << 10;
+/// A run is rewritten on its own once one in this many of its entries is dead.
+const DEAD_SHARE: u64 = 4;
+
+/// Neighbours in one list that should be merged.
+pub(crate) struct Plan {
+    /// `None` is the dictionary.
+    order: Option<Order>,
+    range: Range<usize>,
+    inputs: Vec<u64>,
+    bytes: u64,
+}
+
+enum Merge {
+    Index(Box<IndexMerge>),
+    Dictionary(Box<DictionaryMerge>),
+}
+
+pub(crate) struct Job {
+    pub inputs: Vec<u64>,
+    bytes: u64,
+    output: u64,
+    horizon: Commit,
+    merge: Merge,
+    _charge: Reservation,
+}
+
+/// The smallest merge that is due among the runs that are not `busy`.
+pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Plan> {
+    let in_list = |order: Option<Order>, files: Vec<&RunFile>, is_dead: &dyn Fn(usize) -> bool| {
+        let free = files.iter().rposition(|file| busy.contains(&file.name.number)).map_or(0, |last| last + 1);
+        let range = geometric_tail(&files, free).or_else(|| {
+            // Tombstones are worth nothing once they have met everything older.
+            (free..files.len()).find(|index| is_dead(*index)).map(|index| index..index + 1)
+        })?;
+        let inputs = files[range.clone()].iter().map(|file| file.name.number).collect();
+        Some(Plan { order, bytes: files[range.clone()].iter().map(|file| file.bytes).sum(), range, inputs })
+    };
+    let indexes = Order::ALL.into_iter().filter_map(|order| {
+        let runs = layers.runs.index(order);
+        let is_dead = |index: usize| is_mostly_dead(&runs[index], index == 0, &layers.clears, horizon);
+        in_list(Some(order), runs.iter().map(|run| &run.file).collect(), &is_dead)
+    });
+    let dictionaries = layers.runs.dictionaries.iter().map(|run| &run.file).collect();
+    indexes.chain(in_list(None, dictionaries, &|_| false)).min_by_key(|plan| plan.bytes)
+}
+
+/// From the oldest run at or after `first` that the runs after it have caught up with.
+fn geometric_tail(files: &[&RunFile], first: usize) -> Option<Range<usize>> {
+    let bytes_after = |index: usize| files[index + 1..].iter().map(|file| file.bytes).sum::<u64>();
+    let start = (first..files.len()).find(|&index| files[index].bytes <= SIZE_RATIO * bytes_after(index))?;
+    Some(start.max(files.len().saturating_sub(MERGE_WIDTH_MAX))..files.len())
+}
+
+fn is_mostly_dead(
+    run: &IndexRun,
+    is_oldest: bool,
+    clears: &[(Commit, GraphTarget)],
+    horizon: Commit,
+) -> bool {
+    let summary = &run.summary;
+    let tombstones = if is_oldest && summary.last_commit <= horizon { summary.tombstones } else { 0 };
+    let cleared =
+        clears.iter().filter(|(commit, target)| *commit <= horizon && run.is_touched_by(*commit, *target));
+    let cleared = cleared.map(|(_, target)| match (summary.entries_in(*target), target) {
+        (Some(entries), _) => entries,
+        (None, GraphTarget::One(_)) => 0,
+        (None, _) => summary.entries,
+    });
+    (tombstones + cleared.sum::<u64>()) * DEAD_SHARE >= summary.entries
+}
+
+impl ShardStore {
+    pub fn needs_compaction(&self) -> bool {
+        let Some(jobs) = self.jobs.try_lock() else { return true };
+        let (layers, horizon) = self.layers_and_horizon();
+        !jobs.is_empty() || plan(&layers, horizon, &[]).is_some()
+    }
+
+    /// Does some milliseconds of the most urgent merge. False if there was nothing to do. An error abandons
+    /// that merge and loses nothing.
+    pub fn compact_step(&self) -> Result<bool> {
+        let mut jobs = self.jobs.lock();
+        let (layers, horizon) = self.layers_and_horizon();
+        let busy: Vec<u64> = jobs.iter().flat_map(|job| job.inputs.iter().copied()).collect();
+        // Only a much smaller merge interrupts one, which bounds how many are under way.
+        if let Some(plan) = plan(&layers, horizon, &busy)
+            && jobs.last().is_none_or(|job| plan.bytes < job.bytes / 8)
+        {
+            jobs.push(self.start_job(plan, &layers, horizon)?);
+        }
+        drop(layers);
+        let Some(mut job) = jobs.pop() else { return Ok(false) };
+        let is_done = match &mut job.merge {
+            Merge::Index(merge) => merge.step(STEP_ENTRIES)?,
+            Merge::Dictionary(merge) => merge.step(STEP_ENTRIES / 8)?,
+        };
+        if !is_done {
+            jobs.push(job);
+            return Ok(true);
+        }
+        match job.merge {
+            Merge::Index(merge) => merge.finish()?,
+            Merge::Dictionary(merge) => merge.finish()?,
+        }
+        self.publish_merge(&job.inputs, job.output, job.horizon)?;
+        Ok(true)
+    }
+
+    fn start_job(&self, plan: Plan, layers: &Layers, horizon: Commit) -> Result<Job> {
+        self.check_room_to_merge(plan.bytes)?;
+        let (output, sink): (u64, Sink) = self.create_run()?;
+        let merge = match plan.order {
+            Some(order) => {
+                let runs = &layers.runs.index(order)[plan.range.clone()];
+                let clears = Clears::up_to(&layers.clears, horizon);
+                Merge::Index(Box::new(IndexMerge::new(runs, plan.range.start == 0, horizon, clears, sink)))
+            }
+            None => {
+                let runs = &layers.runs.dictionaries[plan.range];
+                Merge::Dictionary(Box::new(DictionaryMerge::new(runs, self.shard(), sink)?))
+            }
+        };
+        Ok(Job {
+            inputs: plan.inputs,
+            bytes: plan.bytes,
+            output,
+            horizon,
+            merge,
+            _charge: self.charge_merge(),
+        })
+    }
+}

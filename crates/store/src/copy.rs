@@ -1,0 +1,96 @@
+//! Making other replicas from this one: a checkpoint for a peer to copy, or the half of a split.
+
+use std::sync::Arc;
+
+use hexad_model::{Commit, Error, Id, Order, Quad, Result, ShardId, Side};
+
+use crate::compaction::DictionaryMerge;
+use crate::file::{RunWriter, Sink, seal};
+use crate::manifest::{MANIFEST_FILE, Manifest};
+use crate::run::{Run, Runs, run_name};
+use crate::{Matches, ShardStore};
+
+/// The durable state of a store at one moment. Its files stay readable whatever compaction does. Copy them
+/// into a folder, the manifest last, and [`ShardStore::open`] opens it.
+pub struct Checkpoint {
+    commit: Commit,
+    manifest: Vec<u8>,
+    runs: Arc<Runs>,
+}
+
+impl Checkpoint {
+    pub fn commit(&self) -> Commit {
+        self.commit
+    }
+
+    /// Names and lengths. [`MANIFEST_FILE`] is the last.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let runs = self.runs.iter().map(|run| (run_name(run.number()), run.file().bytes));
+        runs.chain([(MANIFEST_FILE.to_owned(), self.manifest.len() as u64)]).collect()
+    }
+
+    /// Up to `len` bytes, fewer at the end of the file. They are not checked here: the receiver scrubs its copy.
+    pub fn read_at(&self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        if name == MANIFEST_FILE {
+            return Ok(self.manifest.iter().skip(offset as usize).take(len).copied().collect());
+        }
+        let run = self.runs.iter().find(|run| run_name(run.number()) == name);
+        let run = run.ok_or_else(|| Error::Invalid(format!("the checkpoint has no file {name}")))?;
+        let mut bytes = vec![0; run.file().bytes.saturating_sub(offset).min(len as u64) as usize];
+        run.file().file.read_at(offset, &mut bytes)?;
+        Ok(bytes)
+    }
+}
+
+impl ShardStore {
+    pub fn checkpoint(&self) -> Checkpoint {
+        let on_disk = self.on_disk.lock();
+        Checkpoint {
+            commit: on_disk.manifest.durable,
+            manifest: seal(&on_disk.manifest),
+            runs: on_disk.runs.clone(),
+        }
+    }
+
+    /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at
+    /// `at` that `keep` accepts, the terms of its buckets, and no history. This store goes on working.
+    pub fn derive(
+        &self,
+        dir: &str,
+        child: ShardId,
+        at: Commit,
+        keep: impl Fn(Side, Quad) -> bool,
+    ) -> Result<()> {
+        let snapshot = self.snapshot(at)?;
+        if self.durable() < at {
+            self.flush()?;
+        }
+        self.disk.remove_dir(dir)?;
+        self.disk.create_dir(dir)?;
+        let _charge = self.charge_merge();
+        let create = |number| Sink::create(&self.disk, &format!("{dir}/{}", run_name(number)));
+        let mut matches = Matches::default();
+        for (number, order) in (0..).zip(Order::ALL) {
+            let mut writer = RunWriter::new(create(number)?, order);
+            let mut scan = snapshot.scan(order, 0, vec![[Id(0); 3]]);
+            while scan.next(&mut matches, 4096)? {
+                let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
+                rows.filter(|row| keep(order.side(), order.quad(*row)))
+                    .try_for_each(|row| writer.push(row))?;
+            }
+            writer.finish()?.finish()?;
+        }
+        let dictionary = Order::ALL.len() as u64;
+        let mut merge = DictionaryMerge::new(&self.layers().runs.dictionaries, child, create(dictionary)?)?;
+        merge.step(usize::MAX)?;
+        merge.finish()?;
+
+        let mut manifest =
+            Manifest { durable: at, horizon: at, next_run_number: dictionary + 1, ..Manifest::empty(child) };
+        for number in 0..=dictionary {
+            let run = Run::open(&self.disk, dir, number, at, &self.cache)?;
+            manifest.runs.extend((!run.is_empty()).then_some(run.file().name));
+        }
+        manifest.write(&self.disk, dir)
+    }
+}

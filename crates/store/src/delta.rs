@@ -1,0 +1,147 @@
+//! Recent commits, in memory, as plain sorted arrays.
+//!
+//! A delta never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
+//! are merged, which keeps their number logarithmic.
+
+use hexad_model::{Commit, Id, ShardChanges, Side, TermList, TermRef};
+use hexad_runtime::{Memory, Pool, Reservation};
+
+use crate::entry::Entry;
+use crate::file::{hash_key, term_key};
+
+pub(crate) struct Delta {
+    pub first_commit: Commit,
+    pub indexes: [Vec<Entry>; 6],
+    pub terms: DeltaTerms,
+    charge: Reservation,
+}
+
+#[derive(Default)]
+pub(crate) struct DeltaTerms {
+    /// In the order of their arrival, which is the order of `ids`.
+    terms: TermList,
+    ids: Vec<Id>,
+    /// Term keys and hash keys, sorted, each with a position in `ids`.
+    by_id: Vec<(u64, u32)>,
+    by_hash: Vec<(u64, u32)>,
+}
+
+impl Delta {
+    /// About what [`Delta::new`] will take.
+    pub fn bytes_for(changes: &ShardChanges) -> usize {
+        (changes.deletes.len() + changes.inserts.len()) * 3 * size_of::<Entry>()
+            + changes.terms.size_bytes()
+            + changes.term_ids.len() * (size_of::<Id>() + 2 * size_of::<(u64, u32)>())
+            + size_of::<Self>()
+    }
+
+    /// `charge` covers [`Delta::bytes_for`].
+    pub fn new(commit: Commit, changes: &ShardChanges, charge: Reservation) -> Self {
+        let mut indexes: [Vec<Entry>; 6] = Default::default();
+        for side in Side::BOTH {
+            let changed = || {
+                let deletes = changes.deletes.iter().map(|change| (change, false));
+                let inserts = changes.inserts.iter().map(|change| (change, true));
+                deletes.chain(inserts).filter(|((of, _), _)| *of == side)
+            };
+            let count = changed().count();
+            for order in side.orders() {
+                let entries = &mut indexes[order as usize];
+                entries.reserve_exact(count);
+                entries.extend(changed().map(|(&(_, quad), is_insert)| {
+                    Entry::new(order.key(quad).map(|id| id.0), commit, is_insert)
+                }));
+                entries.sort_unstable_by(Entry::order);
+                entries.dedup_by_key(|entry| entry.columns);
+            }
+        }
+        Self {
+            first_commit: commit,
+            indexes,
+            terms: DeltaTerms::new(&changes.term_ids, &changes.terms),
+            charge,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.charge.bytes()
+    }
+
+    /// `None` if there is no memory for the copy.
+    pub fn merge(older: &Self, newer: &Self, memory: &Memory) -> Option<Self> {
+        let charge =
+            memory.try_reserve(Pool::Delta, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
+        let is_before = |a: &Entry, b: &Entry| a.columns < b.columns;
+        Some(Self {
+            first_commit: older.first_commit,
+            indexes: std::array::from_fn(|order| {
+                merge(&older.indexes[order], &newer.indexes[order], is_before)
+            }),
+            terms: DeltaTerms::merge(&older.terms, &newer.terms),
+            charge,
+        })
+    }
+}
+
+/// Merges two sorted slices. An item of `older` goes first only if `is_before` says so.
+fn merge<T: Copy>(mut older: &[T], newer: &[T], is_before: impl Fn(&T, &T) -> bool) -> Vec<T> {
+    let mut merged = Vec::with_capacity(older.len() + newer.len());
+    for item in newer {
+        while let Some((first, rest)) = older.split_first()
+            && is_before(first, item)
+        {
+            merged.push(*first);
+            older = rest;
+        }
+        merged.push(*item);
+    }
+    merged.extend_from_slice(older);
+    merged
+}
+
+impl DeltaTerms {
+    fn new(ids: &[Id], terms: &TermList) -> Self {
+        let mut by_id: Vec<_> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
+        let mut by_hash: Vec<_> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
+        by_id.sort_unstable();
+        by_hash.sort_unstable();
+        Self { terms: terms.clone(), ids: ids.to_vec(), by_id, by_hash }
+    }
+
+    fn merge(older: &Self, newer: &Self) -> Self {
+        let index = |older_index: &[(u64, u32)], newer_index: &[(u64, u32)]| {
+            let shift = older.ids.len() as u32;
+            let shifted: Vec<_> =
+                newer_index.iter().map(|&(key, position)| (key, position + shift)).collect();
+            merge(older_index, &shifted, |a, b| a < b)
+        };
+        Self {
+            terms: TermList::concat(&older.terms, &newer.terms),
+            ids: [older.ids.as_slice(), &newer.ids].concat(),
+            by_id: index(&older.by_id, &newer.by_id),
+            by_hash: index(&older.by_hash, &newer.by_hash),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Id, TermRef<'_>)> {
+        self.by_id
+            .iter()
+            .map(|&(_, position)| (self.ids[position as usize], self.terms.get(position as usize)))
+    }
+
+    pub fn term(&self, term_key: u64) -> Option<TermRef<'_>> {
+        let index = self.by_id.binary_search_by_key(&term_key, |(key, _)| *key).ok()?;
+        Some(self.terms.get(self.by_id[index].1 as usize))
+    }
+
+    pub fn id(&self, hash_key: u64, term: TermRef<'_>) -> Option<Id> {
+        let start = self.by_hash.partition_point(|(key, _)| *key < hash_key);
+        let mut candidates = self.by_hash[start..].iter().take_while(|(key, _)| *key == hash_key);
+        let (_, position) = candidates.find(|(_, position)| self.terms.get(*position as usize) == term)?;
+        Some(self.ids[*position as usize])
+    }
+}

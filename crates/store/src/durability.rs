@@ -1,0 +1,194 @@
+//! Everything that changes a store's folder: flushes, adopted bulk loads, and finished merges.
+//!
+//! Each writes and syncs new runs, then replaces the manifest, and only then tells readers and removes what
+//! is no longer listed. A failure at any point leaves the store as it was.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hexad_model::{Commit, Error, Order, Result};
+use hexad_runtime::{Pool, Reservation};
+
+use crate::compaction::{MERGE_MEMORY_BYTES, merge_into};
+use crate::delta::Delta;
+use crate::entry::Entry;
+use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
+use crate::manifest::Manifest;
+use crate::run::{Run, Runs, run_name};
+use crate::store::ShardStore;
+
+/// What the folder holds.
+pub(crate) struct Durable {
+    pub manifest: Manifest,
+    pub runs: Arc<Runs>,
+    /// Runs of manifests whose writing failed, and which a crash might yet bring back.
+    pub maybe_listed: Vec<u64>,
+}
+
+/// One replacement of the manifest.
+struct Change {
+    durable: Commit,
+    horizon: Commit,
+    /// The runs that the only new run replaces; otherwise new runs go to the ends of their lists.
+    replaced: Vec<u64>,
+    added: Vec<u64>,
+    adopted_at: Commit,
+}
+
+impl ShardStore {
+    fn run_path(&self, number: u64) -> String {
+        format!("{}/{}", self.dir, run_name(number))
+    }
+
+    pub(crate) fn create_run(&self) -> Result<(u64, Sink)> {
+        let number = self.next_run_number.fetch_add(1, Relaxed);
+        Ok((number, Sink::create(&self.disk, &self.run_path(number))?))
+    }
+
+    fn remove_runs(&self, numbers: &[u64]) {
+        for number in numbers {
+            if let Err(error) = self.disk.remove(self.run_path(*number)) {
+                tracing::warn!(%error, "an unused run stays on disk until the shard is next opened");
+            }
+        }
+    }
+
+    /// Flushes and merges cannot wait for memory, because they are what frees it. There are few at a time.
+    pub(crate) fn charge_merge(&self) -> Reservation {
+        let mut charge = self.memory.empty(Pool::Background);
+        charge.force_grow(MERGE_MEMORY_BYTES);
+        charge
+    }
+
+    /// A merge that filled the disk would stop flushes and the commit log too.
+    pub(crate) fn check_room_to_merge(&self, input_bytes: u64) -> Result<()> {
+        let free_bytes = self.disk.free_bytes()?;
+        if free_bytes < input_bytes + input_bytes / 4 {
+            return Err(Error::Disk(format!(
+                "no room to merge {input_bytes} bytes of runs: {free_bytes} are free"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Writes the deltas as runs, and raises [`Self::durable`] to the commit that was applied at the start.
+    pub fn flush(&self) -> Result<()> {
+        let _flushing = self.flushing.lock();
+        let (deltas, commit) = {
+            let _arranging = self.arranging.lock();
+            let mut state = self.state.lock();
+            if state.applied == state.durable {
+                return Ok(());
+            }
+            state.flushing = state.applied;
+            (state.layers.deltas.clone(), state.applied)
+        };
+        let _charge = self.charge_merge();
+        let mut added = Vec::new();
+        let result = self.write_deltas(&deltas, &mut added).inspect_err(|_| self.remove_runs(&added));
+        let change = Change { durable: commit, horizon: 0, replaced: Vec::new(), added, adopted_at: 0 };
+        let result = result.and_then(|()| self.publish(change));
+        self.state.lock().flushing = 0;
+        result
+    }
+
+    fn write_deltas(&self, deltas: &[Arc<Delta>], added: &mut Vec<u64>) -> Result<()> {
+        for order in Order::ALL {
+            let mut inputs: Vec<&[Entry]> =
+                deltas.iter().map(|delta| &*delta.indexes[order as usize]).collect();
+            if inputs.iter().any(|entries| !entries.is_empty()) {
+                let (number, sink) = self.create_run()?;
+                let mut writer = RunWriter::new(sink, order);
+                merge_into(&mut inputs, usize::MAX, |entry| writer.push_entry(entry))?;
+                writer.finish()?.finish()?;
+                added.push(number);
+            }
+        }
+        let mut terms: Vec<_> = deltas.iter().flat_map(|delta| delta.terms.iter()).collect();
+        terms.sort_by_key(|(id, _)| term_key(*id));
+        terms.dedup_by_key(|(id, _)| *id);
+        if !terms.is_empty() {
+            let (number, sink) = self.create_run()?;
+            let mut writer = DictionaryWriter::new(sink);
+            terms.into_iter().try_for_each(|(id, term)| writer.push(id, term))?;
+            writer.finish()?.finish()?;
+            added.push(number);
+        }
+        Ok(())
+    }
+
+    /// Applies a bulk load's commit: links its synced run and dictionary files in, durably. Does nothing if
+    /// `commit` is applied already. The caller removes its own names for the files afterwards.
+    pub fn adopt(&self, commit: Commit, files: &[impl AsRef<std::path::Path>]) -> Result<()> {
+        let _applying = self.applying.lock();
+        if commit <= self.applied() {
+            return Ok(());
+        }
+        // Every delta must be older than the adopted runs, so none may be left.
+        self.flush()?;
+        let _flushing = self.flushing.lock();
+        let mut added = Vec::new();
+        for file in files {
+            let number = self.next_run_number.fetch_add(1, Relaxed);
+            self.disk.hard_link(file, self.run_path(number)).inspect_err(|_| self.remove_runs(&added))?;
+            added.push(number);
+        }
+        self.publish(Change { durable: commit, horizon: 0, replaced: Vec::new(), added, adopted_at: commit })
+    }
+
+    pub(crate) fn publish_merge(&self, inputs: &[u64], output: u64, horizon: Commit) -> Result<()> {
+        self.publish(Change {
+            durable: 0,
+            horizon,
+            replaced: inputs.to_vec(),
+            added: vec![output],
+            adopted_at: 0,
+        })
+    }
+
+    fn publish(&self, change: Change) -> Result<()> {
+        let open = |number: &u64| Run::open(&self.disk, &self.dir, *number, change.adopted_at, &self.cache);
+        let added = change.added.iter().map(open).collect::<Result<Vec<_>>>();
+        let added = added.inspect_err(|_| self.remove_runs(&change.added))?;
+
+        let mut on_disk = self.on_disk.lock();
+        let runs = Arc::new(if change.replaced.is_empty() {
+            let mut runs = Runs::clone(&on_disk.runs);
+            added.into_iter().for_each(|run| runs.push(run));
+            runs
+        } else {
+            on_disk.runs.replacing(&change.replaced, &added[0])
+        });
+        let durable = on_disk.manifest.durable.max(change.durable);
+        let mut clears = Vec::clone(&self.layers().clears);
+        clears.retain(|&(commit, target)| {
+            commit <= durable && runs.indexes.iter().flatten().any(|run| run.is_touched_by(commit, target))
+        });
+        let manifest = Manifest {
+            shard: self.shard(),
+            durable,
+            horizon: on_disk.manifest.horizon.max(change.horizon),
+            next_run_number: self.next_run_number.load(Relaxed),
+            runs: runs.iter().map(|run| run.file().name).collect(),
+            clears,
+        };
+        on_disk.maybe_listed.extend(&change.added);
+        manifest.write(&self.disk, &self.dir)?;
+
+        let arranging = self.arranging.lock();
+        self.change_layers(|layers, state| {
+            let later = layers.clears.iter().filter(|(commit, _)| *commit > durable);
+            layers.clears = Arc::new(manifest.clears.iter().chain(later).copied().collect());
+            layers.deltas.retain(|delta| delta.first_commit > durable);
+            layers.runs = runs.clone();
+            (state.durable, state.applied) = (durable, state.applied.max(durable));
+        });
+        drop(arranging);
+        let mut unused = std::mem::take(&mut on_disk.maybe_listed);
+        unused.extend(change.replaced);
+        unused.retain(|number| manifest.runs.iter().all(|name| name.number != *number));
+        (on_disk.manifest, on_disk.runs) = (manifest, runs);
+        self.remove_runs(&unused);
+        Ok(())
+    }
+}

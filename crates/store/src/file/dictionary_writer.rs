@@ -1,0 +1,92 @@
+//! Writing a dictionary run: terms by id, and ids by hash.
+
+use std::io::Write;
+
+use hexad_model::{Error, Id, Result, TermRef};
+
+use super::table::Rank;
+use super::table_writer::{CHAPTER_BLOCKS_MAX, EntryWriter, Output, TableWriter};
+use super::{Root, bucket_of_hash_key, hash_entry, hash_key, term_key};
+use crate::codec::TermEncoder;
+use crate::entry::{Entry, Key};
+
+const CHAPTER_TEXT_BYTES: usize = 1 << 20;
+
+/// Streams a dictionary file to `sink`. Its memory is a chapter's text, and 24 bytes for each term of one
+/// bucket.
+pub struct DictionaryWriter<W> {
+    output: Output<W>,
+    terms: TableWriter,
+    chapter: TermEncoder,
+    previous_key: Option<u64>,
+    hashes: EntryWriter,
+    bucket_hashes: Vec<Key>,
+}
+
+impl<W: Write> DictionaryWriter<W> {
+    pub fn new(sink: W) -> Self {
+        Self {
+            output: Output::new(sink),
+            terms: TableWriter::default(),
+            chapter: TermEncoder::default(),
+            previous_key: None,
+            hashes: EntryWriter::default(),
+            bucket_hashes: Vec::new(),
+        }
+    }
+
+    /// Adds a term. Ids must rise by bucket, then kind, then counter.
+    pub fn push(&mut self, id: Id, term: TermRef<'_>) -> Result<()> {
+        let hash = hash_key(term.stable_hash());
+        if !id.is_stored() || id.bucket() != bucket_of_hash_key(hash) {
+            return Err(Error::Internal(format!("{id:?} cannot be the id of {}", term.encoded())));
+        }
+        if self.bucket_hashes.last().is_some_and(|last| bucket_of_hash_key(last[0]) != id.bucket()) {
+            self.end_bucket()?;
+        }
+        self.bucket_hashes.push(hash_entry(hash, id));
+        self.push_term(term_key(id), term.encoded())
+    }
+
+    /// Adds to the terms alone. A merge gives the hashes separately, to keep their order.
+    pub(crate) fn push_term(&mut self, key: u64, term: &str) -> Result<()> {
+        if self.previous_key.replace(key) >= Some(key) {
+            return Err(Error::Internal("the ids of a dictionary are not sorted and distinct".into()));
+        }
+        let is_full = self.chapter.block_count() == CHAPTER_BLOCKS_MAX
+            || self.chapter.text_bytes() >= CHAPTER_TEXT_BYTES;
+        if is_full && self.chapter.starts_block(key) {
+            self.end_chapter()?;
+        }
+        self.chapter.push(key, term);
+        Ok(())
+    }
+
+    pub(crate) fn push_hash(&mut self, [hash, zero, id]: Key) -> Result<()> {
+        self.hashes.push(&mut self.output, Entry::new([hash, zero, id, 0], 0, true))
+    }
+
+    fn end_bucket(&mut self) -> Result<()> {
+        let mut hashes = std::mem::take(&mut self.bucket_hashes);
+        hashes.sort_unstable();
+        hashes.drain(..).try_for_each(|entry| self.push_hash(entry))?;
+        self.bucket_hashes = hashes;
+        Ok(())
+    }
+
+    fn end_chapter(&mut self) -> Result<()> {
+        let symbols = std::mem::take(&mut self.chapter).finish(|bytes, last, terms| {
+            let size = Rank { entries: terms as u64, pairs: 0 };
+            self.terms.write_block(&mut self.output, bytes, [last, 0, 0], size)
+        })?;
+        self.terms.end_chapter(&mut self.output, &symbols)
+    }
+
+    /// Writes the root and flushes. Syncing the sink is left to the caller.
+    pub fn finish(mut self) -> Result<W> {
+        self.end_bucket()?;
+        self.end_chapter()?;
+        let hashes = self.hashes.finish(&mut self.output)?;
+        self.output.finish(&Root::Dictionary { terms: self.terms.chapters, hashes })
+    }
+}

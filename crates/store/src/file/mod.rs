@@ -1,0 +1,179 @@
+//! Run files: immutable, sorted, and checksummed from the root down.
+//!
+//! ```text
+//! block block ... chapter   block block ... chapter   ...   root   footer
+//! ```
+//!
+//! A *table* is a sorted sequence of blocks under a two-level directory. A chapter lists up to 128 blocks and
+//! the root lists the chapters, each by its last key, its place and its checksum. Only the root stays in
+//! memory, at about one byte for every 1,500 entries. Everything else is read through the cache, and checked
+//! against its parent's checksum on the way in; so damaged bytes, and good bytes in the wrong place, are both
+//! refused. An index file holds one table. A dictionary file holds two: terms by id, and ids by hash.
+
+mod dictionary_writer;
+mod run_writer;
+mod sink;
+mod table;
+mod table_writer;
+
+use std::path::Path;
+
+use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result};
+use hexad_runtime::{Disk, File};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use dictionary_writer::DictionaryWriter;
+pub use run_writer::RunWriter;
+pub(crate) use sink::Sink;
+pub(crate) use table::{Cursor, Directory, Table};
+
+use crate::entry::Key;
+
+/// The version of the layout of run files and of the manifest.
+const FORMAT: u32 = 1;
+const MAGIC: [u8; 8] = *b"hexadsto";
+/// The body's length and checksum, the format, a checksum of those three, and the magic.
+const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
+
+/// Where a page is, and what it must hash to.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    offset: u64,
+    len: u32,
+    #[serde(with = "postcard::fixint::le")]
+    checksum: u64,
+}
+
+impl Extent {
+    fn read(self, file: &File) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len as usize];
+        file.read_at(self.offset, &mut bytes)?;
+        if xxh3_64(&bytes) != self.checksum {
+            return Err(corrupt(
+                file.path(),
+                &format!("the page at byte {} fails its checksum", self.offset),
+            ));
+        }
+        Ok(bytes)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Root {
+    Index { order: Order, summary: Summary, entries: Directory },
+    Dictionary { terms: Directory, hashes: Directory },
+}
+
+/// What is known of an index file without reading it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub entries: u64,
+    pub tombstones: u64,
+    pub distinct_firsts: u64,
+    pub first_commit: Commit,
+    pub last_commit: Commit,
+    /// The entries of each graph, unless there are too many graphs to list.
+    pub graphs: Option<Vec<(Id, u64)>>,
+    /// In OPS only: the objects with the most entries.
+    pub heavy_objects: Vec<(Id, u64)>,
+}
+
+impl Summary {
+    /// `None` if the graphs are not listed.
+    pub fn entries_in(&self, target: GraphTarget) -> Option<u64> {
+        let graphs = self.graphs.as_ref()?;
+        Some(graphs.iter().filter(|(graph, _)| target.contains(*graph)).map(|(_, entries)| entries).sum())
+    }
+}
+
+fn corrupt(path: &Path, what: &str) -> Error {
+    Error::Corrupt(format!("{}: {what}", path.display()))
+}
+
+/// Serialises `body` and adds a footer. Both a run's root and the manifest are kept like this.
+pub(crate) fn seal(body: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(body).expect("plain data serialises");
+    let (len, checksum) = (bytes.len(), xxh3_64(&bytes));
+    bytes.extend((len as u32).to_le_bytes());
+    bytes.extend(checksum.to_le_bytes());
+    bytes.extend(FORMAT.to_le_bytes());
+    bytes.extend((xxh3_64(&bytes[len..]) as u32).to_le_bytes());
+    bytes.extend(MAGIC);
+    bytes
+}
+
+/// Reads what [`seal`] put at the end of a file. Also returns its checksum, which covers the whole file.
+pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)> {
+    let damaged = || corrupt(file.path(), "its footer is missing or damaged");
+    let footer_offset = file.len()?.checked_sub(FOOTER_BYTES as u64).ok_or_else(damaged)?;
+    let mut footer = [0; FOOTER_BYTES];
+    file.read_at(footer_offset, &mut footer)?;
+    let field = |at: usize| u32::from_le_bytes([footer[at], footer[at + 1], footer[at + 2], footer[at + 3]]);
+    if footer[20..] != MAGIC || field(16) != xxh3_64(&footer[..16]) as u32 {
+        return Err(damaged());
+    }
+    // Not `Corrupt`, which would have the node throw the folder away and copy a peer's.
+    if field(12) != FORMAT {
+        return Err(Error::Invalid(format!(
+            "{} is in storage format {}, and this version of hexad reads only format {FORMAT}",
+            file.path().display(),
+            field(12)
+        )));
+    }
+    let (len, checksum) = (field(0), u64::from(field(4)) | u64::from(field(8)) << 32);
+    let offset = footer_offset.checked_sub(len.into()).ok_or_else(damaged)?;
+    let body = postcard::from_bytes(&Extent { offset, len, checksum }.read(file)?).map_err(|_| damaged())?;
+    Ok((body, checksum))
+}
+
+/// Reads a whole run file and checks every checksum in it.
+pub fn verify_file(disk: &Disk, path: impl AsRef<Path>) -> Result<()> {
+    let file = disk.open(path)?;
+    let directories = match unseal(&file)?.0 {
+        Root::Index { entries, .. } => vec![entries],
+        Root::Dictionary { terms, hashes } => vec![terms, hashes],
+    };
+    for directory in directories {
+        for chapter in 0..directory.len() {
+            directory.verify_chapter(&file, chapter)?;
+        }
+    }
+    Ok(())
+}
+
+/// Terms are kept by bucket, then kind, then counter, so a range of buckets is a range of keys.
+#[inline]
+pub(crate) fn term_key(id: Id) -> u64 {
+    id.0.rotate_right(BUCKET_BITS)
+}
+
+const BUCKET_BITS: u32 = hexad_model::BUCKETS.ilog2();
+/// Of a term's hash, kept beside its bucket. A bucket of 10 million terms has a collision for 4% of them,
+/// which costs one more comparison each.
+const HASH_BITS: u32 = 28;
+
+/// The first column of the table of ids by hash.
+#[inline]
+pub(crate) fn hash_key(stable_hash: u64) -> u64 {
+    (stable_hash % hexad_model::BUCKETS as u64) << HASH_BITS | stable_hash >> (64 - HASH_BITS)
+}
+
+pub(crate) fn bucket_of_hash_key(key: u64) -> u16 {
+    (key >> HASH_BITS) as u16
+}
+
+pub(crate) fn bucket_of_term_key(key: u64) -> u16 {
+    (key >> (64 - BUCKET_BITS)) as u16
+}
+
+/// An entry of the table of ids by hash. The bucket is not stored twice, and the kind goes below the counter,
+/// so that the ids of a block are all small numbers.
+fn hash_entry(hash_key: u64, id: Id) -> Key {
+    [hash_key, 0, id.counter() << 2 | id.tag()]
+}
+
+#[inline]
+pub(crate) fn id_of_hash_entry(entry: &Key) -> Id {
+    Id((entry[2] & 3) << Id::PAYLOAD_BITS | (entry[2] >> 2) << BUCKET_BITS | entry[0] >> HASH_BITS)
+}

@@ -1,0 +1,104 @@
+//! Writing blocks, and the directories above them, in one pass.
+
+use std::io::Write;
+
+use hexad_model::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::table::Rank;
+use super::{Directory, Extent, Root, seal};
+use crate::codec::{BLOCK_ENTRIES_MAX, IndexEncoder};
+use crate::entry::{Entry, Key};
+
+pub(super) const CHAPTER_BLOCKS_MAX: usize = 128;
+
+/// The file that one or two tables are written to. Their pages may interleave.
+pub(super) struct Output<W> {
+    sink: W,
+    offset: u64,
+}
+
+impl<W: Write> Output<W> {
+    pub fn new(sink: W) -> Self {
+        Self { sink, offset: 0 }
+    }
+
+    fn write_page(&mut self, bytes: &[u8]) -> Result<Extent> {
+        let len = u32::try_from(bytes.len()).map_err(|_| Error::Invalid("a term is too long".into()))?;
+        self.sink.write_all(bytes)?;
+        self.offset += u64::from(len);
+        Ok(Extent { offset: self.offset - u64::from(len), len, checksum: xxh3_64(bytes) })
+    }
+
+    pub fn finish(mut self, root: &Root) -> Result<W> {
+        self.sink.write_all(&seal(root))?;
+        self.sink.flush()?;
+        Ok(self.sink)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TableWriter {
+    pub chapters: Directory,
+    blocks: Directory,
+}
+
+impl TableWriter {
+    pub fn write_block(
+        &mut self,
+        output: &mut Output<impl Write>,
+        bytes: &[u8],
+        last: Key,
+        size: Rank,
+    ) -> Result<()> {
+        let start = self.blocks.end;
+        let end = Rank { entries: start.entries + size.entries, pairs: start.pairs + size.pairs };
+        self.blocks.push(last, output.write_page(bytes)?, end);
+        Ok(())
+    }
+
+    pub fn end_chapter(&mut self, output: &mut Output<impl Write>, shared: &[u8]) -> Result<()> {
+        let Some(last) = self.blocks.last() else { return Ok(()) };
+        let bytes = postcard::to_stdvec(&(&self.blocks, shared)).expect("plain data serialises");
+        self.chapters.push(last, output.write_page(&bytes)?, self.blocks.end);
+        self.blocks = Directory::starting_at(self.blocks.end);
+        Ok(())
+    }
+}
+
+/// Cuts sorted entries into blocks.
+#[derive(Default)]
+pub(super) struct EntryWriter {
+    table: TableWriter,
+    pending: Vec<Entry>,
+    encoder: IndexEncoder,
+    bytes: Vec<u8>,
+}
+
+impl EntryWriter {
+    #[inline]
+    pub fn push(&mut self, output: &mut Output<impl Write>, entry: Entry) -> Result<()> {
+        self.pending.push(entry);
+        if self.pending.len() == BLOCK_ENTRIES_MAX { self.end_block(output) } else { Ok(()) }
+    }
+
+    fn end_block(&mut self, output: &mut Output<impl Write>) -> Result<()> {
+        let Some(last) = self.pending.last() else { return Ok(()) };
+        self.bytes.clear();
+        let pairs = self.encoder.encode(&self.pending, &mut self.bytes);
+        let size = Rank { entries: self.pending.len() as u64, pairs: pairs as u64 };
+        self.table.write_block(output, &self.bytes, last.key(), size)?;
+        self.pending.clear();
+        if self.table.blocks.len() == CHAPTER_BLOCKS_MAX {
+            self.table.end_chapter(output, &[])
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn finish(mut self, output: &mut Output<impl Write>) -> Result<Directory> {
+        self.end_block(output)?;
+        self.table.end_chapter(output, &[])?;
+        Ok(self.table.chapters)
+    }
+}

@@ -1,0 +1,46 @@
+//! One replica of one shard on one disk: a dictionary, and quads in six orderings.
+//!
+//! ```text
+//! commit ──apply──▶ deltas ──flush──▶ runs ◀──adopt── files of a bulk load
+//!                   (memory)          (disk) ◀─▶ compaction
+//!                       └──── snapshot ────┘
+//!                       scan, estimate, ids_of, terms_of
+//! ```
+//!
+//! It is a log-structured merge tree without a log of its own. After a crash it reopens at
+//! [`ShardStore::durable`], and the commit log replays the rest. Every entry carries the commit that made it,
+//! so any commit from the horizon on can be read as a [`Snapshot`].
+//!
+//! To read the code, start at `store`, then follow a query through `snapshot`, `scan`, `file` and `codec`,
+//! and a write through `delta`, `durability` and `compaction`.
+//!
+//! Nothing here is asynchronous or starts a thread. The node decides when to flush, compact and scrub.
+
+mod cache;
+mod clears;
+mod codec;
+mod compaction;
+mod copy;
+mod delta;
+mod dictionary;
+mod durability;
+mod entry;
+mod estimate;
+mod file;
+mod manifest;
+mod run;
+mod scan;
+mod scrub;
+mod snapshot;
+mod store;
+
+pub use cache::Cache;
+pub use codec::exercise_decoders;
+pub use copy::Checkpoint;
+pub use estimate::Estimate;
+pub use file::{DictionaryWriter, RunWriter, verify_file};
+pub use manifest::MANIFEST_FILE;
+pub use scan::{Matches, Scan};
+pub use scrub::Scrub;
+pub use snapshot::Snapshot;
+pub use store::{ShardStore, Stats};

@@ -1,0 +1,64 @@
+//! The one file of a store that is ever replaced. It says which runs make up the durable state; any other
+//! run in the folder is left over from a crash.
+
+use hexad_model::{Commit, Error, GraphTarget, Result, ShardId};
+use hexad_runtime::Disk;
+use serde::{Deserialize, Serialize};
+
+use crate::Cache;
+use crate::file::{seal, unseal};
+use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
+
+/// The manifest's name within a store's folder. A copy of a store is whole once this is written.
+pub const MANIFEST_FILE: &str = "manifest";
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub shard: ShardId,
+    pub durable: Commit,
+    /// The runs have lost the history before this.
+    pub horizon: Commit,
+    /// A name that was once listed is never used again, so a peer that copies in rounds can go by names.
+    pub next_run_number: u64,
+    /// Within each list, oldest first.
+    pub runs: Vec<RunName>,
+    pub clears: Vec<(Commit, GraphTarget)>,
+}
+
+impl Manifest {
+    pub fn empty(shard: ShardId) -> Self {
+        Self { shard, durable: 0, horizon: 0, next_run_number: 0, runs: Vec::new(), clears: Vec::new() }
+    }
+
+    pub fn read(disk: &Disk, dir: &str) -> Result<Option<Self>> {
+        let path = format!("{dir}/{MANIFEST_FILE}");
+        disk.exists(&path).then(|| Ok(unseal(&disk.open(&path)?)?.0)).transpose()
+    }
+
+    /// After an error the folder may hold either manifest, so the runs of both must be kept.
+    pub fn write(&self, disk: &Disk, dir: &str) -> Result<()> {
+        // The runs' names must be durable before a manifest that lists them can be.
+        disk.sync_dir(dir)?;
+        disk.write_atomically(format!("{dir}/{MANIFEST_FILE}"), &seal(self))
+    }
+
+    pub fn open_runs(&self, disk: &Disk, dir: &str, cache: &Cache) -> Result<Runs> {
+        let mut runs = Runs::default();
+        for name in &self.runs {
+            let run = Run::open(disk, dir, name.number, name.adopted_at, cache)?;
+            if run.file().name != *name {
+                let name = run_name(name.number);
+                return Err(Error::Corrupt(format!("{dir}/{name} is not the file that the manifest lists")));
+            }
+            runs.push(run);
+        }
+        Ok(runs)
+    }
+
+    pub fn remove_unlisted_runs(&self, disk: &Disk, dir: &str) -> Result<()> {
+        let listed: Vec<String> = self.runs.iter().map(|name| run_name(name.number)).collect();
+        let names = disk.list(dir)?.into_iter();
+        let mut unlisted = names.filter(|name| name.ends_with(RUN_EXTENSION) && !listed.contains(name));
+        unlisted.try_for_each(|name| disk.remove(format!("{dir}/{name}")))
+    }
+}

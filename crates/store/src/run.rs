@@ -1,0 +1,166 @@
+//! Open run files, and the seven lists in which a shard keeps them.
+
+use std::sync::Arc;
+
+use hexad_model::{Commit, Error, GraphTarget, Order, Result};
+use hexad_runtime::{Disk, File, Reservation};
+use serde::{Deserialize, Serialize};
+
+use crate::Cache;
+use crate::codec::{IndexBlock, TermBlock};
+use crate::file::{Directory, Root, Summary, Table, unseal};
+
+pub(crate) const RUN_EXTENSION: &str = ".run";
+
+pub(crate) fn run_name(number: u64) -> String {
+    format!("{number:08}{RUN_EXTENSION}")
+}
+
+/// How the manifest names a run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunName {
+    pub number: u64,
+    pub checksum: u64,
+    /// A bulk load's files are written before their commit is known. Zero for other runs.
+    pub adopted_at: Commit,
+}
+
+pub(crate) struct RunFile {
+    pub name: RunName,
+    pub file: Arc<File>,
+    pub bytes: u64,
+}
+
+pub(crate) struct IndexRun {
+    pub file: RunFile,
+    pub order: Order,
+    /// Its commits take `adopted_at` into account.
+    pub summary: Summary,
+    pub table: Table<IndexBlock>,
+    _charge: Reservation,
+}
+
+impl IndexRun {
+    /// The stamp that all entries have in place of their stored one.
+    #[inline]
+    pub fn adopted_stamp(&self) -> Option<u64> {
+        (self.file.name.adopted_at != 0).then_some(self.file.name.adopted_at << 1 | 1)
+    }
+
+    /// Whether a clear might hide any of its entries.
+    pub fn is_touched_by(&self, commit: Commit, target: GraphTarget) -> bool {
+        self.summary.first_commit < commit && self.summary.entries_in(target) != Some(0)
+    }
+}
+
+pub(crate) struct DictionaryRun {
+    pub file: RunFile,
+    pub terms: Table<TermBlock>,
+    pub hashes: Table<IndexBlock>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Run {
+    Index(Arc<IndexRun>),
+    Dictionary(Arc<DictionaryRun>),
+}
+
+impl Run {
+    pub fn open(disk: &Disk, dir: &str, number: u64, adopted_at: Commit, cache: &Cache) -> Result<Self> {
+        let path = format!("{dir}/{}", run_name(number));
+        if !disk.exists(&path) {
+            return Err(Error::Corrupt(format!("{path} is missing")));
+        }
+        let file = Arc::new(disk.open(path)?);
+        let (root, checksum) = unseal(&file)?;
+        let run_file = RunFile {
+            name: RunName { number, checksum, adopted_at },
+            bytes: file.len()?,
+            file: file.clone(),
+        };
+        Ok(match root {
+            Root::Index { order, mut summary, entries } => {
+                if adopted_at != 0 {
+                    (summary.first_commit, summary.last_commit) = (adopted_at, adopted_at);
+                }
+                let listed = summary.heavy_objects.len() + summary.graphs.as_ref().map_or(0, Vec::len);
+                let _charge = cache.charge(size_of::<IndexRun>() + listed * size_of::<(u64, u64)>());
+                let table = Table::new(file, entries, cache);
+                Self::Index(Arc::new(IndexRun { file: run_file, order, summary, table, _charge }))
+            }
+            Root::Dictionary { terms, hashes } => Self::Dictionary(Arc::new(DictionaryRun {
+                file: run_file,
+                terms: Table::new(file.clone(), terms, cache),
+                hashes: Table::new(file, hashes, cache),
+            })),
+        })
+    }
+
+    pub fn file(&self) -> &RunFile {
+        match self {
+            Self::Index(run) => &run.file,
+            Self::Dictionary(run) => &run.file,
+        }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.file().name.number
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.directories().iter().all(|directory| directory.len() == 0)
+    }
+
+    pub fn directories(&self) -> Vec<&Directory> {
+        match self {
+            Self::Index(run) => vec![run.table.chapters()],
+            Self::Dictionary(run) => vec![run.terms.chapters(), run.hashes.chapters()],
+        }
+    }
+}
+
+/// A list for each ordering and one for the dictionary, each oldest first. They are compacted separately.
+#[derive(Clone, Default)]
+pub(crate) struct Runs {
+    pub indexes: [Vec<Arc<IndexRun>>; 6],
+    pub dictionaries: Vec<Arc<DictionaryRun>>,
+}
+
+impl Runs {
+    #[inline]
+    pub fn index(&self, order: Order) -> &[Arc<IndexRun>] {
+        &self.indexes[order as usize]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Run> {
+        let indexes = self.indexes.iter().flatten().cloned().map(Run::Index);
+        indexes.chain(self.dictionaries.iter().cloned().map(Run::Dictionary))
+    }
+
+    /// The length of the longest list.
+    pub fn depth(&self) -> usize {
+        self.indexes.iter().map(Vec::len).fold(self.dictionaries.len(), usize::max)
+    }
+
+    /// Adds a run as the newest of its list. An empty one is left out.
+    pub fn push(&mut self, run: Run) {
+        match run {
+            _ if run.is_empty() => {}
+            Run::Index(run) => self.indexes[run.order as usize].push(run),
+            Run::Dictionary(run) => self.dictionaries.push(run),
+        }
+    }
+
+    /// These runs, with `output` in place of the neighbours that it was merged from.
+    pub fn replacing(&self, inputs: &[u64], output: &Run) -> Self {
+        let mut runs = Self::default();
+        for run in self.iter() {
+            if run.number() == inputs[0] {
+                runs.push(output.clone());
+            } else if !inputs.contains(&run.number()) {
+                runs.push(run);
+            }
+        }
+        runs
+    }
+}

@@ -1,0 +1,226 @@
+//! The join of a scan's keys with one run or delta.
+
+use hexad_model::{Commit, Id, Order, Result};
+
+use crate::clears::Clears;
+use crate::codec::{Found, IndexBlock, Place};
+use crate::entry::{Entry, Key, gallop, key_of, share_prefix};
+use crate::file::Cursor;
+use crate::run::IndexRun;
+use crate::snapshot::View;
+
+/// The newest version of a quad that the snapshot can see in one layer; it may be a tombstone. Layers are
+/// ordered by age, so its commit no longer matters, and the position of its key is kept there instead.
+pub(super) type Row = Entry;
+
+#[inline]
+pub(super) fn key_position(row: &Row) -> u32 {
+    row.commit() as u32
+}
+
+pub(super) struct Join<'a> {
+    pub view: &'a View,
+    pub order: Order,
+    pub prefix_len: usize,
+    pub keys: &'a [[Id; 3]],
+}
+
+enum Source {
+    Run { index: usize, cursor: Cursor<IndexBlock>, place: Place },
+    Delta { index: usize, position: usize },
+}
+
+pub(super) struct Layer {
+    source: Source,
+    batch: Batch,
+    taken: usize,
+}
+
+#[derive(Default)]
+struct Batch {
+    /// The position of the key being matched.
+    key: usize,
+    rows: Vec<Row>,
+    has_tombstones: bool,
+    /// The versions of a quad can straddle two blocks or two batches.
+    previous: Option<[u64; 4]>,
+}
+
+impl Layer {
+    /// Oldest first.
+    pub fn all(view: &View, order: Order) -> Vec<Self> {
+        let runs = view.runs().index(order);
+        let mut layers = Vec::with_capacity(runs.len() + view.delta_count());
+        let mut add = |source| layers.push(Self { source, batch: Batch::default(), taken: 0 });
+        for index in (0..runs.len()).filter(|index| runs[*index].summary.first_commit <= view.at) {
+            add(Source::Run { index, cursor: Cursor::new(), place: Place::default() });
+        }
+        for index in 0..view.delta_count() {
+            let (delta, at) = view.delta(index);
+            if delta.first_commit <= at && !delta.indexes[order as usize].is_empty() {
+                add(Source::Delta { index, position: 0 });
+            }
+        }
+        layers
+    }
+
+    #[inline]
+    pub fn rows(&self) -> &[Row] {
+        &self.batch.rows[self.taken..]
+    }
+
+    #[inline]
+    pub fn take(&mut self, rows: usize) {
+        self.taken += rows;
+    }
+
+    #[inline]
+    pub fn has_tombstones(&self) -> bool {
+        self.batch.has_tombstones
+    }
+
+    /// Replaces the rows with at least `min_rows` more, or with all that are left.
+    pub fn fill(&mut self, join: &Join<'_>, min_rows: usize) -> Result<()> {
+        self.batch.rows.clear();
+        (self.taken, self.batch.has_tombstones) = (0, false);
+        if self.batch.key == join.keys.len() {
+            return Ok(());
+        }
+        match &mut self.source {
+            Source::Run { index, cursor, place } => self.batch.join_run(
+                join,
+                &join.view.runs().index(join.order)[*index],
+                cursor,
+                place,
+                min_rows,
+            ),
+            Source::Delta { index, position } => {
+                let (delta, at) = join.view.delta(*index);
+                self.batch.join_delta(join, &delta.indexes[join.order as usize], at, position, min_rows);
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Batch {
+    fn join_run(
+        &mut self,
+        join: &Join<'_>,
+        run: &IndexRun,
+        cursor: &mut Cursor<IndexBlock>,
+        place: &mut Place,
+        min_rows: usize,
+    ) -> Result<()> {
+        let (at, clears) = (join.view.at, &join.view.clears);
+        while self.key < join.keys.len() && self.rows.len() < min_rows {
+            let key = key_of(&join.keys[self.key]);
+            if cursor.seek(&run.table, &key)? {
+                *place = Place::default();
+            }
+            let Some(block) = cursor.block() else {
+                self.key = join.keys.len();
+                break;
+            };
+            let range = match block.find(join.prefix_len, &key, place) {
+                Found::Range(range) => range,
+                Found::NothingBefore(next) => {
+                    self.skip_keys_before(join, &next);
+                    continue;
+                }
+            };
+            let may_continue = range.end == block.len();
+            let start = self.rows.len();
+            if let Some((graph, stamp)) = block.uniform() {
+                // One decision for the whole block, and no quad is in it twice.
+                let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
+                if sample.commit() <= at && !clears.hide(&sample) {
+                    let stamp = self.row_stamp(&sample);
+                    block.read(join.prefix_len, &key, range.clone(), place, Some(stamp), &mut self.rows);
+                    if range.start == 0 && self.rows.get(start).map(|row| row.columns) == self.previous {
+                        self.rows.remove(start);
+                    }
+                    if may_continue && let Some(last) = self.rows.last() {
+                        self.previous = Some(last.columns);
+                    }
+                }
+            } else {
+                block.read(join.prefix_len, &key, range, place, run.adopted_stamp(), &mut self.rows);
+                self.keep_visible(start, at, clears);
+            }
+            if may_continue {
+                cursor.advance(&run.table)?;
+                *place = Place::default();
+            } else {
+                self.key += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn join_delta(
+        &mut self,
+        join: &Join<'_>,
+        entries: &[Entry],
+        at: Commit,
+        position: &mut usize,
+        min_rows: usize,
+    ) {
+        while self.key < join.keys.len() && self.rows.len() < min_rows {
+            let key = key_of(&join.keys[self.key]);
+            let is_before = |entry: &Entry| entry.key() < key;
+            *position += match *position {
+                0 => entries.partition_point(is_before),
+                _ => gallop(&entries[*position..], is_before),
+            };
+            let rest = &entries[*position..];
+            let len = rest
+                .iter()
+                .take(min_rows)
+                .take_while(|e| share_prefix(&e.key(), &key, join.prefix_len))
+                .count();
+            if len > 0 {
+                let start = self.rows.len();
+                self.rows.extend_from_slice(&rest[..len]);
+                self.keep_visible(start, at, &join.view.clears);
+                *position += len;
+                self.key += usize::from(len < min_rows);
+            } else if let Some(next) = rest.first() {
+                let mut next = next.key();
+                next[join.prefix_len..].fill(0);
+                self.skip_keys_before(join, &next);
+            } else {
+                self.key = join.keys.len();
+            }
+        }
+    }
+
+    /// Gives up the current key, and any others below `next`.
+    #[inline]
+    fn skip_keys_before(&mut self, join: &Join<'_>, next: &Key) {
+        self.key += 1;
+        self.key += gallop(&join.keys[self.key..], |key| key_of(key) < *next);
+    }
+
+    #[inline]
+    fn row_stamp(&mut self, entry: &Entry) -> u64 {
+        self.has_tombstones |= !entry.is_insert();
+        (self.key as u64) << 1 | u64::from(entry.is_insert())
+    }
+
+    /// Turns the stored entries from `start` on into rows. A cleared version needs no tombstone in its place,
+    /// because every older one is cleared too.
+    #[inline]
+    fn keep_visible(&mut self, start: usize, at: Commit, clears: &Clears) {
+        let mut kept = start;
+        for index in start..self.rows.len() {
+            let entry = self.rows[index];
+            if entry.commit() <= at && self.previous != Some(entry.columns) && !clears.hide(&entry) {
+                self.previous = Some(entry.columns);
+                self.rows[kept] = Row { columns: entry.columns, stamp: self.row_stamp(&entry) };
+                kept += 1;
+            }
+        }
+        self.rows.truncate(kept);
+    }
+}

@@ -1,0 +1,130 @@
+//! The merge join of a sorted list of keys with one ordering.
+//!
+//! A snapshot is a stack of layers: runs, deltas and overlays. Each layer is joined with the keys on its own,
+//! a batch at a time, and each side of that join gallops to the other's next value. So a young layer with
+//! nothing for these keys costs a few seeks in all, not one for each key. Only the *matches* are merged, and
+//! in stretches: the layer with the least row hands over everything below the runner-up's.
+
+mod layer;
+
+use std::sync::Arc;
+
+use hexad_model::{Id, Order, Result};
+
+use crate::entry::gallop;
+use crate::snapshot::View;
+use layer::{Join, Layer, Row};
+
+/// Rows that a layer finds ahead of the merge. It stops at the end of a block, so it may find twice as many.
+const LAYER_BATCH_ROWS: usize = 512;
+
+/// Visible quads in index order, as columns.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Matches {
+    /// For each row, the position of its key among the scan's keys.
+    pub key: Vec<u32>,
+    /// In the scan's order, with the graph last. The columns of the prefix stay empty.
+    pub columns: [Vec<Id>; 4],
+}
+
+impl Matches {
+    pub fn len(&self) -> usize {
+        self.key.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.key.is_empty()
+    }
+
+    /// `rows` holds no tombstones.
+    fn extend(&mut self, rows: &[Row], prefix_len: usize) {
+        self.key.extend(rows.iter().map(layer::key_position));
+        for (index, column) in self.columns.iter_mut().enumerate().skip(prefix_len) {
+            column.extend(rows.iter().map(|row| Id(row.columns[index])));
+        }
+    }
+}
+
+/// After an error it must not be used again.
+pub struct Scan {
+    view: Arc<View>,
+    order: Order,
+    prefix_len: usize,
+    keys: Arc<Vec<[Id; 3]>>,
+    /// Those that may have rows left, oldest first.
+    layers: Vec<Layer>,
+}
+
+impl Scan {
+    pub(crate) fn new(view: Arc<View>, order: Order, prefix_len: usize, keys: Arc<Vec<[Id; 3]>>) -> Self {
+        assert!(prefix_len <= 3 && u32::try_from(keys.len()).is_ok());
+        debug_assert!(keys.is_sorted_by(|a, b| a < b), "the keys of a scan are sorted and distinct");
+        debug_assert!(keys.iter().all(|key| key[prefix_len..].iter().all(|id| id.0 == 0)));
+        let layers = Layer::all(&view, order);
+        Self { view, order, prefix_len, keys, layers }
+    }
+
+    /// Replaces `matches` with the next rows, at most `max_rows` of them. False when none were left.
+    pub fn next(&mut self, matches: &mut Matches, max_rows: usize) -> Result<bool> {
+        matches.key.clear();
+        matches.columns.iter_mut().for_each(Vec::clear);
+        let max_rows = max_rows.max(1);
+        while matches.len() < max_rows {
+            let wanted = max_rows - matches.len();
+            self.refill(max_rows.min(LAYER_BATCH_ROWS))?;
+            if self.layers.is_empty() {
+                break;
+            }
+            self.merge_stretch(matches, wanted);
+        }
+        Ok(!matches.is_empty())
+    }
+
+    /// Leaves only layers that have a row in hand.
+    fn refill(&mut self, rows: usize) -> Result<()> {
+        let join =
+            Join { view: &self.view, order: self.order, prefix_len: self.prefix_len, keys: &self.keys };
+        let mut is_any_done = false;
+        for layer in self.layers.iter_mut().filter(|layer| layer.rows().is_empty()) {
+            layer.fill(&join, rows)?;
+            is_any_done |= layer.rows().is_empty();
+        }
+        if is_any_done {
+            self.layers.retain(|layer| !layer.rows().is_empty());
+        }
+        Ok(())
+    }
+
+    fn merge_stretch(&mut self, matches: &mut Matches, max_rows: usize) {
+        let head = |layer: &Layer| layer.rows()[0].columns;
+        // On a tie the newer layer wins.
+        let (mut least, mut runner_up) = (0, None::<[u64; 4]>);
+        for index in 1..self.layers.len() {
+            let (quad, least_quad) = (head(&self.layers[index]), head(&self.layers[least]));
+            if quad <= least_quad {
+                (least, runner_up) = (index, Some(least_quad));
+            } else if runner_up.is_none_or(|runner_up| quad < runner_up) {
+                runner_up = Some(quad);
+            }
+        }
+        let quad = head(&self.layers[least]);
+        let len = if runner_up == Some(quad) {
+            self.layers[..least]
+                .iter_mut()
+                .filter(|layer| head(layer) == quad)
+                .for_each(|layer| layer.take(1));
+            1
+        } else {
+            let rows = self.layers[least].rows();
+            runner_up.map_or(rows.len(), |bound| gallop(rows, |row| row.columns < bound)).min(max_rows)
+        };
+        let layer = &mut self.layers[least];
+        let rows = &layer.rows()[..len];
+        if layer.has_tombstones() {
+            rows.split(|row| !row.is_insert()).for_each(|rows| matches.extend(rows, self.prefix_len));
+        } else {
+            matches.extend(rows, self.prefix_len);
+        }
+        layer.take(len);
+    }
+}

@@ -1,0 +1,66 @@
+//! Reading everything back, to find damage before a query or a crash does.
+
+use hexad_model::{Error, Result};
+
+use crate::ShardStore;
+use crate::file::{Root, unseal};
+use crate::manifest::Manifest;
+use crate::run::{Run, run_name};
+
+/// One pass over a store, in steps that the caller can pace. It holds no file open between steps, and skips
+/// runs that were merged away meanwhile: merging checked them.
+#[derive(Debug, Clone, Default)]
+pub struct Scrub {
+    /// `None` until the manifest is checked.
+    runs_left: Option<Vec<u64>>,
+    chapter: usize,
+}
+
+impl ShardStore {
+    /// Checks about half a megabyte on disk, past the cache. Returns how many bytes, or `None` once the pass
+    /// is complete. Damage is [`Error::Corrupt`].
+    pub fn scrub_step(&self, scrub: &mut Scrub) -> Result<Option<u64>> {
+        let Some(runs_left) = &mut scrub.runs_left else {
+            let on_disk = self.on_disk.lock();
+            let missing = || Error::Corrupt(format!("the manifest of {} is missing", self.dir));
+            Manifest::read(&self.disk, &self.dir)?.ok_or_else(missing)?;
+            // By name, because an open file outlives its removal or replacement.
+            for name in &on_disk.manifest.runs {
+                let path = format!("{}/{}", self.dir, run_name(name.number));
+                if !self.disk.exists(&path) || unseal::<Root>(&self.disk.open(&path)?)?.1 != name.checksum {
+                    return Err(Error::Corrupt(format!("{path} is missing or was replaced")));
+                }
+            }
+            scrub.runs_left = Some(on_disk.manifest.runs.iter().map(|name| name.number).collect());
+            return Ok(Some(0));
+        };
+        while let Some(&number) = runs_left.last() {
+            let run = self.layers().runs.iter().find(|run| run.number() == number);
+            if let Some(bytes) = run.and_then(|run| verify_chapter(&run, scrub.chapter)) {
+                scrub.chapter += 1;
+                return bytes.map(Some);
+            }
+            runs_left.pop();
+            scrub.chapter = 0;
+        }
+        Ok(None)
+    }
+
+    /// A whole pass at once.
+    pub fn verify(&self) -> Result<()> {
+        let mut scrub = Scrub::default();
+        while self.scrub_step(&mut scrub)?.is_some() {}
+        Ok(())
+    }
+}
+
+/// Chapters are counted through all of a run's tables. `None` past the last.
+fn verify_chapter(run: &Run, mut chapter: usize) -> Option<Result<u64>> {
+    for directory in run.directories() {
+        if chapter < directory.len() {
+            return Some(directory.verify_chapter(&run.file().file, chapter));
+        }
+        chapter -= directory.len();
+    }
+    None
+}

@@ -1,0 +1,130 @@
+//! One shard as it was at one commit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hexad_model::{Commit, Id, Order, Result, ShardChanges, ShardId, TermList};
+use hexad_runtime::{Memory, Pool};
+
+use crate::clears::Clears;
+use crate::delta::Delta;
+use crate::run::Runs;
+use crate::store::Layers;
+use crate::{Estimate, Matches, Scan};
+
+/// Holds on to the runs and deltas that it reads, so flushes and compactions never disturb it.
+#[derive(Clone)]
+pub struct Snapshot(pub(crate) Arc<View>);
+
+#[derive(Clone)]
+pub(crate) struct View {
+    pub shard: ShardId,
+    pub at: Commit,
+    pub applied: Commit,
+    pub layers: Arc<Layers>,
+    /// Each counts as one more commit after `at`.
+    pub overlays: Vec<Arc<Delta>>,
+    pub clears: Clears,
+    pub memory: Memory,
+}
+
+impl View {
+    #[inline]
+    pub fn runs(&self) -> &Runs {
+        &self.layers.runs
+    }
+
+    #[inline]
+    pub fn delta_count(&self) -> usize {
+        self.layers.deltas.len() + self.overlays.len()
+    }
+
+    /// The deltas and then the overlays, each with the last commit that is visible in it.
+    #[inline]
+    pub fn delta(&self, index: usize) -> (&Delta, Commit) {
+        match self.layers.deltas.get(index) {
+            Some(delta) => (delta, self.at),
+            None => (&self.overlays[index - self.layers.deltas.len()], Commit::MAX),
+        }
+    }
+
+    pub fn deltas(&self) -> impl Iterator<Item = &Delta> {
+        self.layers.deltas.iter().chain(&self.overlays).map(|delta| &**delta)
+    }
+}
+
+impl Snapshot {
+    pub fn shard(&self) -> ShardId {
+        self.0.shard
+    }
+
+    pub fn at(&self) -> Commit {
+        self.0.at
+    }
+
+    /// The dictionary is not versioned: it holds every term up to this commit, which is at least [`Self::at`].
+    pub fn applied(&self) -> Commit {
+        self.0.applied
+    }
+
+    /// This snapshot as it would be after `changes`.
+    #[must_use]
+    pub fn with_overlay(&self, changes: &ShardChanges) -> Self {
+        let mut view = View::clone(&self.0);
+        let commit = view.at + 1 + view.overlays.len() as Commit;
+        changes.clears.iter().for_each(|target| view.clears.add(commit, *target));
+        let mut charge = view.memory.empty(Pool::Query);
+        charge.force_grow(Delta::bytes_for(changes));
+        view.overlays.push(Arc::new(Delta::new(commit, changes, charge)));
+        Self(Arc::new(view))
+    }
+
+    /// The quads whose first `prefix_len` columns in `order` are one of `keys`. The keys are sorted and
+    /// distinct, and zero in their other columns; so a scan of everything takes one key of zeros.
+    pub fn scan(&self, order: Order, prefix_len: usize, keys: impl Into<Arc<Vec<[Id; 3]>>>) -> Scan {
+        Scan::new(self.0.clone(), order, prefix_len, keys.into())
+    }
+
+    /// The size of the range that starts with `prefix`, from two seeks in each layer.
+    pub fn estimate(&self, order: Order, prefix: &[Id]) -> Result<Estimate> {
+        crate::estimate::estimate(&self.0, order, prefix)
+    }
+
+    /// The id of each term that this shard's dictionary holds.
+    pub fn ids_of(&self, terms: &TermList) -> Result<Vec<Option<Id>>> {
+        crate::dictionary::ids_of(&self.0, terms)
+    }
+
+    /// Appends the term of each id, which may come in any order. An id that is not here is an error.
+    pub fn terms_of(&self, ids: &[Id], out: &mut TermList) -> Result<()> {
+        crate::dictionary::terms_of(&self.0, ids, out)
+    }
+
+    /// The named graphs that have a visible quad with its subject here, sorted.
+    pub fn graphs(&self) -> Result<Vec<Id>> {
+        // The layers know which graphs they mention, but not whether those quads are visible. So scan, and
+        // stop as soon as every graph that is mentioned has been seen.
+        let candidate_count = self.mentioned_graphs().map(|graphs| graphs.len());
+        let mut graphs = BTreeSet::new();
+        let mut scan = self.scan(Order::Pso, 0, vec![[Id(0); 3]]);
+        let mut matches = Matches::default();
+        while Some(graphs.len()) != candidate_count && scan.next(&mut matches, 4096)? {
+            matches.columns[3].dedup();
+            graphs.extend(matches.columns[3].iter().copied().filter(|graph| *graph != Id::DEFAULT_GRAPH));
+        }
+        Ok(graphs.into_iter().collect())
+    }
+
+    /// `None` if some run has too many to list.
+    fn mentioned_graphs(&self) -> Option<BTreeSet<Id>> {
+        let mut graphs = BTreeSet::new();
+        for run in self.0.runs().index(Order::Pso) {
+            graphs.extend(run.summary.graphs.as_ref()?.iter().map(|(graph, _)| *graph));
+        }
+        for entry in self.0.deltas().flat_map(|delta| &delta.indexes[Order::Pso as usize]) {
+            graphs.insert(entry.graph());
+        }
+        graphs.remove(&Id::DEFAULT_GRAPH);
+        Some(graphs)
+    }
+}

@@ -1,0 +1,303 @@
+//! A shard's state, and how commits enter it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardChanges, ShardId};
+use hexad_runtime::{Disk, Env, Memory, Pool};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::clears::Clears;
+use crate::compaction::Job;
+use crate::delta::Delta;
+use crate::durability::Durable;
+use crate::manifest::Manifest;
+use crate::run::Runs;
+use crate::snapshot::View;
+use crate::{Cache, Snapshot};
+
+/// A delta is merged with the next once that is this many times smaller, or larger.
+const DELTA_SIZE_RATIO: usize = 4;
+/// Bounds the time that one commit spends on merging deltas, and that a flush takes.
+const FLUSH_BYTES: usize = 16 << 20;
+/// With more runs than this in one list, writers should wait for compaction.
+const BACKLOG_RUNS: usize = 24;
+
+/// What a snapshot reads. It is replaced, never changed.
+#[derive(Clone, Default)]
+pub(crate) struct Layers {
+    pub runs: Arc<Runs>,
+    /// Oldest first, and all newer than every run.
+    pub deltas: Vec<Arc<Delta>>,
+    /// In commit order. Only those that may still hide something.
+    pub clears: Arc<Vec<(Commit, GraphTarget)>>,
+}
+
+impl Layers {
+    fn delta_bytes(&self) -> usize {
+        self.deltas.iter().map(|delta| delta.size_bytes()).sum()
+    }
+}
+
+pub(crate) struct State {
+    pub layers: Arc<Layers>,
+    pub applied: Commit,
+    pub durable: Commit,
+    pub horizon: Commit,
+    /// The deltas up to this commit are being flushed, and must not be merged with later ones.
+    pub flushing: Commit,
+}
+
+/// One replica of one shard. Every method may be called from any thread, and those that return a `Result`
+/// may block on the disk, except [`ShardStore::snapshot`].
+///
+/// Locks are taken in the order of the fields.
+pub struct ShardStore {
+    shard: ShardId,
+    pub(crate) dir: String,
+    pub(crate) disk: Disk,
+    pub(crate) memory: Memory,
+    pub(crate) cache: Cache,
+    pub(crate) next_run_number: AtomicU64,
+    /// Merges under way, largest first.
+    pub(crate) jobs: Mutex<Vec<Job>>,
+    pub(crate) applying: Mutex<()>,
+    pub(crate) flushing: Mutex<()>,
+    pub(crate) on_disk: Mutex<Durable>,
+    /// Held while the list of deltas is rewritten.
+    pub(crate) arranging: Mutex<()>,
+    /// Never held for more than a few pointer copies.
+    pub(crate) state: Mutex<State>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Of one subject-side ordering, old versions and tombstones included.
+    pub entries: u64,
+    pub terms: u64,
+    pub index_bytes: u64,
+    pub dictionary_bytes: u64,
+    pub delta_bytes: u64,
+    /// The most runs that any scan or look-up consults.
+    pub runs: u64,
+}
+
+impl ShardStore {
+    /// Opens the store in `dir` at its durable commit, or makes an empty one if there is no manifest.
+    pub fn open(env: &Env, dir: &str, shard: ShardId, cache: &Cache) -> Result<Self> {
+        let disk = env.disk.clone();
+        disk.create_dir(dir)?;
+        let stored = Manifest::read(&disk, dir)?;
+        let manifest = stored.clone().unwrap_or_else(|| Manifest::empty(shard));
+        if manifest.shard != shard {
+            return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
+        }
+        let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
+        // A process that was killed may have left a manifest that is visible but not yet durable.
+        if stored.is_some() { disk.sync_dir(dir) } else { manifest.write(&disk, dir) }?;
+        manifest.remove_unlisted_runs(&disk, dir)?;
+        let state = State {
+            layers: Arc::new(Layers {
+                runs: runs.clone(),
+                deltas: Vec::new(),
+                clears: manifest.clears.clone().into(),
+            }),
+            applied: manifest.durable,
+            durable: manifest.durable,
+            horizon: manifest.horizon,
+            flushing: 0,
+        };
+        Ok(Self {
+            shard,
+            dir: dir.to_owned(),
+            disk,
+            memory: env.memory.clone(),
+            cache: cache.clone(),
+            next_run_number: manifest.next_run_number.into(),
+            jobs: Mutex::default(),
+            applying: Mutex::default(),
+            flushing: Mutex::default(),
+            on_disk: Mutex::new(Durable { manifest, runs, maybe_listed: Vec::new() }),
+            arranging: Mutex::default(),
+            state: Mutex::new(state),
+        })
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// The newest commit that a snapshot can be taken at.
+    pub fn applied(&self) -> Commit {
+        self.state.lock().applied
+    }
+
+    /// The commit that the store would reopen at after a crash.
+    pub fn durable(&self) -> Commit {
+        self.state.lock().durable
+    }
+
+    /// The oldest commit that a snapshot can be taken at.
+    pub fn horizon(&self) -> Commit {
+        self.state.lock().horizon
+    }
+
+    /// Lets compaction forget the history before `commit`. Snapshots that exist are not affected.
+    pub fn set_horizon(&self, commit: Commit) {
+        let mut state = self.state.lock();
+        state.horizon = commit.min(state.applied).max(state.horizon);
+    }
+
+    /// Notes that no commit up to `commit` has anything more for this shard.
+    pub fn advance(&self, commit: Commit) {
+        let mut state = self.state.lock();
+        state.applied = state.applied.max(commit);
+    }
+
+    pub(crate) fn layers(&self) -> Arc<Layers> {
+        self.state.lock().layers.clone()
+    }
+
+    /// The horizon that merges may use. It stops at the durable commit: a later clear must not remove entries
+    /// from the runs, because after a crash the store is read again from before that clear.
+    pub(crate) fn layers_and_horizon(&self) -> (Arc<Layers>, Commit) {
+        let state = self.state.lock();
+        (state.layers.clone(), state.horizon.min(state.durable))
+    }
+
+    /// Changes the layers under the lock, and frees the old ones outside it.
+    pub(crate) fn change_layers(&self, change: impl FnOnce(&mut Layers, &mut State)) {
+        let mut state = self.state.lock();
+        let mut layers = Layers::clone(&state.layers);
+        change(&mut layers, &mut state);
+        let old = std::mem::replace(&mut state.layers, Arc::new(layers));
+        drop(state);
+        drop(old);
+    }
+
+    /// Makes a commit visible, or does nothing if it is applied already. If memory for deltas has run out, it
+    /// flushes first. After an error nothing has changed, and the call can be repeated.
+    pub fn apply(&self, commit: Commit, changes: &ShardChanges) -> Result<()> {
+        let _applying = self.applying.lock();
+        if commit <= self.applied() || changes.is_empty() {
+            self.advance(commit);
+            return Ok(());
+        }
+        self.check_terms(changes)?;
+        let (mut charge, bytes) = (self.memory.empty(Pool::Delta), Delta::bytes_for(changes));
+        if !charge.try_grow(bytes) {
+            // Waiting for other shards or for old snapshots to let go could take for ever. Instead each shard
+            // may overdraw the pool by one commit.
+            if !self.layers().deltas.is_empty() {
+                self.flush()?;
+            }
+            charge.force_grow(bytes);
+        }
+        let delta = Arc::new(Delta::new(commit, changes, charge));
+        self.change_layers(|layers, state| {
+            layers.deltas.push(delta);
+            if !changes.clears.is_empty() {
+                Arc::make_mut(&mut layers.clears)
+                    .extend(changes.clears.iter().map(|target| (commit, *target)));
+            }
+            state.applied = state.applied.max(commit);
+        });
+        self.merge_deltas();
+        Ok(())
+    }
+
+    /// A wrong id that reached a delta would make every flush fail.
+    fn check_terms(&self, changes: &ShardChanges) -> Result<()> {
+        let is_sound = changes.term_ids.len() == changes.terms.len()
+            && changes.term_ids.iter().zip(changes.terms.iter()).all(|(id, term)| {
+                id.is_stored() && id.bucket() == term.bucket() && self.shard.contains(id.bucket())
+            });
+        if is_sound {
+            Ok(())
+        } else {
+            Err(Error::Internal(format!("a new term is not of shard {}", self.shard)))
+        }
+    }
+
+    fn merge_deltas(&self) {
+        let _arranging = self.arranging.lock();
+        loop {
+            let (layers, flushing) = {
+                let state = self.state.lock();
+                (state.layers.clone(), state.flushing)
+            };
+            let [.., older, newer] = layers.deltas.as_slice() else { return };
+            let is_due = older.first_commit > flushing
+                && older.size_bytes() <= DELTA_SIZE_RATIO * newer.size_bytes()
+                && older.size_bytes() < FLUSH_BYTES;
+            let Some(merged) = is_due.then(|| Delta::merge(older, newer, &self.memory)).flatten() else {
+                return;
+            };
+            self.change_layers(|layers, _| {
+                layers.deltas.truncate(layers.deltas.len() - 2);
+                layers.deltas.push(Arc::new(merged));
+            });
+        }
+    }
+
+    pub fn snapshot(&self, at: Commit) -> Result<Snapshot> {
+        let state = self.state.lock();
+        let (layers, horizon, applied) = (state.layers.clone(), state.horizon, state.applied);
+        drop(state);
+        if !(horizon..=applied).contains(&at) {
+            let shard = self.shard;
+            return Err(Error::Unavailable(format!(
+                "commit {at} is outside the history of shard {shard}, which runs from {horizon} to {applied}"
+            )));
+        }
+        let (clears, memory) = (Clears::up_to(&layers.clears, at), self.memory.clone());
+        Ok(Snapshot(Arc::new(View {
+            shard: self.shard,
+            at,
+            applied,
+            layers,
+            overlays: Vec::new(),
+            clears,
+            memory,
+        })))
+    }
+
+    /// Whether the deltas are large enough to be worth a flush, or memory for them is getting short.
+    pub fn needs_flush(&self) -> bool {
+        let bytes = self.layers().delta_bytes();
+        let (used, limit) = (self.memory.used(Pool::Delta), self.memory.limit(Pool::Delta));
+        // Merging deltas needs room for a copy, and commits keep coming during the flush.
+        bytes >= FLUSH_BYTES.min(limit / 3) || (used > limit / 2 && bytes >= limit / 32)
+    }
+
+    /// Whether compaction has fallen so far behind that writers should wait.
+    pub fn is_backlogged(&self) -> bool {
+        self.layers().runs.depth() > BACKLOG_RUNS
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.layers().runs.iter().map(|run| run.file().bytes).sum()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let layers = self.layers();
+        let runs = &layers.runs;
+        let in_deltas = layers.deltas.iter().map(|delta| delta.indexes[Order::Spo as usize].len() as u64);
+        let terms_in_deltas = layers.deltas.iter().map(|delta| delta.terms.len() as u64);
+        Stats {
+            entries: runs.index(Order::Spo).iter().map(|run| run.summary.entries).chain(in_deltas).sum(),
+            terms: runs.dictionaries.iter().map(|run| run.terms.end().entries).chain(terms_in_deltas).sum(),
+            index_bytes: runs.indexes.iter().flatten().map(|run| run.file.bytes).sum(),
+            dictionary_bytes: runs.dictionaries.iter().map(|run| run.file.bytes).sum(),
+            delta_bytes: layers.delta_bytes() as u64,
+            runs: runs.depth() as u64,
+        }
+    }
+
+    /// Objects with about `at_least` object-side entries here or more, and their counts, heaviest first. It
+    /// reads no block, and knows of only the thousand heaviest of each run.
+    pub fn heavy_objects(&self, at_least: u64) -> Vec<(Id, u64)> {
+        crate::estimate::heavy_objects(&self.layers(), at_least)
+    }
+}

@@ -1,0 +1,249 @@
+//! Random histories of everything that can happen to a store, checked against sets.
+//!
+//! `HEXAD_STORE_SEEDS=5000 cargo test --release -p hexad-store histories` runs more of them.
+
+use std::collections::BTreeMap;
+
+use hexad_model::{Commit, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts};
+use hexad_runtime::Env;
+use hexad_runtime::sim::{self, World};
+use hexad_store::{Cache, ShardStore, Snapshot};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::model::{Quads, WHOLE, check_graphs, check_order, check_terms, id_for, stage};
+
+const STEPS: usize = 70;
+
+struct History {
+    world: World,
+    env: Env,
+    store: ShardStore,
+    random: StdRng,
+    /// How many values each column draws from. Small numbers make the same quads come and go.
+    spreads: [u64; 4],
+    batch_max: usize,
+    states: BTreeMap<Commit, Quads>,
+    terms: BTreeMap<Term, (Id, Commit)>,
+    next_counter: u64,
+    held: Vec<(Snapshot, Quads)>,
+}
+
+fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
+    let env = world.start_with_memory(1, memory_bytes);
+    let store = ShardStore::open(&env, "shard", WHOLE, &Cache::new(&env.memory));
+    (env, store)
+}
+
+impl History {
+    fn new(world: World, seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (env, store) = open(&world, [1 << 20, 8 << 20, 256 << 20][random.random_range(0..3)]);
+        let mut spread = |choices: &[u64]| choices[random.random_range(0..choices.len())];
+        let spreads =
+            [spread(&[1, 6, 3000]), spread(&[1, 4]), spread(&[2, 40, 3000]), spread(&[1, 1, 3, 2000])];
+        let batch_max = spread(&[4, 60, 1500]) as usize;
+        let states = BTreeMap::from([(0, Quads::default())]);
+        let (store, terms, held) = (store.unwrap(), BTreeMap::new(), Vec::new());
+        Self { world, env, store, random, spreads, batch_max, states, terms, next_counter: 0, held }
+    }
+
+    fn state(&self, at: Commit) -> Quads {
+        self.states.range(..=at).next_back().unwrap().1.clone()
+    }
+
+    fn terms(&self, keep: impl Fn(Id) -> bool) -> BTreeMap<Term, Id> {
+        self.terms.iter().map(|(term, (id, _))| (term.clone(), *id)).filter(|(_, id)| keep(*id)).collect()
+    }
+
+    fn quad(&mut self) -> (Side, Quad) {
+        let [s, p, o, g] = self.spreads.map(|spread| self.random.random_range(0..spread));
+        let object = Id::from_parts([1, 3, 8][o as usize % 3], o * 977);
+        let quad = Quad {
+            subject: Id::from_parts(1, s),
+            predicate: Id::from_parts(1, p << 20),
+            object,
+            graph: Id(g),
+        };
+        (Side::BOTH[self.random.random_range(0..2)], quad)
+    }
+
+    fn changes(&mut self) -> ShardChanges {
+        let mut changes = ShardChanges::default();
+        if self.random.random_bool(0.12) {
+            let one = GraphTarget::One(self.quad().1.graph);
+            changes
+                .clears
+                .push([one, one, GraphTarget::Named, GraphTarget::All][self.random.random_range(0..4)]);
+        }
+        let share = [0.0, 0.0, 0.05, 0.9][self.random.random_range(0..4)];
+        for (side, quads) in Side::BOTH.into_iter().zip(self.state(Commit::MAX).0) {
+            changes
+                .deletes
+                .extend(quads.into_iter().filter(|_| self.random.random_bool(share)).map(|q| (side, q)));
+        }
+        changes.deletes.push(self.quad());
+        changes.inserts = (0..self.random.random_range(0..self.batch_max)).map(|_| self.quad()).collect();
+        changes
+    }
+
+    /// Some are known already, and get a second id.
+    fn draw_terms(&mut self) -> Vec<(Id, Term)> {
+        let draw = |_| {
+            let text = format!("é{}", self.random.random_range(0..self.batch_max * 20));
+            let long = text.repeat(self.random.random_range(0..3usize).pow(10));
+            let parts = [TermParts::Iri(&text), TermParts::Blank(&text), TermParts::Simple(&long)];
+            let term = Term::new(parts[self.random.random_range(0..3)]);
+            self.next_counter += 1;
+            (term.clone(), id_for(&term, self.next_counter))
+        };
+        let terms: BTreeMap<_, _> = (0..self.batch_max / 8 + 1).map(draw).collect();
+        terms.into_iter().map(|(term, id)| (id, term)).collect()
+    }
+
+    /// Errors are left to the caller, which crashes the store if it has armed a fault.
+    fn commit(&mut self, is_bulk: bool) -> hexad_model::Result<()> {
+        let commit = self.store.applied() + self.random.random_range(1..3);
+        let (mut changes, mut terms) = (self.changes(), self.draw_terms());
+        if is_bulk {
+            changes = ShardChanges { inserts: changes.inserts, ..ShardChanges::default() };
+        } else {
+            terms.retain(|(_, term)| !self.terms.contains_key(term));
+            changes.term_ids = terms.iter().map(|(id, _)| *id).collect();
+            changes.terms = terms.iter().map(|(_, term)| term.as_ref()).collect();
+        }
+        let mut state = self.state(commit);
+        state.apply(&changes);
+        self.states.insert(commit, state);
+        for (id, term) in &terms {
+            self.terms.entry(term.clone()).or_insert((*id, commit));
+        }
+        if !is_bulk {
+            return self.store.apply(commit, &changes);
+        }
+        let mut quads = Quads::default();
+        quads.apply(&changes);
+        let files = stage(&self.env, &quads, &terms);
+        if self.random.random_bool(0.3) {
+            self.world.disk(1).stop_process_after(self.random.random_range(0..40));
+            self.store.adopt(commit, &files).ok();
+            self.restart();
+            return Ok(());
+        }
+        self.store.adopt(commit, &files)?;
+        assert_eq!(self.store.durable(), commit);
+        files.iter().try_for_each(|file| self.env.disk.remove(file))
+    }
+
+    /// The log would replay the lost commits. Here they are forgotten, and others take their numbers.
+    fn restart(&mut self) {
+        let durable = self.store.durable();
+        self.held.clear();
+        if self.random.random() {
+            self.world.crash(1)
+        } else {
+            self.world.kill(1)
+        }
+        let (env, store) = open(&self.world, self.env.memory.budget());
+        (self.env, self.store) = (env, store.unwrap());
+        assert!(self.store.applied() >= durable);
+        let applied = self.store.applied();
+        self.states.retain(|commit, _| *commit <= applied);
+        self.terms.retain(|_, (_, commit)| *commit <= applied);
+        self.store.verify().unwrap();
+    }
+
+    fn any_commit(&mut self) -> Commit {
+        self.random.random_range(self.store.horizon()..=self.store.applied())
+    }
+
+    fn check(&mut self, snapshot: &Snapshot, quads: &Quads) {
+        check_order(snapshot, quads, Order::ALL[self.random.random_range(0..6)], &mut self.random);
+        check_graphs(snapshot, quads);
+    }
+
+    fn check_copy(&mut self) {
+        let checkpoint = self.store.checkpoint();
+        self.store.flush().unwrap();
+        while self.store.compact_step().unwrap() {}
+        self.env.disk.remove_dir("copy").unwrap();
+        self.env.disk.create_dir("copy").unwrap();
+        for (name, len) in checkpoint.files() {
+            let halves =
+                [0, len / 2 + 1].map(|at| checkpoint.read_at(&name, at, len as usize / 2 + 1).unwrap());
+            self.env.disk.write_atomically(format!("copy/{name}"), &halves.concat()).unwrap();
+        }
+        let copy = ShardStore::open(&self.env, "copy", WHOLE, &Cache::new(&self.env.memory)).unwrap();
+        assert_eq!(copy.applied(), checkpoint.commit());
+        let at = self.random.random_range(copy.horizon()..=copy.applied());
+        self.check(&copy.snapshot(at).unwrap(), &self.state(at));
+    }
+
+    fn check_split(&mut self) {
+        let (child, at) = (ShardId { start: 1000, end: 3000 }, self.store.applied());
+        let keep = |side, quad: Quad| (side == Side::Subject) == quad.object.0.is_multiple_of(2);
+        self.store.derive("child", child, at, keep).unwrap();
+        let store = ShardStore::open(&self.env, "child", child, &Cache::new(&self.env.memory)).unwrap();
+        let mut quads = self.state(at);
+        Side::BOTH.into_iter().for_each(|side| quads.0[side as usize].retain(|quad| keep(side, *quad)));
+        let snapshot = store.snapshot(at).unwrap();
+        self.check(&snapshot, &quads);
+        check_terms(&snapshot, &self.terms(|id| child.contains(id.bucket())));
+        let others = self.terms(|id| !child.contains(id.bucket())).keys().map(Term::as_ref).collect();
+        assert!(snapshot.ids_of(&others).unwrap().iter().all(Option::is_none));
+    }
+
+    fn step(&mut self) {
+        match self.random.random_range(0..40) {
+            0..=15 => self.commit(false).unwrap(),
+            16..=17 => self.commit(true).unwrap(),
+            18..=22 => self.store.flush().unwrap(),
+            23..=24 => _ = self.store.compact_step().unwrap(),
+            25..=27 => while self.store.compact_step().unwrap() {},
+            28..=31 => {
+                let horizon = if self.random.random() { self.any_commit() } else { Commit::MAX };
+                self.store.set_horizon(horizon);
+            }
+            32 => self.store.advance(self.store.applied() + 1),
+            33 => self.restart(),
+            34..=35 => {
+                self.world.disk(1).stop_process_after(self.random.random_range(0..60));
+                self.store.flush().ok();
+                while self.store.compact_step() == Ok(true) {}
+                self.restart();
+            }
+            36 => self.check_copy(),
+            37 => self.check_split(),
+            _ => {
+                let at = self.any_commit();
+                self.held.push((self.store.snapshot(at).unwrap(), self.state(at)));
+            }
+        }
+        let at = self.any_commit();
+        let (mut snapshot, mut quads) = (self.store.snapshot(at).unwrap(), self.state(at));
+        while self.random.random_bool(0.2) {
+            let changes = self.changes();
+            snapshot = snapshot.with_overlay(&changes);
+            quads.apply(&changes);
+        }
+        self.check(&snapshot, &quads);
+        if self.random.random_bool(0.2) {
+            check_terms(&snapshot, &self.terms(|_| true));
+            if let Some((snapshot, quads)) = self.held.pop() {
+                self.check(&snapshot, &quads);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_snapshot_of_every_history_is_exact() {
+    let seeds = std::env::var("HEXAD_STORE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history = History::new(world, seed);
+            (0..STEPS).for_each(|_| history.step());
+        });
+    }
+}

@@ -1,0 +1,6 @@
+//! The store, tested through its public interface on a simulated disk.
+
+mod faults;
+mod histories;
+mod model;
+mod sizes;

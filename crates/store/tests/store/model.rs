@@ -1,0 +1,131 @@
+//! What a store should hold, as plain sets, and the comparison of a snapshot with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hexad_model::{BUCKETS, Bucket, Id, Order, Quad, Result, ShardChanges, ShardId, Side, Term, TermList};
+use hexad_runtime::Env;
+use hexad_store::{DictionaryWriter, Matches, RunWriter, Snapshot};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+pub const WHOLE: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
+
+/// The quads of the subject side and of the object side.
+#[derive(Clone, Default)]
+pub struct Quads(pub [BTreeSet<Quad>; 2]);
+
+impl Quads {
+    pub fn apply(&mut self, changes: &ShardChanges) {
+        for side in &mut self.0 {
+            side.retain(|quad| !changes.clears.iter().any(|target| target.contains(quad.graph)));
+        }
+        for (side, quad) in &changes.deletes {
+            self.0[*side as usize].remove(quad);
+        }
+        for (side, quad) in &changes.inserts {
+            self.0[*side as usize].insert(*quad);
+        }
+    }
+
+    pub fn sorted(&self, order: Order) -> Vec<[Id; 4]> {
+        let mut rows: Vec<_> = self.0[order.side() as usize].iter().map(|quad| order.key(*quad)).collect();
+        rows.sort_unstable();
+        rows
+    }
+}
+
+/// Whole rows, put together from the keys and the matches.
+pub fn scan(
+    snapshot: &Snapshot,
+    order: Order,
+    prefix_len: usize,
+    keys: &[[Id; 3]],
+    max_rows: usize,
+) -> Result<Vec<[Id; 4]>> {
+    let (mut scan, mut matches) = (snapshot.scan(order, prefix_len, keys.to_vec()), Matches::default());
+    let mut rows = Vec::new();
+    while scan.next(&mut matches, max_rows)? {
+        assert!((1..=max_rows).contains(&matches.len()));
+        rows.extend(matches.key.iter().enumerate().map(|(row, key)| {
+            std::array::from_fn(
+                |c| if c < prefix_len { keys[*key as usize][c] } else { matches.columns[c][row] },
+            )
+        }));
+    }
+    Ok(rows)
+}
+
+/// Scans one order for keys of every length, dense or sparse, present or not.
+pub fn check_order(snapshot: &Snapshot, quads: &Quads, order: Order, random: &mut StdRng) {
+    let rows = quads.sorted(order);
+    for prefix_len in 0..=3 {
+        let prefix = |row: &[Id; 4]| std::array::from_fn(|c| if c < prefix_len { row[c] } else { Id(0) });
+        let density = [1.0, 0.3, 0.02, 0.001][random.random_range(0..4)];
+        let mut keys = BTreeSet::from([[Id(0); 3]]);
+        for mut row in rows.iter().copied().filter(|_| random.random_bool(density)).collect::<Vec<_>>() {
+            keys.insert(prefix(&row));
+            row[random.random_range(0..3)].0 ^= 1 << random.random_range(0..3);
+            keys.insert(prefix(&row));
+        }
+        let expected: Vec<_> = rows.iter().copied().filter(|row| keys.contains(&prefix(row))).collect();
+        let keys: Vec<_> = keys.into_iter().collect();
+        let max_rows = [1, 7, 600, 100_000][random.random_range(0..4)];
+        let found = scan(snapshot, order, prefix_len, &keys, max_rows).unwrap();
+        assert!(found == expected, "{order:?}/{prefix_len}: {} rows for {}", found.len(), expected.len());
+
+        let key = keys[random.random_range(0..keys.len())];
+        let count = expected.iter().filter(|row| prefix(row) == key).count() as u64;
+        assert!(snapshot.estimate(order, &key[..prefix_len]).unwrap().entries >= count);
+    }
+}
+
+pub fn check_graphs(snapshot: &Snapshot, quads: &Quads) {
+    let graphs = quads.0[Side::Subject as usize].iter().map(|quad| quad.graph);
+    let graphs: BTreeSet<_> = graphs.filter(|graph| *graph != Id::DEFAULT_GRAPH).collect();
+    assert_eq!(snapshot.graphs().unwrap(), Vec::from_iter(graphs));
+}
+
+pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {
+    let mut list: TermList = terms.keys().map(Term::as_ref).collect();
+    let ids: Vec<Id> = terms.values().copied().collect();
+    let mut found = TermList::default();
+    snapshot.terms_of(&ids, &mut found).unwrap();
+    assert!(found == list);
+    list.push(Term::iri("urn:never").as_ref());
+    assert!(snapshot.ids_of(&list).unwrap() == ids.into_iter().map(Some).chain([None]).collect::<Vec<_>>());
+}
+
+/// Writes the files of a bulk load, and returns their paths.
+pub fn stage(env: &Env, quads: &Quads, terms: &[(Id, Term)]) -> Vec<String> {
+    let mut files = Vec::new();
+    for order in Order::ALL {
+        let mut writer = RunWriter::new(Vec::new(), order);
+        quads.sorted(order).into_iter().for_each(|row| writer.push(row).unwrap());
+        files.push((format!("staged-{order:?}"), writer.finish().unwrap()));
+    }
+    let mut terms = terms.to_vec();
+    terms.sort_by_key(|(id, _)| (id.bucket(), *id));
+    let mut writer = DictionaryWriter::new(Vec::new());
+    terms.iter().for_each(|(id, term)| writer.push(*id, term.as_ref()).unwrap());
+    files.push(("staged-terms".into(), writer.finish().unwrap()));
+    files.iter().for_each(|(path, bytes)| env.disk.write_atomically(path, bytes).unwrap());
+    files.into_iter().map(|(path, _)| path).collect()
+}
+
+pub fn id_for(term: &Term, counter: u64) -> Id {
+    Id::stored(term.as_ref().kind(), term.as_ref().bucket(), counter)
+}
+
+/// A commit that inserts `count` quads on both sides, and as many terms, all made from `number`.
+pub fn numbered_commit(number: u64, count: u64) -> ShardChanges {
+    let mut changes = ShardChanges::default();
+    for index in number * count..(number + 1) * count {
+        let term = Term::iri(&format!("http://example.org/thing/{}", index * 7919));
+        let subject = id_for(&term, index);
+        let quad = Quad { subject, predicate: Id(1 + index % 5), object: Id(1 + index / 3), graph: Id(0) };
+        changes.inserts.extend(Side::BOTH.map(|side| (side, quad)));
+        changes.term_ids.push(subject);
+        changes.terms.push(term.as_ref());
+    }
+    changes
+}

@@ -1,0 +1,118 @@
+//! What only shows in a store of some size: many chapters, bounded memory, few runs, real threads.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hexad_model::{GraphTarget, Id, Order, ShardChanges};
+use hexad_runtime::{Env, Pool, sim};
+use hexad_store::{Cache, ShardStore};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::model::{Quads, WHOLE, check_order, check_terms, numbered_commit, scan};
+
+fn open(env: &Env) -> ShardStore {
+    ShardStore::open(env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap()
+}
+
+fn settle(store: &ShardStore) {
+    store.flush().unwrap();
+    store.set_horizon(store.applied());
+    while store.compact_step().unwrap() {}
+    assert!(!store.needs_compaction());
+}
+
+#[test]
+fn a_store_far_larger_than_its_memory_keeps_few_runs() {
+    sim::run(0, async |world| {
+        let env = world.start_with_memory(1, 4 << 20);
+        let store = open(&env);
+        let (mut quads, mut terms) = (Quads::default(), BTreeMap::new());
+        for commit in 1..=800 {
+            let changes = numbered_commit(commit, 500);
+            store.apply(commit, &changes).unwrap();
+            store.set_horizon(commit.saturating_sub(50));
+            (0..10).for_each(|_| _ = store.compact_step().unwrap());
+            assert!(store.stats().runs <= 12, "{:?}", store.stats());
+            assert!(env.memory.used(Pool::Delta) <= env.memory.limit(Pool::Delta));
+            quads.apply(&changes);
+            terms.extend(changes.terms.iter().map(|term| term.to_owned()).zip(changes.term_ids));
+        }
+        let snapshot = store.snapshot(800).unwrap();
+        for order in [Order::Spo, Order::Pos] {
+            check_order(&snapshot, &quads, order, &mut StdRng::seed_from_u64(2));
+        }
+        check_terms(&snapshot, &terms);
+        assert!(env.memory.used(Pool::Cache) <= env.memory.limit(Pool::Cache));
+        assert!(store.disk_bytes() > 10 * env.memory.limit(Pool::Cache) as u64);
+    });
+}
+
+#[test]
+fn deleted_and_cleared_quads_give_their_space_back() {
+    sim::run(0, async |world| {
+        let store = open(&world.start(1));
+        let inserts = numbered_commit(1, 5000).inserts;
+        let clear = ShardChanges { clears: vec![GraphTarget::All], ..ShardChanges::default() };
+        for removal in [ShardChanges { deletes: inserts.clone(), ..ShardChanges::default() }, clear] {
+            let insert = ShardChanges { inserts: inserts.clone(), ..ShardChanges::default() };
+            store.apply(store.applied() + 1, &insert).unwrap();
+            settle(&store);
+            assert!(store.disk_bytes() > 10_000);
+            store.apply(store.applied() + 1, &removal).unwrap();
+            settle(&store);
+            assert_eq!(store.disk_bytes(), 0);
+        }
+    });
+}
+
+#[test]
+fn estimates_and_heavy_objects_come_from_counts() {
+    sim::run(0, async |world| {
+        let store = open(&world.start(1));
+        let mut changes = numbered_commit(0, 30_000);
+        changes.inserts.iter_mut().take(2 * 6000).for_each(|(_, quad)| quad.object = Id(77));
+        store.apply(1, &changes).unwrap();
+        for _ in ["in a delta", "in a run"] {
+            assert_eq!(store.heavy_objects(100), [(Id(77), 6000)]);
+            let snapshot = store.snapshot(1).unwrap();
+            let estimate = |order, prefix: &[Id]| snapshot.estimate(order, prefix).unwrap();
+            assert_eq!(estimate(Order::Pos, &[]).entries, 30_000);
+            assert_eq!(estimate(Order::Pos, &[Id(2)]).entries, 6000);
+            assert_eq!(estimate(Order::Pos, &[Id(2), Id(77)]).entries, 1200);
+            assert_eq!(estimate(Order::Pos, &[Id(9)]).entries, 0);
+            assert!((4200..5400).contains(&estimate(Order::Pos, &[Id(2)]).distinct_next));
+            settle(&store);
+        }
+    });
+}
+
+#[test]
+fn readers_see_whole_commits_while_others_write_flush_and_merge() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(&Env::offline(1, folder.path(), 16 << 20).unwrap());
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|threads| {
+        let repeat = |work: fn(&ShardStore)| {
+            let (store, is_done) = (&store, &is_done);
+            threads.spawn(move || {
+                while !is_done.load(Ordering::Relaxed) {
+                    work(store);
+                    std::thread::yield_now();
+                }
+            })
+        };
+        repeat(|store| store.flush().unwrap());
+        repeat(|store| _ = store.compact_step().unwrap());
+        repeat(|store| {
+            let at = store.applied();
+            let rows = scan(&store.snapshot(at).unwrap(), Order::Pso, 0, &[[Id(0); 3]], 4096).unwrap();
+            assert_eq!(rows.len() as u64, at * 20);
+        });
+        let written = (1..=3000).try_for_each(|commit| store.apply(commit, &numbered_commit(commit, 20)));
+        is_done.store(true, Ordering::Relaxed);
+        written.unwrap();
+    });
+    settle(&store);
+    assert_eq!(store.stats().entries, 60_000);
+}
