@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use hexad_model::{NodeId, Result};
 
-use crate::{Disk, Memory, Network, Random, Tasks};
+use crate::{Disk, Memory, Network, PeerTls, Random, Tasks};
 
 #[derive(Clone)]
 pub struct Env {
@@ -26,6 +26,8 @@ pub struct EnvConfig {
     /// Made if it is missing, and locked against other processes.
     pub folder: PathBuf,
     pub memory_bytes: usize,
+    /// Without it, whoever can reach `listen` and knows the cluster's name is trusted as a peer.
+    pub tls: Option<PeerTls>,
 }
 
 impl Env {

@@ -15,6 +15,6 @@ mod tasks;
 pub use disk::{Disk, File};
 pub use env::{Env, EnvConfig};
 pub use memory::{Memory, Pool, Reservation};
-pub use network::{Lane, MAX_MESSAGE_BYTES, Message, Network, Traffic, was_never_sent};
+pub use network::{Lane, MAX_MESSAGE_BYTES, Message, Network, PeerTls, Traffic, was_never_sent};
 pub use random::Random;
 pub use tasks::{Task, Tasks};

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{Error, NodeId};
-use hexad_runtime::{Env, EnvConfig, Lane, Message, sim, was_never_sent};
+use hexad_runtime::{Env, EnvConfig, Lane, Message, PeerTls, sim, was_never_sent};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::rustls::pki_types::PrivateKeyDer;
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -52,9 +55,14 @@ fn echoing(env: Env) -> Env {
 }
 
 async fn real(node: NodeId, cluster: &str) -> (Env, TempDir) {
+    real_with(node, cluster, None).await
+}
+
+async fn real_with(node: NodeId, cluster: &str, tls: Option<PeerTls>) -> (Env, TempDir) {
     let folder = TempDir::new().unwrap();
     let (cluster, listen) = (cluster.to_owned(), "127.0.0.1:0".to_owned());
-    let config = EnvConfig { node, cluster, listen, folder: folder.path().into(), memory_bytes: 128 << 20 };
+    let config =
+        EnvConfig { node, cluster, listen, folder: folder.path().into(), memory_bytes: 128 << 20, tls };
     (echoing(Env::start(config).await.unwrap()), folder)
 }
 
@@ -87,6 +95,42 @@ async fn strangers_are_refused_and_do_no_harm() {
     assert_eq!(browser.read(&mut [0; 64]).await.unwrap_or(0), 0);
     one.net.set_address(2, &address);
     one.net.call(2, echo("")).await.unwrap();
+}
+
+type Identity = rcgen::CertifiedKey<rcgen::KeyPair>;
+
+fn tls(own: &Identity, trusted: &Identity) -> Option<PeerTls> {
+    let mut roots = RootCertStore::empty();
+    roots.add(trusted.cert.der().clone()).unwrap();
+    let (chain, key) =
+        (vec![own.cert.der().clone()], PrivateKeyDer::Pkcs8(own.signing_key.serialize_der().into()));
+    let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build().unwrap();
+    let server = ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain.clone(), key.clone_key());
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key);
+    Some(PeerTls { server: server.unwrap().into(), client: client.unwrap().into(), name: None })
+}
+
+#[tokio::test]
+async fn with_tls_only_a_trusted_certificate_gets_in() {
+    let [ours, theirs] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    let (two, _folder) = real_with(2, "c", tls(&ours, &ours)).await;
+    for (tls, gets_in) in [(tls(&theirs, &ours), false), (None, false), (tls(&ours, &ours), true)] {
+        let (one, _folder) = real_with(1, "c", tls).await;
+        one.net.set_address(2, &two.net.address(2).unwrap());
+        assert_eq!(one.net.call(2, echo(&"long ".repeat(500_000))).await.is_ok(), gets_in);
+    }
+    assert_eq!(two.net.traffic().messages_received, 1);
 }
 
 #[test]

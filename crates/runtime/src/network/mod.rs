@@ -33,6 +33,7 @@ pub use self::frame::MAX_MESSAGE_BYTES;
 use self::frame::{Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
 use self::outbound::Outbound;
+pub use self::tcp::PeerTls;
 use crate::Tasks;
 
 /// Mark large byte fields as `bytes::Bytes`: serde copies a `Vec<u8>` one byte at a time.

@@ -1,12 +1,16 @@
-//! Real sockets.
+//! Real sockets, with or without TLS.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Error, NodeId, Result};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::{ClientConfig, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::{Dialer, Network, Stream};
 use crate::{EnvConfig, Tasks};
@@ -16,21 +20,35 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Mutual TLS between nodes: `server` must demand a certificate, and `client` must offer one.
+#[derive(Debug, Clone)]
+pub struct PeerTls {
+    pub server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+    /// The name that a dialled peer's certificate must bear. By default, the host that was dialled.
+    pub name: Option<ServerName<'static>>,
+}
+
 impl Network {
     pub(crate) async fn listen(config: &EnvConfig, tasks: &Tasks) -> Result<Self> {
         let cannot_listen = |error| Error::Invalid(format!("cannot listen on {}: {error}", config.listen));
         let listener = bind(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
-        let network = Self::new(config.node, &config.cluster, tasks, Tcp { own_address: address.ip() });
+        let network = Self::new(
+            config.node,
+            &config.cluster,
+            tasks,
+            Tcp { own_address: address.ip(), tls: config.tls.clone() },
+        );
         network.set_address(config.node, &address.to_string());
-        tasks.spawn(network.clone().accept_from(listener)).detach();
+        tasks.spawn(network.clone().accept_from(listener, config.tls.clone())).detach();
         Ok(network)
     }
 
-    async fn accept_from(self, listener: TcpListener) {
+    async fn accept_from(self, listener: TcpListener, tls: Option<PeerTls>) {
         loop {
             match listener.accept().await {
-                Ok((socket, _)) => self.accept(async { into_stream(socket) }),
+                Ok((socket, _)) => self.accept(accepted(socket, tls.clone())),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -42,6 +60,7 @@ impl Network {
 
 struct Tcp {
     own_address: IpAddr,
+    tls: Option<PeerTls>,
 }
 
 impl Dialer for Tcp {
@@ -57,7 +76,11 @@ impl Dialer for Tcp {
             if !self.own_address.is_unspecified() && peer.is_ipv4() == self.own_address.is_ipv4() {
                 socket.bind(SocketAddr::new(self.own_address, 0))?;
             }
-            into_stream(socket.connect(peer).await?)
+            let socket = socket.connect(peer).await?;
+            socket.set_nodelay(true)?;
+            let Some(tls) = &self.tls else { return Ok(plain(socket)) };
+            let name = tls.name.clone().map_or_else(|| host_name(&address), Ok)?;
+            Ok(encrypted(TlsConnector::from(tls.client.clone()).connect(name, socket).await?.into()))
         })
     }
 }
@@ -74,8 +97,25 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
-fn into_stream(socket: TcpStream) -> io::Result<Stream> {
+fn host_name(address: &str) -> io::Result<ServerName<'static>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
+    ServerName::try_from(host.to_owned()).map_err(io::Error::other)
+}
+
+async fn accepted(socket: TcpStream, tls: Option<PeerTls>) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
+    match tls {
+        Some(tls) => Ok(encrypted(Box::pin(TlsAcceptor::from(tls.server).accept(socket)).await?.into())),
+        None => Ok(plain(socket)),
+    }
+}
+
+fn plain(socket: TcpStream) -> Stream {
     let (reader, writer) = socket.into_split();
-    Ok(Stream { reader: Box::new(reader), writer: Box::new(writer) })
+    Stream { reader: Box::new(reader), writer: Box::new(writer) }
+}
+
+fn encrypted(socket: TlsStream<TcpStream>) -> Stream {
+    let (reader, writer) = tokio::io::split(socket);
+    Stream { reader: Box::new(reader), writer: Box::new(writer) }
 }
