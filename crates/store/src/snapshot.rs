@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Id, Order, Result, ShardChanges, ShardId, TermList};
+use hexad_model::{Commit, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
 use hexad_runtime::{Memory, Pool};
 
 use crate::clears::Clears;
@@ -83,6 +83,19 @@ impl Snapshot {
     /// distinct, and zero in their other columns; so a scan of everything takes one key of zeros.
     pub fn scan(&self, order: Order, prefix_len: usize, keys: impl Into<Arc<Vec<[Id; 3]>>>) -> Scan {
         Scan::new(self.0.clone(), order, prefix_len, keys.into())
+    }
+
+    /// A page of the quads whose subjects are here, in SPO order: up to `max_quads` that follow `after`.
+    pub fn quads_after(&self, after: Option<Quad>, max_quads: usize) -> Result<Vec<Quad>> {
+        // Without a prefix, the key only says where to start. Runs start at the beginning of that block.
+        let start = after.map_or([Id(0); 3], |quad| [quad.subject, quad.predicate, quad.object]);
+        let (mut scan, mut matches) = (self.scan(Order::Spo, 0, vec![start]), Matches::default());
+        let mut quads = Vec::new();
+        while quads.len() < max_quads && scan.next(&mut matches, max_quads - quads.len())? {
+            let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
+            quads.extend(rows.map(|row| Order::Spo.quad(row)).filter(|quad| Some(*quad) > after));
+        }
+        Ok(quads)
     }
 
     /// The size of the range that starts with `prefix`, from two seeks in each layer.

@@ -59,7 +59,7 @@ impl Scan {
     pub(crate) fn new(view: Arc<View>, order: Order, prefix_len: usize, keys: Arc<Vec<[Id; 3]>>) -> Self {
         assert!(prefix_len <= 3 && u32::try_from(keys.len()).is_ok());
         debug_assert!(keys.is_sorted_by(|a, b| a < b), "the keys of a scan are sorted and distinct");
-        debug_assert!(keys.iter().all(|key| key[prefix_len..].iter().all(|id| id.0 == 0)));
+        debug_assert!(prefix_len == 0 || keys.iter().all(|key| key[prefix_len..].iter().all(|id| id.0 == 0)));
         let layers = Layer::all(&view, order);
         Self { view, order, prefix_len, keys, layers }
     }

@@ -11,7 +11,7 @@ use hexad_store::{Cache, ShardStore, Snapshot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{Quads, WHOLE, check_graphs, check_order, check_terms, id_for, stage};
+use crate::model::{Quads, WHOLE, check_graphs, check_order, check_page, check_terms, id_for, stage};
 
 const STEPS: usize = 70;
 
@@ -160,6 +160,7 @@ impl History {
     fn check(&mut self, snapshot: &Snapshot, quads: &Quads) {
         check_order(snapshot, quads, Order::ALL[self.random.random_range(0..6)], &mut self.random);
         check_graphs(snapshot, quads);
+        check_page(snapshot, quads, &mut self.random);
     }
 
     fn check_copy(&mut self) {

@@ -79,6 +79,13 @@ pub fn check_order(snapshot: &Snapshot, quads: &Quads, order: Order, random: &mu
     }
 }
 
+pub fn check_page(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
+    let quads = Vec::from_iter(quads.0[Side::Subject as usize].iter().copied());
+    let start = random.random_range(0..=quads.len());
+    let page = snapshot.quads_after(quads[..start].last().copied(), 50).unwrap();
+    assert_eq!(page, quads[start..quads.len().min(start + 50)]);
+}
+
 pub fn check_graphs(snapshot: &Snapshot, quads: &Quads) {
     let graphs = quads.0[Side::Subject as usize].iter().map(|quad| quad.graph);
     let graphs: BTreeSet<_> = graphs.filter(|graph| *graph != Id::DEFAULT_GRAPH).collect();
