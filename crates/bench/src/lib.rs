@@ -1,9 +1,27 @@
 //! The benchmark: a generated life-science graph, traffic against it, and an oracle for the answers.
+//!
+//! It knows a store only through the SPARQL protocol, and shares no code with the engine, so it measures and
+//! checks other stores just as well. From the bottom up:
+//!
+//! - [`graph`] computes any part of the graph from a seed, and writes it (`hexad generate`);
+//! - [`workload`] draws queries and transactions, and keeps the record of writes;
+//! - [`oracle`] works out the right answer to a query at any commit;
+//! - `traffic` sends them on schedule, `verdict` judges the replies, and `report` sums up the waits;
+//! - `session` joins those into a run (`hexad bench`).
 
+mod command;
 pub mod dice;
 mod generate;
 pub mod graph;
+pub mod oracle;
+mod report;
+mod session;
 mod shuffle;
+mod traffic;
+mod verdict;
+pub mod workload;
 
+pub use command::BenchArgs;
 pub use generate::GenerateArgs;
 pub use graph::{Graph, Part};
+pub use workload::{Class, sample_query};

@@ -18,7 +18,7 @@ impl Graph {
     }
 
     pub fn iri(&self, entity: Entity) -> String {
-        let mut iri = String::new();
+        let mut iri = String::with_capacity(64);
         self.push_iri(entity, &mut iri);
         iri
     }

@@ -1,0 +1,155 @@
+//! `hexad bench`: its arguments, and what it prints and writes.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hyper::Uri;
+
+use crate::generate::parse_count;
+use crate::graph::Graph;
+use crate::session::Session;
+use crate::traffic::{ClientArgs, Pace};
+use crate::workload::{Class, sample_query};
+
+/// The timetable is made in advance, and every query's outcome is kept: about 1 kB each.
+const MAX_QUERIES: f64 = 20_000_000.0;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    /// The main job: queries at --rate, whatever the store does, and writes at --write-rate.
+    Open,
+    /// One query at a time, without writes, for the geometric mean.
+    Serial,
+    /// Finds the highest rate of queries whose p99 is under 1 s while the writes keep up, starting at --rate.
+    Search,
+    /// Only writes, as fast as --writers clients can send them.
+    PeakWrites,
+}
+
+/// Sends the benchmark's queries and writes to a store that holds `hexad generate`'s graph, and checks the
+/// answers. A wrong answer voids the run, and makes the exit status 1.
+#[derive(Debug, Clone, clap::Args)]
+pub struct BenchArgs {
+    /// The size that the graph was generated with.
+    #[arg(long, value_name = "N", value_parser = parse_count)]
+    pub triples: u64,
+    /// The seed that the graph was generated with.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Keeps the record of writes in this file, so that later runs can use the same store.
+    #[arg(long, value_name = "FILE")]
+    pub record: Option<PathBuf>,
+    #[arg(long, value_enum, default_value_t = Mode::Open)]
+    pub mode: Mode,
+    /// Queries a second.
+    #[arg(long, value_name = "N", default_value_t = 200.0)]
+    pub rate: f64,
+    /// Triples written a second; 0 for no writes.
+    #[arg(long, value_name = "N", default_value = "50000", value_parser = parse_count)]
+    pub write_rate: u64,
+    /// Clients that write.
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(16..))]
+    pub writers: u16,
+    /// How long to measure [default: 300, or 20 for each step of a search]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub duration: Option<Duration>,
+    /// How long to run before measuring [default: 30, or 5 for each step of a search]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub warm_up: Option<Duration>,
+    /// Queries of each class, in serial mode.
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    pub rounds: usize,
+    /// Runs only these classes, in proportion to their shares.
+    #[arg(long, value_name = "CLASS", value_enum, value_delimiter = ',')]
+    pub only: Vec<Class>,
+    /// Decides arrivals, constants and writes [default: the graph's seed]
+    #[arg(long, value_name = "SEED")]
+    pub traffic_seed: Option<u64>,
+    /// Checks this many answers of each class [default: all up to 10M triples, and 30 above]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(20..))]
+    pub check: Option<u16>,
+    /// Accepts a number of the right value with another spelling or datatype, as some stores return.
+    #[arg(long)]
+    pub numbers_by_value: bool,
+    /// The nodes whose /metrics are read [default: the endpoints]
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub metrics: Vec<Uri>,
+    /// How many cores the store has, for the report.
+    #[arg(long, value_name = "N")]
+    pub cores: Option<u32>,
+    /// Writes the report to PREFIX.json and its plot to PREFIX.svg.
+    #[arg(long, value_name = "PREFIX", default_value = "hexad-bench")]
+    pub out: PathBuf,
+    /// Prints one query of each class, and sends nothing.
+    #[arg(long)]
+    pub print_queries: bool,
+    #[command(flatten)]
+    pub client: ClientArgs,
+}
+
+impl BenchArgs {
+    /// Starts an async runtime of its own, so it must be called outside of one.
+    pub fn run(self) -> Result<()> {
+        let graph = Graph::new(self.triples, self.seed)?;
+        if self.print_queries {
+            self.classes()
+                .into_iter()
+                .for_each(|class| println!("# {class}\n{}", sample_query(&graph, class)));
+            return Ok(());
+        }
+        ensure!(self.rate > 0.0, "--rate must be above 0; for writes alone, use --mode peak-writes");
+        ensure!(!self.duration().is_zero() && self.rounds > 0, "--duration and --rounds must be above 0");
+        let queries = self.rate * (self.warm_up() + self.duration()).as_secs_f64();
+        ensure!(
+            queries <= MAX_QUERIES,
+            "a run has at most {MAX_QUERIES} queries, and this would have {queries}"
+        );
+        let (json, plot) = (self.out.with_added_extension("json"), self.out.with_added_extension("svg"));
+        let folder = self.out.parent().filter(|folder| !folder.as_os_str().is_empty());
+        ensure!(folder.is_none_or(|folder| folder.is_dir()), "there is no folder for {}", json.display());
+        allow_all_open_files();
+
+        let runtime = tokio::runtime::Runtime::new()?;
+        let report = runtime.block_on(async { Session::start(self, graph).await?.run().await })?;
+        print!("{report}");
+        for (path, text) in [(json, serde_json::to_string_pretty(&report)? + "\n"), (plot, report.plot())] {
+            std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        ensure!(!report.is_void, "the run is void: the store gave wrong answers");
+        Ok(())
+    }
+
+    pub(crate) fn classes(&self) -> Vec<Class> {
+        Class::ALL.into_iter().filter(|class| self.only.is_empty() || self.only.contains(class)).collect()
+    }
+
+    pub(crate) fn pace(&self) -> Option<Pace> {
+        (self.write_rate > 0).then_some(Pace::TriplesPerSecond(self.write_rate as f64))
+    }
+
+    pub(crate) fn duration(&self) -> Duration {
+        self.duration.unwrap_or(Duration::from_secs(if self.mode == Mode::Search { 20 } else { 300 }))
+    }
+
+    pub(crate) fn warm_up(&self) -> Duration {
+        self.warm_up.unwrap_or(Duration::from_secs(if self.mode == Mode::Search { 5 } else { 30 }))
+    }
+
+    pub(crate) fn metrics_urls(&self) -> &[Uri] {
+        if self.metrics.is_empty() { &self.client.endpoint } else { &self.metrics }
+    }
+}
+
+/// Each query under way has a connection. If the system refuses, the usual limit stays, and any connection
+/// that it prevents is reported as an error.
+fn allow_all_open_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}

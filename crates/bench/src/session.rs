@@ -1,0 +1,230 @@
+//! One use of `hexad bench`, from making sure of the store to the finished report.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tokio::sync::watch;
+
+use crate::command::{BenchArgs, Mode};
+use crate::dice::Dice;
+use crate::graph::{Entity, Graph, Kind};
+use crate::oracle::{Numbers, Oracle};
+use crate::report::{Measured, Report, Run};
+use crate::traffic::{Asked, Client, Pace, Readers, Sampling, Window, Writers, watch_nodes};
+use crate::verdict::Verdict;
+use crate::workload::{Moment, Query, Record, Transaction, WRITTEN_KINDS};
+
+/// Every answer is checked up to this size.
+const CHECK_ALL_TRIPLES: u64 = 10_000_000;
+/// Above it, this many of each class: enough that 20 remain if some fail.
+const CHECKS_PER_CLASS: usize = 30;
+const AUDITED_WRITES: usize = 100;
+
+pub const P99_LIMIT: Duration = Duration::from_secs(1);
+/// The search ends when a rate that fails is at most this many times one that passes.
+const SEARCH_PRECISION: f64 = 1.07;
+const SEARCH_STEPS: u64 = 16;
+const COOL_DOWN_PROBES: usize = 120;
+
+pub struct Session {
+    args: BenchArgs,
+    graph: Arc<Graph>,
+    client: Arc<Client>,
+    readers: Readers,
+    writers: Writers,
+    dice: Dice,
+    names_commits: bool,
+}
+
+impl Session {
+    pub async fn start(args: BenchArgs, graph: Graph) -> Result<Session> {
+        let (graph, client) = (Arc::new(graph), Arc::new(Client::new(&args.client)?));
+        let first = Query::Lookup { entity: Entity::new(Kind::Gene, 0) }.text(&graph);
+        let names_commits =
+            client.query(first, false).await.context("the store does not answer")?.commit().is_some();
+        let dice = Dice::new(args.traffic_seed.unwrap_or(args.seed));
+        let record = Record::open(args.record.as_deref(), &graph)?;
+        let writers = Writers::start(graph.clone(), client.clone(), record, dice.fork(u64::MAX)).await?;
+        let readers = Readers {
+            graph: graph.clone(),
+            client: client.clone(),
+            classes: args.classes().into(),
+            numbers: if args.numbers_by_value { Numbers::ByValue } else { Numbers::Exact },
+        };
+        let session = Session { args, graph, client, readers, writers, dice, names_commits };
+        let mut verdict = Verdict::default();
+        session.audit(&mut verdict).await?;
+        session.explain(&mut verdict).await?;
+        ensure!(
+            verdict.wrong == 0,
+            "the store does not hold this graph. Are --triples and --seed those that it was loaded with? If an \
+             earlier run wrote to it, both runs need the same --record, and a newly loaded store needs a new one.\n{}",
+            verdict.faults.join("\n")
+        );
+        Ok(session)
+    }
+
+    pub async fn run(&self) -> Result<Report> {
+        let runs = match self.args.mode {
+            Mode::Open => vec![self.measure(Some(self.args.rate), self.args.pace(), None, 0).await?],
+            Mode::PeakWrites => vec![self.measure(None, Some(Pace::FlatOut), None, 0).await?],
+            Mode::Serial => vec![self.serial().await?],
+            Mode::Search => self.search().await?,
+        };
+        Ok(Report::new(&self.args, runs))
+    }
+
+    /// Doubles the rate until a step fails, and then bisects.
+    async fn search(&self) -> Result<Vec<Run>> {
+        let (mut passed, mut failed) = (0.0, f64::INFINITY);
+        let (mut rate, mut runs) = (self.args.rate, Vec::new());
+        for step in 0..SEARCH_STEPS {
+            let run = self.measure(Some(rate), self.args.pace(), Some(P99_LIMIT), step).await?;
+            eprintln!("{}", run.in_one_line());
+            *(if run.kept_up { &mut passed } else { &mut failed }) = rate;
+            let is_void = run.verdict.wrong > 0;
+            runs.push(run);
+            rate = if failed.is_finite() { (passed + failed) / 2.0 } else { passed * 2.0 };
+            if is_void || failed <= passed * SEARCH_PRECISION || rate < 1.0 {
+                break;
+            }
+            self.cool_down().await;
+        }
+        Ok(runs)
+    }
+
+    /// A store may go on with queries that we hung up on. Waits until lookups are prompt again.
+    async fn cool_down(&self) {
+        let lookups = vec![Query::Lookup { entity: Entity::new(Kind::Gene, 0) }; 20];
+        for _ in 0..COOL_DOWN_PROBES {
+            let is_prompt = |asked: &Asked| asked.answer.is_ok() && asked.wait_ms < asked.class.limit_ms();
+            if self.readers.one_at_a_time(lookups.clone()).await.iter().all(is_prompt) {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    async fn measure(
+        &self,
+        rate: Option<f64>,
+        pace: Option<Pace>,
+        p99_limit: Option<Duration>,
+        step: u64,
+    ) -> Result<Run> {
+        // An answer that names no commit cannot be checked while writes go on: it is asked again afterwards.
+        let check_afterwards = pace.is_some() && !self.names_commits;
+        let sampling = match self.args.check {
+            _ if check_afterwards => Sampling::PerClass(0),
+            Some(count) => Sampling::PerClass(count.into()),
+            None if self.graph.triples() <= CHECK_ALL_TRIPLES => Sampling::All,
+            None => Sampling::PerClass(CHECKS_PER_CLASS),
+        };
+        let window = Window::from_now(self.args.warm_up(), self.args.duration());
+        let (running, stop) = watch::channel(());
+        let reading = async {
+            let _running = running;
+            let asked = match rate {
+                Some(rate) => {
+                    self.readers.open_loop(rate, window, sampling, p99_limit, self.dice.fork(step)).await?
+                }
+                None => {
+                    tokio::time::sleep_until(window.end.into()).await;
+                    Vec::new()
+                }
+            };
+            anyhow::Ok((asked, window.seconds_into(window.end.min(Instant::now()))))
+        };
+        let writing = async {
+            match pace {
+                Some(pace) => self.writers.run(self.args.writers, pace, window, stop.clone()).await,
+                None => Ok(Vec::new()),
+            }
+        };
+        let watching = watch_nodes(&self.client, self.args.metrics_urls(), window, stop.clone());
+        let ((asked, seconds), written, nodes) = tokio::try_join!(reading, writing, watching)?;
+        let failovers = self.client.take_failovers();
+
+        let mut verdict = Verdict::default();
+        verdict.check_writes(&written);
+        self.check(&mut verdict, &asked)?;
+        if check_afterwards || rate.is_none() {
+            self.cool_down().await;
+            let queries = self.readers.rounds(CHECKS_PER_CLASS, &self.dice.fork(step));
+            self.check(&mut verdict, &self.readers.one_at_a_time(queries).await)?;
+        }
+        if pace.is_some() {
+            self.audit(&mut verdict).await?;
+        }
+        self.explain(&mut verdict).await?;
+        Ok(Run::new(Measured { rate, pace, seconds, asked, written, nodes, failovers, verdict }))
+    }
+
+    async fn serial(&self) -> Result<Run> {
+        let window = Window::from_now(self.args.warm_up(), Duration::ZERO);
+        let mut warming = self.dice.fork(1);
+        while Instant::now() < window.start {
+            self.readers.one_at_a_time(self.readers.rounds(1, &Dice::new(warming.bits()))).await;
+        }
+        let began = Instant::now();
+        let asked =
+            self.readers.one_at_a_time(self.readers.rounds(self.args.rounds, &self.dice.fork(0))).await;
+        let seconds = began.elapsed().as_secs_f64();
+        let mut verdict = Verdict::default();
+        self.check(&mut verdict, &asked)?;
+        self.explain(&mut verdict).await?;
+        let (written, nodes, failovers) = (Vec::new(), Vec::new(), self.client.take_failovers());
+        Ok(Run::new(Measured { rate: None, pace: None, seconds, asked, written, nodes, failovers, verdict }))
+    }
+
+    fn check(&self, verdict: &mut Verdict, asked: &[Asked]) -> Result<()> {
+        verdict.check_answers(&self.graph, &self.writers.record(), asked, self.names_commits)
+    }
+
+    /// Looks up the last generated entities, the first that writes would add, and some that they did add.
+    /// That tells a store with another graph or other writes, and one that has lost a write.
+    async fn audit(&self, verdict: &mut Verdict) -> Result<()> {
+        let mut entities: Vec<_> = Kind::ALL.map(|kind| Entity::new(kind, self.graph.count(kind) - 1)).into();
+        let mut unwritten = WRITTEN_KINDS.map(|kind| Entity::new(kind, self.graph.count(kind)));
+        {
+            let record = self.writers.record();
+            let stride = record.writes().len().div_ceil(AUDITED_WRITES);
+            for (age, (transaction, _)) in record.writes().iter().rev().enumerate() {
+                let Transaction::Change { born, .. } = transaction else { continue };
+                for (next, numbers) in unwritten.iter_mut().zip(born) {
+                    next.number = next.number.max(numbers.end);
+                    if age % stride == 0 && !numbers.is_empty() {
+                        entities.push(Entity::new(next.kind, numbers.start));
+                    }
+                }
+            }
+        }
+        let queries = entities.into_iter().chain(unwritten).map(|entity| Query::Lookup { entity }).collect();
+        let asked = self.readers.one_at_a_time(queries).await;
+        if let Some(why) = asked.iter().map(|asked| asked.answer.as_ref().err()).collect::<Option<Vec<_>>>() {
+            return Err(anyhow!("{}", why[0]).context("the store does not answer"));
+        }
+        self.check(verdict, &asked)
+    }
+
+    /// Only digests were kept, so asks the wrong queries again to show which rows are wrong.
+    async fn explain(&self, verdict: &mut Verdict) -> Result<()> {
+        for query in std::mem::take(&mut verdict.suspects) {
+            let Ok(reply) = self.client.query(query.text(&self.graph), true).await else { continue };
+            let oracle = Oracle::new(&self.graph, &self.writers.record(), &[&query])?;
+            let found = match oracle.differences(
+                &query,
+                Moment::LATEST,
+                &reply.body.concat(),
+                self.readers.numbers,
+            ) {
+                Ok(rows) if rows.is_empty() => "the right rows, in whatever order".to_owned(),
+                Ok(rows) => format!("these rows too many (+) or too few (-):\n{}", rows.join("\n")),
+                Err(why) => format!("{why:#}"),
+            };
+            verdict.faults.push(format!("asked again, {} gives {found}", query.class()));
+        }
+        Ok(())
+    }
+}

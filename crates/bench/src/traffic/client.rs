@@ -1,0 +1,220 @@
+//! The SPARQL 1.1 Protocol, spread in turn over several endpoints.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::{HeaderMap, Request, Uri};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::connections::{Connections, Reply};
+use crate::command::parse_seconds;
+
+/// How long an endpoint that failed is passed over, with `--failover`.
+const SHUN_FOR: Duration = Duration::from_secs(10);
+const ERROR_CHARACTERS: usize = 300;
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "The store")]
+pub struct ClientArgs {
+    /// A SPARQL endpoint, or a base URL, to which /sparql is added. Several are used in turn.
+    #[arg(long, value_name = "URL", value_delimiter = ',', default_value = "http://127.0.0.1:7878")]
+    pub endpoint: Vec<Uri>,
+    /// Where updates go, if not to the same endpoints.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub update_endpoint: Vec<Uri>,
+    /// A parameter for every request's URL, such as disable-caching=true.
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub param: Vec<String>,
+    /// Sent as a bearer token.
+    #[arg(long, env = "HEXAD_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// The certificate authority for https, in PEM. Otherwise the system's are used.
+    #[arg(long, value_name = "FILE", env = "HEXAD_CA")]
+    pub ca: Option<PathBuf>,
+    /// The most connections for queries to each endpoint. The wait for a free one counts.
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u16).range(1..))]
+    pub connections: u16,
+    /// When to give up on a request.
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    pub timeout: Duration,
+    /// Acts as a load balancer would: a request whose endpoint is down, or silent for this long, is sent to
+    /// the next endpoint as well, and the first reply counts. The report says how often.
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub failover: Option<Duration>,
+}
+
+struct Endpoint {
+    connections: Connections,
+    path_and_query: Uri,
+    shunned_until: Mutex<Instant>,
+}
+
+struct Endpoints {
+    all: Vec<Endpoint>,
+    turn: AtomicUsize,
+}
+
+pub struct Client {
+    args: ClientArgs,
+    headers: HeaderMap,
+    /// Updates have connections of their own, so that they never wait for a query's.
+    readers: Endpoints,
+    writers: Endpoints,
+    /// The highest commit in any reply so far. No later request may be served from before it.
+    highest_commit: AtomicU64,
+    failovers: AtomicU64,
+}
+
+impl Reply {
+    pub fn commit(&self) -> Option<u64> {
+        self.headers.get("hexad-commit")?.to_str().ok()?.parse().ok()
+    }
+
+    pub fn complaint(&self) -> String {
+        let body: String =
+            String::from_utf8_lossy(&self.body.concat()).chars().take(ERROR_CHARACTERS).collect();
+        format!("{}: {}", self.status, body.split_whitespace().collect::<Vec<_>>().join(" "))
+    }
+}
+
+impl Endpoints {
+    fn new(urls: &[Uri], limit: usize, args: &ClientArgs) -> Result<Endpoints> {
+        let endpoint = |url: &Uri| {
+            let mut query = form_urlencoded::Serializer::new(url.query().unwrap_or_default().to_owned());
+            for parameter in &args.param {
+                let (name, value) = parameter.split_once('=').context("a --param is written NAME=VALUE")?;
+                query.append_pair(name, value);
+            }
+            let path = if url.path() == "/" { "/sparql" } else { url.path() };
+            Ok(Endpoint {
+                connections: Connections::new(url, limit, args.ca.as_deref())?,
+                path_and_query: format!("{path}?{}", query.finish()).trim_end_matches('?').parse()?,
+                shunned_until: Mutex::new(Instant::now()),
+            })
+        };
+        Ok(Endpoints { all: urls.iter().map(endpoint).collect::<Result<_>>()?, turn: AtomicUsize::new(0) })
+    }
+
+    /// The next that is not shunned, if there is any.
+    fn next(&self) -> &Endpoint {
+        let take_turn = || &self.all[self.turn.fetch_add(1, SeqCst) % self.all.len()];
+        let mut turns = std::iter::repeat_with(take_turn).take(self.all.len());
+        turns.find(|endpoint| *endpoint.shunned_until.lock() <= Instant::now()).unwrap_or_else(take_turn)
+    }
+}
+
+impl Client {
+    pub fn new(args: &ClientArgs) -> Result<Client> {
+        let mut headers = HeaderMap::new();
+        if let Some(token) = &args.token {
+            headers
+                .insert(AUTHORIZATION, format!("Bearer {token}").parse().context("the token is not valid")?);
+        }
+        let update_urls =
+            if args.update_endpoint.is_empty() { &args.endpoint } else { &args.update_endpoint };
+        Ok(Client {
+            args: args.clone(),
+            headers,
+            readers: Endpoints::new(&args.endpoint, args.connections.into(), args)?,
+            writers: Endpoints::new(update_urls, u16::MAX.into(), args)?,
+            highest_commit: AtomicU64::new(0),
+            failovers: AtomicU64::new(0),
+        })
+    }
+
+    pub fn highest_commit(&self) -> u64 {
+        self.highest_commit.load(SeqCst)
+    }
+
+    /// How many requests went to a second endpoint since the last call.
+    pub fn take_failovers(&self) -> u64 {
+        self.failovers.swap(0, SeqCst)
+    }
+
+    /// Anything but a success is an error.
+    pub async fn query(&self, text: String, keep_body: bool) -> Result<Reply> {
+        let headers = [
+            (CONTENT_TYPE, HeaderValue::from_static("application/sparql-query")),
+            (ACCEPT, HeaderValue::from_static("application/sparql-results+json")),
+        ];
+        let reply = self.post(&self.readers, headers, text.into(), keep_body).await?;
+        ensure!(reply.status.is_success(), "{}", reply.complaint());
+        Ok(reply)
+    }
+
+    /// An error means that no reply came.
+    pub async fn update(&self, text: Bytes, idempotency_key: &str) -> Result<Reply> {
+        let headers = [
+            (CONTENT_TYPE, HeaderValue::from_static("application/sparql-update")),
+            (HeaderName::from_static("idempotency-key"), idempotency_key.parse()?),
+        ];
+        self.post(&self.writers, headers, text, false).await
+    }
+
+    /// Connections for [`Client::metrics`].
+    pub fn connect_to(&self, url: &Uri) -> Result<Connections> {
+        Connections::new(url, 1, self.args.ca.as_deref())
+    }
+
+    pub async fn metrics(&self, node: &Connections) -> Result<String> {
+        let mut request = Request::get("/metrics").body(Full::default())?;
+        *request.headers_mut() = self.headers.clone();
+        let reply = node.send(request, true).await?;
+        ensure!(reply.status.is_success(), "{}", reply.complaint());
+        Ok(String::from_utf8(reply.body.concat())?)
+    }
+
+    async fn post(
+        &self,
+        endpoints: &Endpoints,
+        headers: [(HeaderName, HeaderValue); 2],
+        body: Bytes,
+        keep_body: bool,
+    ) -> Result<Reply> {
+        let mut request = Request::post("/").body(Full::new(body))?;
+        request.headers_mut().extend(self.headers.clone());
+        request.headers_mut().extend(headers);
+        let sent = self.send(endpoints, &request, keep_body, endpoints.all.len().min(3) - 1);
+        let reply = timeout(self.args.timeout, sent)
+            .await
+            .map_err(|_| anyhow!("no reply within {:?}", self.args.timeout))??;
+        self.highest_commit.fetch_max(reply.commit().unwrap_or(0), SeqCst);
+        Ok(reply)
+    }
+
+    async fn send(
+        &self,
+        endpoints: &Endpoints,
+        request: &Request<Full<Bytes>>,
+        keep_body: bool,
+        spare_tries: usize,
+    ) -> Result<Reply> {
+        let endpoint = endpoints.next();
+        let mut addressed = request.clone();
+        *addressed.uri_mut() = endpoint.path_and_query.clone();
+        let mut first = std::pin::pin!(endpoint.connections.send(addressed, keep_body));
+        let Some(patience) = self.args.failover.filter(|_| spare_tries > 0) else {
+            return first.await;
+        };
+        let is_waiting = match timeout(patience, &mut first).await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(_)) => false,
+            Err(_) => true,
+        };
+        *endpoint.shunned_until.lock() = Instant::now() + SHUN_FOR;
+        self.failovers.fetch_add(1, SeqCst);
+        tokio::select! {
+            Ok(reply) = first, if is_waiting => {
+                *endpoint.shunned_until.lock() = Instant::now();
+                Ok(reply)
+            }
+            second = Box::pin(self.send(endpoints, request, keep_body, spare_tries - 1)) => second,
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Sends the workload over HTTP, and notes what came back and when. It judges nothing.
+
+mod client;
+mod connections;
+mod nodes;
+mod readers;
+mod writers;
+
+use std::time::{Duration, Instant};
+
+pub use client::{Client, ClientArgs};
+pub use nodes::{NodeUse, watch_nodes};
+pub use readers::{Answer, Asked, Readers, Reading, Sampling};
+pub use writers::{Pace, Writers, Written};
+
+/// The measured part of a run. Traffic begins earlier, to warm up.
+#[derive(Debug, Clone, Copy)]
+pub struct Window {
+    pub warm_up_start: Instant,
+    pub start: Instant,
+    pub end: Instant,
+}
+
+impl Window {
+    pub fn from_now(warm_up: Duration, duration: Duration) -> Window {
+        let now = Instant::now();
+        Window { warm_up_start: now, start: now + warm_up, end: now + warm_up + duration }
+    }
+
+    /// Negative during the warm-up.
+    pub fn seconds_into(&self, instant: Instant) -> f64 {
+        (instant - self.warm_up_start).as_secs_f64() - (self.start - self.warm_up_start).as_secs_f64()
+    }
+}
+
+fn milliseconds_since(instant: Instant) -> f64 {
+    instant.elapsed().as_secs_f64() * 1000.0
+}

@@ -1,0 +1,97 @@
+//! Holds a run's replies to the store's promises.
+//!
+//! Every reply that names a commit is checked for freshness: it may not be older than any commit, written or
+//! read, that had been seen before the request was sent. Sampled answers are checked by the oracle at the
+//! commit they name. Together: each answer is one committed snapshot, with every acknowledged write in it.
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::graph::Graph;
+use crate::oracle::Oracle;
+use crate::traffic::{Answer, Asked, Reading, Written};
+use crate::workload::{Moment, Query, Record};
+
+const FAULTS_KEPT: usize = 5;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Verdict {
+    /// How many answers the oracle checked, in the order of `Class::ALL`.
+    #[serde(skip)]
+    pub checked_by_class: [usize; 11],
+    pub checked: usize,
+    pub wrong: usize,
+    /// The first few, in words.
+    pub faults: Vec<String>,
+    /// The first few queries whose rows were wrong.
+    #[serde(skip)]
+    pub suspects: Vec<Query>,
+}
+
+impl Verdict {
+    fn fault(&mut self, words: String) {
+        self.wrong += 1;
+        if self.faults.len() < FAULTS_KEPT {
+            self.faults.push(words);
+        }
+    }
+
+    pub fn check_writes(&mut self, written: &[Written]) {
+        for (own, seen) in written.iter().filter_map(|write| write.committed_in_the_past) {
+            self.fault(format!(
+                "a write made commit {own}, but commit {seen} had been seen before it was sent"
+            ));
+        }
+    }
+
+    /// If the store names no commits, nothing may have been written since the first of `asked`.
+    pub fn check_answers(
+        &mut self,
+        graph: &Graph,
+        record: &Record,
+        asked: &[Asked],
+        names_commits: bool,
+    ) -> Result<()> {
+        let mut readings: Vec<(&Reading, Moment)> = Vec::new();
+        for (class, answer) in
+            asked.iter().filter_map(|asked| Some((asked.class, asked.answer.as_ref().ok()?)))
+        {
+            let Answer { commit, floor, ref reading, .. } = *answer;
+            match commit {
+                None if names_commits => self.fault(format!("an answer to {class} names no commit")),
+                Some(commit) if commit < floor => self.fault(format!(
+                    "an answer to {class} is from commit {commit}, but commit {floor} had been seen before it was asked"
+                )),
+                _ => {
+                    let at = commit.map_or(Moment::LATEST, |commit| record.moment(commit));
+                    readings.extend(reading.as_deref().map(|reading| (reading, at)));
+                }
+            }
+        }
+        let queries: Vec<_> = readings.iter().map(|(reading, _)| &reading.query).collect();
+        let oracle = Oracle::new(graph, record, &queries)?;
+        let expected: Vec<_> =
+            readings.par_iter().map(|(reading, at)| oracle.expected(&reading.query, *at)).collect();
+        for ((Reading { query, digest }, at), expected) in readings.into_iter().zip(expected) {
+            self.checked += 1;
+            self.checked_by_class[query.class() as usize] += 1;
+            let found = match digest {
+                Ok(digest) if *digest == expected => continue,
+                Ok(digest) if digest.rows == expected.rows => "as many, but not the same".to_owned(),
+                Ok(digest) => digest.rows.to_string(),
+                Err(why) => format!("none that can be read ({why})"),
+            };
+            let when = if names_commits { format!(" at commit {}", at.commit) } else { String::new() };
+            let (class, rows) = (query.class(), expected.rows);
+            self.fault(format!(
+                "{class}{when} should have {rows} rows, and has {found}:\n{}",
+                query.text(graph)
+            ));
+            if self.suspects.len() < FAULTS_KEPT {
+                self.suspects.push(query.clone());
+            }
+        }
+        Ok(())
+    }
+}

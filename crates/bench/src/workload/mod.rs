@@ -1,0 +1,12 @@
+//! What is asked and what is written, as plain data with a SPARQL spelling. Nothing here does I/O but the
+//! record.
+
+mod curator;
+mod query;
+mod record;
+mod transaction;
+
+pub use curator::Curator;
+pub use query::{Class, Query, sample_query};
+pub use record::{Moment, Outcome, Record};
+pub use transaction::{Edge, Transaction, WRITTEN_KINDS};
