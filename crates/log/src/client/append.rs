@@ -1,0 +1,109 @@
+//! Getting a record to the leader, whoever that is, at most once.
+//!
+//! A request has a random name, which the log remembers, so it can be sent until it is answered. Once a copy
+//! has gone astray, no later failure shows that nothing changed: from then on the only error is a timeout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Error, Result};
+use hexad_runtime::was_never_sent;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Shared;
+use crate::record::{Outcome, Record};
+use crate::state::Key;
+use crate::voter::messages::{Append, AppendReply};
+
+/// While an answer is overdue, it looks this often for a newer leader.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// For how long a leader that is busy, or cannot write, is tried before its refusal is passed on.
+const PATIENCE: Duration = Duration::from_millis(1500);
+
+pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -> Result<Outcome> {
+    let (bytes, bytes_max) = (record.size_bytes(), shared.limits.pending_bytes);
+    if bytes > bytes_max {
+        return Err(Error::OverBudget(format!(
+            "one commit holds at most {} KiB at this memory budget, and this needs {} KiB; use `hexad load`",
+            bytes_max >> 10,
+            bytes >> 10
+        )));
+    }
+    let mut delivery = Delivery { shared, is_astray: false, is_in_flight: false };
+    let result = timeout_at(deadline, delivery.run(Arc::new(record))).await;
+    match result {
+        Ok(result) => result,
+        Err(_) if delivery.is_astray || delivery.is_in_flight => Err(unknown()),
+        Err(_) => Err(Error::Unavailable("the commit log could not be reached in time".into())),
+    }
+}
+
+fn unknown() -> Error {
+    Error::Timeout("the commit log did not answer; the write may or may not have been committed".into())
+}
+
+struct Delivery<'a> {
+    shared: &'a Shared,
+    /// Whether a copy may have been committed without our knowing.
+    is_astray: bool,
+    is_in_flight: bool,
+}
+
+impl Delivery<'_> {
+    async fn run(&mut self, record: Arc<Record>) -> Result<Outcome> {
+        let shared = self.shared;
+        let (request, started) = (Key::new(shared.env.random.u128()), Instant::now());
+        let mut sent_after = 0;
+        loop {
+            if !self.is_astray {
+                sent_after = *shared.known_commit.borrow();
+            }
+            let mut refusal = None;
+            if let Some((leader, term)) = shared.leader() {
+                self.is_in_flight = true;
+                let call =
+                    shared.env.net.call(leader, Append { term, request, sent_after, record: record.clone() });
+                let reply = tokio::select! {
+                    biased;
+                    reply = call => reply,
+                    () = term_ends(shared, term) => Ok(AppendReply::Unknown),
+                };
+                self.is_in_flight = false;
+                match reply {
+                    Ok(AppendReply::Done(outcome, news)) => {
+                        shared.hear_from(leader, news);
+                        return Ok(outcome);
+                    }
+                    Ok(AppendReply::Forgotten) if self.is_astray => return Err(unknown()),
+                    Ok(AppendReply::Forgotten | AppendReply::NotTaken) => {}
+                    Err(error) if was_never_sent(&error) => {
+                        refusal = Some(Error::Unavailable(format!("the commit log's leader: {error}")));
+                    }
+                    Err(error @ (Error::Overloaded(_) | Error::Unavailable(_))) => refusal = Some(error),
+                    Ok(AppendReply::Unknown) | Err(Error::Unreachable { .. }) => self.is_astray = true,
+                    Err(_) if self.is_astray => return Err(unknown()),
+                    Err(error) => return Err(error),
+                }
+            }
+
+            let tried = shared.leader();
+            match shared.read_commit().await {
+                Err(error) if !self.is_astray => return Err(error),
+                _ if shared.leader() != tried => continue,
+                _ => {}
+            }
+            if let Some(refusal) = refusal.filter(|_| !self.is_astray && started.elapsed() > PATIENCE) {
+                return Err(refusal);
+            }
+            sleep(shared.retry_pause()).await;
+        }
+    }
+}
+
+/// Completes once a later leader is known. One that is frozen or cut off would never say so itself.
+async fn term_ends(shared: &Shared, term: u64) {
+    while shared.leader().is_some_and(|(_, newest)| newest <= term) {
+        sleep(LOOK_INTERVAL).await;
+        let _ = shared.read_commit().await;
+    }
+}

@@ -1,0 +1,265 @@
+//! The newest layout that this node knows, and how it gets newer ones.
+//!
+//! Every answer from the log names a layout version. A node that is behind asks whoever told it, and gets the
+//! changes rather than the whole. Only committed layouts are ever passed on, so any node can be asked.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result};
+use hexad_runtime::{Env, Lane, Message};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Shared;
+use crate::state::{LayoutChange, founding_layout, voters};
+use crate::storage::{read_checked, write_checked};
+
+/// Only so that a node finds the voters when it starts. It is saved when the members change.
+pub(crate) const LAYOUT_FILE: &str = "log/layout";
+const CHANGES_MAX: usize = 64;
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
+const WAIT_MAX: Duration = Duration::from_secs(5);
+const SAVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct AskLayout {
+    have: Commit,
+    /// If it has heard of this version but has not got it yet, it waits for it.
+    wanted: Commit,
+}
+
+#[derive(Serialize, Deserialize)]
+enum LayoutReply {
+    Changes(Vec<LayoutChange>),
+    Whole(Arc<Layout>),
+}
+
+impl Message for AskLayout {
+    const NAME: &'static str = "log.ask-layout";
+    const LANE: Lane = Lane::Log;
+    const CANCELLABLE: bool = true;
+    type Reply = LayoutReply;
+}
+
+pub(crate) struct Layouts {
+    env: Env,
+    current: watch::Sender<Arc<Layout>>,
+    /// Held while `current` is replaced.
+    history: Mutex<History>,
+    /// The newest version that it has heard of, and from whom.
+    rumour: watch::Sender<(Commit, Option<NodeId>)>,
+    /// What is on the disk.
+    saved: tokio::sync::Mutex<Arc<Layout>>,
+}
+
+struct History {
+    /// The latest changes, which lead up to the current layout.
+    changes: VecDeque<LayoutChange>,
+    voters: Vec<NodeId>,
+}
+
+impl Layouts {
+    pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
+        let disk = env.disk.clone();
+        let saved = env
+            .tasks
+            .blocking(move || disk.create_dir("log").and_then(|()| read_checked(&disk, LAYOUT_FILE)));
+        let layout = match saved.await {
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!("{error}; asking the founders for the layout instead");
+                None
+            }
+            saved => saved?,
+        };
+        let layout = layout.unwrap_or_else(|| founding_layout(founding));
+        for member in founding.members().iter().chain(layout.placement.members()) {
+            env.net.set_address(member.id, &member.peer_address);
+        }
+        Ok(Self {
+            env: env.clone(),
+            history: Mutex::new(History { changes: VecDeque::new(), voters: voters(&layout) }),
+            current: watch::Sender::new(layout.clone()),
+            rumour: watch::Sender::default(),
+            saved: tokio::sync::Mutex::new(layout),
+        })
+    }
+
+    pub fn current(&self) -> Arc<Layout> {
+        self.current.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Layout>> {
+        self.current.subscribe()
+    }
+
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.history.lock().voters.clone()
+    }
+
+    /// Takes `layout` if it is newer.
+    pub fn adopt(&self, layout: Arc<Layout>) {
+        self.replace(layout, None);
+    }
+
+    /// As [`Layouts::adopt`], for the layout that `change` made.
+    pub fn advance(&self, change: LayoutChange, layout: Arc<Layout>) {
+        self.replace(layout, Some(change));
+    }
+
+    fn replace(&self, layout: Arc<Layout>, change: Option<LayoutChange>) {
+        let mut history = self.history.lock();
+        let old = self.current();
+        if layout.version <= old.version {
+            return;
+        }
+        match change.filter(|change| change.from_version == old.version) {
+            Some(change) => history.changes.push_back(change),
+            None => history.changes.clear(),
+        }
+        if history.changes.len() > CHANGES_MAX {
+            history.changes.pop_front();
+        }
+        if !Arc::ptr_eq(&old.placement, &layout.placement) {
+            let changed =
+                layout.placement.members().iter().filter(|it| old.placement.member(it.id) != Some(it));
+            changed.for_each(|member| self.env.net.set_address(member.id, &member.peer_address));
+            history.voters = voters(&layout);
+        }
+        self.current.send_replace(layout);
+    }
+
+    pub fn hear_of(&self, version: Commit, from: NodeId) {
+        self.want(version, Some(from));
+    }
+
+    fn want(&self, version: Commit, from: Option<NodeId>) {
+        if version > self.current.borrow().version {
+            self.rumour.send_if_modified(|rumour| {
+                let is_news = version > rumour.0;
+                if is_news {
+                    *rumour = (version, from);
+                }
+                is_news
+            });
+        }
+    }
+
+    pub async fn at_least(&self, version: Commit) -> Result<Arc<Layout>> {
+        let current = self.current();
+        if current.version >= version {
+            return Ok(current);
+        }
+        self.want(version, None);
+        match timeout(WAIT_MAX, self.watch().wait_for(|layout| layout.version >= version)).await {
+            Ok(Ok(layout)) => Ok(layout.clone()),
+            _ => Err(Error::Unavailable(format!("no voter of the commit log sent layout {version}"))),
+        }
+    }
+
+    /// Whether these are still the voters, in a layout no older than `version`.
+    pub async fn has_voters_at(&self, version: Commit, voters: &[NodeId]) -> bool {
+        self.at_least(version).await.is_ok() && self.voters() == voters
+    }
+
+    /// Asks some member, for when none of the voters that this node knows of answers. All may have been replaced.
+    pub async fn look_around(&self) {
+        let member = self.env.random.choose(self.current().placement.members()).map(|member| member.id);
+        if let Some(member) = member {
+            let _ = timeout(WAIT_MAX, self.ask(member, 0)).await;
+        }
+    }
+
+    async fn ask(&self, node: NodeId, wanted: Commit) -> Result<()> {
+        match self.env.net.call(node, AskLayout { have: self.current().version, wanted }).await? {
+            LayoutReply::Whole(layout) => self.adopt(layout),
+            LayoutReply::Changes(changes) => {
+                for change in changes {
+                    let current = self.current();
+                    if change.from_version == current.version {
+                        let layout = Arc::new(change.apply(&current));
+                        self.advance(change, layout);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, AskLayout { have, wanted }: AskLayout) -> LayoutReply {
+        if wanted <= self.rumour.borrow().0 {
+            let _ = self.at_least(wanted).await;
+        }
+        let (history, current) = (self.history.lock(), self.current.borrow());
+        match history.changes.iter().position(|change| change.from_version == have) {
+            _ if have >= current.version => LayoutReply::Changes(Vec::new()),
+            Some(first) => LayoutReply::Changes(history.changes.range(first..).cloned().collect()),
+            None => LayoutReply::Whole(current.clone()),
+        }
+    }
+
+    /// Puts the current layout on the disk, if its members differ from those that are there.
+    pub async fn save(&self) -> Result<()> {
+        let mut saved = self.saved.lock().await;
+        let (disk, layout) = (self.env.disk.clone(), self.current());
+        if layout.placement.members() != saved.placement.members() {
+            *saved = self
+                .env
+                .tasks
+                .blocking(move || write_checked(&disk, LAYOUT_FILE, &layout).map(|()| layout))
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn start(shared: &Arc<Shared>) {
+    let node = shared.clone();
+    shared.env.net.handle(move |_, ask: AskLayout| {
+        let node = node.clone();
+        async move { Ok(node.layouts.answer(ask).await) }
+    });
+    shared.env.tasks.spawn(chase_rumours(shared.clone())).detach();
+    shared.env.tasks.spawn(keep_saved(shared.clone())).detach();
+}
+
+async fn chase_rumours(shared: Arc<Shared>) {
+    let layouts = &shared.layouts;
+    let mut rumours = layouts.rumour.subscribe();
+    let mut patience = FIRST_ANSWER_TIMEOUT;
+    loop {
+        let (wanted, teller) = *rumours.borrow_and_update();
+        if wanted <= layouts.current().version {
+            patience = FIRST_ANSWER_TIMEOUT;
+            let _ = rumours.changed().await;
+            continue;
+        }
+        let mut sources = layouts.voters();
+        shared.env.random.shuffle(&mut sources);
+        for source in teller.into_iter().chain(sources) {
+            if layouts.current().version < wanted {
+                let _ = timeout(patience, layouts.ask(source, wanted)).await;
+            }
+        }
+        if layouts.current().version < wanted {
+            patience = (patience * 2).min(WAIT_MAX);
+            sleep(shared.retry_pause()).await;
+        }
+    }
+}
+
+async fn keep_saved(shared: Arc<Shared>) {
+    let mut layouts = shared.layouts.watch();
+    loop {
+        match shared.layouts.save().await {
+            Ok(()) => drop(layouts.changed().await),
+            Err(error) => {
+                tracing::warn!("the layout cannot be saved: {error}");
+                sleep(SAVE_RETRY_PAUSE).await;
+            }
+        }
+    }
+}

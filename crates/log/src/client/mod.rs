@@ -1,0 +1,241 @@
+//! The log as every node sees it, whether or not it is a voter.
+
+mod append;
+mod layouts;
+mod read;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
+use hexad_runtime::Env;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::layouts::Layouts;
+use self::read::Reader;
+use crate::config::{Limits, LogConfig};
+use crate::feed::{self, Feed, Relays};
+use crate::record::{Outcome, ReadPoint, Record};
+use crate::voter::messages::{News, ReportDurable};
+use crate::voter::{self, Handle};
+
+/// A node that has had no sign of a working log for this long is out of touch.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(8);
+/// A node that is fed nothing asks for news this often.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node's access to the commit log. It works until the node's tasks are shut down.
+#[derive(Clone)]
+pub struct Log(Arc<Shared>);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LogStatus {
+    /// The latest leader that this node has heard of, and its term.
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub is_leader: bool,
+    /// Whether this node is a voter that has not caught up since it started.
+    pub is_abstaining: bool,
+    /// Whether it has lately had news from a log that has a leader.
+    pub is_in_touch: bool,
+    /// The size of this voter's log.
+    pub disk_bytes: u64,
+    /// What keeps this voter from working, if it is more than a passing delay.
+    pub problem: Option<String>,
+}
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub config: LogConfig,
+    pub limits: Limits,
+    pub layouts: Layouts,
+    pub voter: Mutex<Option<Handle>>,
+    pub relays: Relays,
+    /// The newest commit that this node has heard of.
+    pub known_commit: watch::Sender<Commit>,
+    heard: Mutex<Heard>,
+    reader: Reader,
+    durable: Mutex<BTreeMap<ShardId, Commit>>,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Heard {
+    /// The latest leader, and its term.
+    leader: Option<(NodeId, u64)>,
+    in_touch_at: Option<Instant>,
+    fed_at: Option<Instant>,
+}
+
+impl Log {
+    /// Returns at once, without waiting for other nodes. Its files are in the folder `log`.
+    pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            layouts: Layouts::open(&env, &config.founding).await?,
+            limits: Limits::of(&env.memory),
+            env,
+            config,
+            voter: Mutex::default(),
+            relays: Relays::default(),
+            known_commit: watch::Sender::default(),
+            heard: Mutex::default(),
+            reader: Reader::default(),
+            durable: Mutex::default(),
+        });
+        voter::start(&shared).await?;
+        feed::serve(&shared);
+        layouts::start(&shared);
+        shared.env.tasks.spawn(read::run(shared.clone())).detach();
+        shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();
+        shared.env.tasks.spawn(report_durable(shared.clone())).detach();
+        Ok(Self(shared))
+    }
+
+    /// A snapshot that holds every write that was acknowledged before the call. It fails with
+    /// [`Error::Unavailable`] if no leader can be confirmed within a few seconds.
+    pub async fn read_commit(&self) -> Result<ReadPoint> {
+        self.0.read_commit().await
+    }
+
+    /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,
+    /// nothing has changed.
+    pub async fn append(&self, record: Record, deadline: Instant) -> Result<Outcome> {
+        append::append(&self.0, record, deadline).await
+    }
+
+    /// The most that [`Record::size_bytes`] may be.
+    pub fn record_bytes_max(&self) -> usize {
+        self.0.limits.pending_bytes
+    }
+
+    /// The latest layout that this node has heard of. Just after a start, it may be very old.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.0.layouts.current()
+    }
+
+    pub async fn layout_at_least(&self, version: Commit) -> Result<Arc<Layout>> {
+        self.0.layouts.at_least(version).await
+    }
+
+    pub fn watch_layout(&self) -> watch::Receiver<Arc<Layout>> {
+        self.0.layouts.watch()
+    }
+
+    /// The newest commit that this node has heard of. It is no substitute for [`Log::read_commit`].
+    pub fn known_commit(&self) -> Commit {
+        *self.0.known_commit.borrow()
+    }
+
+    /// Says that `commit` has been made, so a feed that does not deliver it promptly should try another source.
+    pub fn expect(&self, commit: Commit) {
+        self.0.expect(commit);
+    }
+
+    /// The events after `after` of a range of buckets, which need not be one of the placement's shards.
+    pub fn follow(&self, range: ShardId, after: Commit) -> Feed {
+        Feed::new(self.0.clone(), range, after)
+    }
+
+    /// Says that this node's replica has synced every commit up to `commit`, so the log need not keep them.
+    pub fn report_durable(&self, shard: ShardId, commit: Commit) {
+        self.0.durable.lock().insert(shard, commit);
+    }
+
+    pub fn status(&self) -> LogStatus {
+        let (heard, voter) = (*self.0.heard.lock(), self.0.voter().ok());
+        let view = voter.as_ref().map(|voter| voter.view.borrow().clone()).unwrap_or_default();
+        LogStatus {
+            leader: heard.leader.map(|(leader, _)| leader),
+            term: heard.leader.map_or(0, |(_, term)| term),
+            is_leader: view.leads.is_some(),
+            is_abstaining: !view.is_voting && self.0.layouts.voters().contains(&self.0.env.node),
+            is_in_touch: heard.in_touch_at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR),
+            disk_bytes: voter.map_or(0, |voter| voter.store.disk_bytes()),
+            problem: view.problem,
+        }
+    }
+}
+
+impl Shared {
+    pub fn voter(&self) -> Result<Handle> {
+        self.voter.lock().clone().ok_or_else(|| self.unreachable("it runs no voter"))
+    }
+
+    pub fn unreachable(&self, reason: &str) -> Error {
+        Error::Unreachable { node: self.env.node, reason: reason.into() }
+    }
+
+    pub fn expect(&self, commit: Commit) {
+        self.known_commit.send_if_modified(|known| std::mem::replace(known, commit.max(*known)) < commit);
+    }
+
+    pub fn leader(&self) -> Option<(NodeId, u64)> {
+        self.heard.lock().leader
+    }
+
+    pub fn hear(&self, news: News) {
+        self.expect(news.commit);
+        let mut heard = self.heard.lock();
+        if let Some(leader) = news.leader.filter(|_| heard.leader.is_none_or(|(_, term)| term < news.term)) {
+            heard.leader = Some((leader, news.term));
+        }
+    }
+
+    pub fn hear_from(&self, node: NodeId, news: News) {
+        self.hear(news);
+        self.layouts.hear_of(news.layout_version, node);
+    }
+
+    /// Notes that a feed's source is keeping up with a leader.
+    pub fn note_fed(&self) {
+        let mut heard = self.heard.lock();
+        (heard.fed_at, heard.in_touch_at) = (Some(Instant::now()), Some(Instant::now()));
+    }
+
+    /// Before trying a log that is in trouble again. The more nodes do that, the less often each may.
+    pub fn retry_pause(&self) -> Duration {
+        let members = self.layouts.current().placement.members().len() as u32;
+        let pause = Duration::from_millis(20) + Duration::from_micros(200) * members;
+        self.env.random.duration(pause / 2, pause)
+    }
+}
+
+/// Feeds bring news by themselves. This is for a node without one, or whose feeds have fallen silent.
+async fn keep_in_touch(shared: Arc<Shared>) {
+    loop {
+        let fed_at = shared.heard.lock().fed_at;
+        let due = fed_at.map(|at| at + feed::HOLD + POLL_INTERVAL).filter(|&due| due > Instant::now());
+        if due.is_none() && shared.read_commit().await.is_err() {
+            shared.layouts.look_around().await;
+        }
+        tokio::time::sleep_until(due.unwrap_or_else(|| Instant::now() + POLL_INTERVAL)).await;
+    }
+}
+
+/// Tells each leader how far this node's replicas have synced, whenever that has changed.
+async fn report_durable(shared: Arc<Shared>) {
+    let mut reported = None;
+    loop {
+        tokio::time::sleep(shared.env.random.duration(POLL_INTERVAL, 2 * POLL_INTERVAL)).await;
+        let shards: Vec<(ShardId, Commit)> = {
+            let (mut durable, layout) = (shared.durable.lock(), shared.layouts.current());
+            // A replica that has left, and may come back with less, must not speak for its successor.
+            let placement = &layout.placement;
+            let is_here = |id: ShardId| {
+                let shard = &placement.shards()[placement.index_of(id.start)];
+                shard.id.covers(id) && shard.replicas.iter().any(|replica| replica.node == shared.env.node)
+            };
+            let here =
+                durable.iter().filter(|&(&id, _)| is_here(id)).map(|(&id, &commit)| (id, commit)).collect();
+            durable.retain(|&id, commit| is_here(id) || *commit > layout.version);
+            here
+        };
+        let Some((leader, term)) = shared.leader() else { continue };
+        let report = Some((term, shards.clone()));
+        if reported != report && shared.env.net.call(leader, ReportDurable(shards)).await.is_ok() {
+            reported = report;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Confirming a snapshot in one round trip, without a clock and without a disk.
+//!
+//! The node asks the leader for its last commit, and *at the same time* asks other voters for their terms.
+//! If a majority is in no later term than the leader's, then nobody else had been elected when the question
+//! was put, so the leader's commit includes every write acknowledged by then. Raft's own read index has the
+//! leader do the asking, which takes a second round trip.
+//!
+//! Callers share a round, but only one that starts after they called.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hexad_model::{Error, NodeId, Result};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::Shared;
+use crate::record::ReadPoint;
+use crate::state::majority;
+use crate::voter::messages::{Probe, ProbeReply};
+
+const ROUNDS_MAX: usize = 3;
+/// The other voters are asked too if the usual ones take this long.
+const HEDGE_AFTER: Duration = Duration::from_millis(15);
+/// Time for a few elections.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Reader {
+    waiting: Mutex<Vec<oneshot::Sender<Result<ReadPoint>>>>,
+    called: Notify,
+    /// The voters that confirmed the last round.
+    usual: Mutex<Vec<NodeId>>,
+}
+
+impl Shared {
+    pub(crate) async fn read_commit(&self) -> Result<ReadPoint> {
+        let (reply, answer) = oneshot::channel();
+        self.reader.waiting.lock().push(reply);
+        self.reader.called.notify_one();
+        match tokio::time::timeout(GIVE_UP_AFTER + Duration::from_secs(1), answer).await {
+            Ok(Ok(point)) => point,
+            _ => Err(Error::Unavailable("the commit log has no leader that a majority confirms".into())),
+        }
+    }
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let mut rounds = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(()) = rounds.next() => {}
+            () = shared.reader.called.notified(), if rounds.len() < ROUNDS_MAX => {
+                let mut callers = std::mem::take(&mut *shared.reader.waiting.lock());
+                callers.retain(|caller| !caller.is_closed());
+                if !callers.is_empty() {
+                    rounds.push(async {
+                        let point = round(&shared).await;
+                        callers.into_iter().for_each(|caller| drop(caller.send(point.clone())));
+                    });
+                }
+            }
+        }
+    }
+}
+
+async fn round(shared: &Shared) -> Result<ReadPoint> {
+    let started = Instant::now();
+    // Any answer will do, however old, since all came after the start.
+    let mut latest: BTreeMap<NodeId, Result<ProbeReply>> = BTreeMap::new();
+    let mut awaited: Vec<NodeId> = Vec::new();
+    let mut calls = FuturesUnordered::new();
+    let mut targets = shared.reader.usual.lock().clone();
+    let (mut ask_all_at, mut has_asked_all) = (started + HEDGE_AFTER, false);
+    loop {
+        for voter in targets.drain(..) {
+            if !awaited.contains(&voter) {
+                awaited.push(voter);
+                calls.push(async move { (voter, shared.env.net.call(voter, Probe).await) });
+            }
+        }
+        if calls.is_empty() && !has_asked_all {
+            ask_all_at = started;
+        }
+        tokio::select! {
+            biased;
+            Some((voter, reply)) = calls.next() => {
+                awaited.retain(|&other| other != voter);
+                if let Ok(reply) = &reply {
+                    shared.hear_from(voter, reply.news);
+                }
+                latest.insert(voter, reply);
+                if let Some((point, confirmers)) = confirmed(&latest) {
+                    *shared.reader.usual.lock() = confirmers;
+                    shared.heard.lock().in_touch_at = Some(Instant::now());
+                    return Ok(point);
+                }
+            }
+            () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
+            () = sleep_until(ask_all_at) => {
+                targets = shared.layouts.voters();
+                // This node first: its answer is free.
+                targets.sort_by_key(|&voter| voter != shared.env.node);
+                (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
+            }
+        }
+    }
+}
+
+/// The leader's commit, and the majority that confirms it.
+fn confirmed(latest: &BTreeMap<NodeId, Result<ProbeReply>>) -> Option<(ReadPoint, Vec<NodeId>)> {
+    latest.iter().find_map(|(&leader, reply)| {
+        let ProbeReply { news, leads: Some(voters) } = reply.as_ref().ok()? else { return None };
+        let backs =
+            |voter: &NodeId| matches!(latest.get(voter), Some(Ok(reply)) if reply.news.term <= news.term);
+        let mut backers: Vec<NodeId> = voters.iter().copied().filter(backs).collect();
+        backers.sort_by_key(|&voter| voter != leader);
+        backers.truncate(majority(voters.len()));
+        let point = ReadPoint { commit: news.commit, layout_version: news.layout_version };
+        (backers.len() == majority(voters.len())).then_some((point, backers))
+    })
+}
+
+fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Result<ProbeReply>>) -> Error {
+    let describe = |voter: NodeId| match latest.get(&voter) {
+        None => format!("node {voter} does not answer"),
+        Some(Err(error)) => error.to_string(),
+        Some(Ok(reply)) => format!("node {voter} is in term {}", reply.news.term),
+    };
+    let voters: Vec<String> = shared.layouts.voters().into_iter().map(describe).collect();
+    Error::Unavailable(format!(
+        "the commit log has no leader that a majority confirms ({})",
+        voters.join("; ")
+    ))
+}

@@ -1,0 +1,65 @@
+//! What the log is told when it starts, and how it shares out its memory.
+
+use hexad_model::Placement;
+use hexad_runtime::{MAX_MESSAGE_BYTES, Memory, Pool};
+
+#[derive(Debug, Clone)]
+pub struct LogConfig {
+    /// The placement that the cluster was founded with; the same on every node, for ever.
+    pub founding: Placement,
+    /// The log is trimmed a segment at a time.
+    pub segment_bytes: u64,
+    /// Up to this size, the log is kept for a replica that is behind even if two other zones are not.
+    pub retained_bytes: u64,
+    /// A log that cannot be trimmed refuses writes from this size on.
+    pub full_bytes: u64,
+    /// Writes are refused with less room than this on the disk, which elections and trimming need.
+    pub free_bytes_min: u64,
+    /// With more replicas than this, feeds go through relays.
+    pub direct_feeds_max: usize,
+}
+
+impl LogConfig {
+    pub fn new(founding: Placement) -> Self {
+        Self {
+            founding,
+            segment_bytes: 8 << 20,
+            retained_bytes: 512 << 20,
+            full_bytes: 8 << 30,
+            free_bytes_min: 16 << 20,
+            direct_feeds_max: 48,
+        }
+    }
+}
+
+/// The bound on everything that the log holds in memory, as shares of [`Pool::Log`].
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Limits {
+    /// Idempotency keys.
+    pub keys_bytes: usize,
+    /// Terms that were numbered lately.
+    pub terms_bytes: usize,
+    /// Quads that were written lately.
+    pub window_bytes: usize,
+    /// Entries that have been applied.
+    pub cache_bytes: usize,
+    /// Records that are not committed yet. It is also the size of the largest.
+    pub pending_bytes: usize,
+    /// What a relay keeps for its group.
+    pub relay_bytes: usize,
+}
+
+impl Limits {
+    pub fn of(memory: &Memory) -> Self {
+        let percent = |share: usize| memory.limit(Pool::Log) / 100 * share;
+        Self {
+            keys_bytes: percent(30),
+            terms_bytes: percent(15),
+            window_bytes: percent(15),
+            cache_bytes: percent(10),
+            // An entry holds each quad twice, and must still fit in a message.
+            pending_bytes: percent(25).min(MAX_MESSAGE_BYTES / 4),
+            relay_bytes: percent(5),
+        }
+    }
+}

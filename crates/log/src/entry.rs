@@ -1,0 +1,136 @@
+//! What Raft replicates for one commit: the leader's decision, already cut by shard.
+//!
+//! ```text
+//! effect length:4 | effect | slice count:4 | (start:2, end:2, offset of its end:4)… | slices
+//! ```
+//!
+//! A voter decodes only the [`Effect`], which is small. Each slice is one shard's [`ShardEvent`], and goes to
+//! that shard's feed as the bytes that the leader wrote. An empty payload is a commit that does nothing.
+
+use bytes::Bytes;
+use hexad_model::{Commit, Error, Id, NodeId, Result, ShardId};
+use raft::prelude::{Entry, EntryType};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::loads::LoadRecord;
+use crate::record::ShardEvent;
+use crate::state::{Key, LayoutChange};
+
+const LENGTH_BYTES: usize = 4;
+const TABLE_ROW_BYTES: usize = 8;
+
+/// What one commit does to the state that the voters keep.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Effect {
+    /// How long the log has had a leader, in all. It never runs faster than real time.
+    pub time_ms: u64,
+    /// Names the append, which may be sent again.
+    pub request: Option<Key>,
+    /// The hash of the client's idempotency key.
+    pub key: Option<Key>,
+    /// Ids that were given to new terms.
+    pub new_ids: Vec<Id>,
+    pub load: Option<LoadRecord>,
+    pub layout: Option<LayoutChange>,
+    /// The node that is to get the vote that `layout` takes from another.
+    pub heir: Option<NodeId>,
+    /// No replica needs the log up to this commit.
+    pub trimmable: Option<Commit>,
+}
+
+/// One shard's event of one commit, still encoded.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Slice {
+    pub commit: Commit,
+    pub shard: ShardId,
+    pub event: Bytes,
+}
+
+impl Slice {
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Self>() + self.event.len()
+    }
+
+    pub fn decode(&self) -> Result<ShardEvent> {
+        decode(&self.event)
+    }
+}
+
+pub(crate) fn overlap(a: ShardId, b: ShardId) -> bool {
+    a.start < b.end && b.start < a.end
+}
+
+/// The payload of an entry. `events` are in the order of their shards.
+pub(crate) fn encode_payload(effect: &Effect, events: &[(ShardId, ShardEvent)]) -> Vec<u8> {
+    let effect = encode(effect);
+    let mut payload = [&length(effect.len()), effect.as_slice(), &length(events.len())].concat();
+    let table_start = payload.len();
+    payload.resize(table_start + events.len() * TABLE_ROW_BYTES, 0);
+    for (row, (shard, event)) in events.iter().enumerate() {
+        payload = postcard::to_extend(event, payload).expect("an event can be encoded");
+        let end = length(payload.len());
+        let row = &mut payload[table_start + row * TABLE_ROW_BYTES..][..TABLE_ROW_BYTES];
+        row[..2].copy_from_slice(&shard.start.to_le_bytes());
+        row[2..4].copy_from_slice(&shard.end.to_le_bytes());
+        row[4..].copy_from_slice(&end);
+    }
+    payload.shrink_to_fit();
+    payload
+}
+
+/// Raft keeps the data of a change of voters for itself, so there ours is in the context.
+fn payload(entry: &Entry) -> &Bytes {
+    if entry.get_entry_type() == EntryType::EntryNormal { &entry.data } else { &entry.context }
+}
+
+pub(crate) fn size_bytes(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len() + entry.context.len()
+}
+
+pub(crate) fn effect_of(entry: &Entry) -> Result<Effect> {
+    let payload = payload(entry);
+    if payload.is_empty() {
+        return Ok(Effect::default());
+    }
+    decode(&payload[LENGTH_BYTES..][..length_at(payload, 0)])
+}
+
+/// The slices of the shards that overlap `range`. The entry must have passed its checksum.
+pub(crate) fn slices_of(entry: &Entry, range: ShardId) -> impl Iterator<Item = Slice> {
+    let payload = payload(entry);
+    let (table_start, count) = if payload.is_empty() {
+        (0, 0)
+    } else {
+        let count_at = LENGTH_BYTES + length_at(payload, 0);
+        (count_at + LENGTH_BYTES, length_at(payload, count_at))
+    };
+    let table_end = table_start + count * TABLE_ROW_BYTES;
+    let (rows, _) = payload[table_start..table_end].as_chunks::<TABLE_ROW_BYTES>();
+    let shard_of = |row: &[u8; TABLE_ROW_BYTES]| ShardId {
+        start: u16::from_le_bytes([row[0], row[1]]),
+        end: u16::from_le_bytes([row[2], row[3]]),
+    };
+    let first = rows.partition_point(|row| shard_of(row).end <= range.start);
+    (first..count).take_while(move |&row| shard_of(&rows[row]).start < range.end).map(move |row| {
+        let start = if row == 0 { table_end } else { length_at(&rows[row - 1], 4) };
+        let event = payload.slice(start..length_at(&rows[row], 4));
+        Slice { commit: entry.index, shard: shard_of(&rows[row]), event }
+    })
+}
+
+fn length(value: usize) -> [u8; LENGTH_BYTES] {
+    u32::try_from(value).expect("an entry is smaller than 4 GiB").to_le_bytes()
+}
+
+fn length_at(bytes: &[u8], at: usize) -> usize {
+    u32::from_le_bytes(*bytes[at..].first_chunk().expect("a length is whole")) as usize
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the log's own types can be encoded")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| Error::Corrupt(format!("in the commit log: {error}")))
+}

@@ -1,0 +1,107 @@
+//! Bringing each shard its slice of every commit.
+//!
+//! A replica keeps one question open with a source: "what is there for my buckets after commit N?" The
+//! source answers as soon as it has a later commit, even if that says only "nothing for you up to M". Commits
+//! that come while the replica is busy go into one answer, and an idle replica is answered every few seconds.
+//!
+//! ```text
+//! leader ──Raft──▶ a voter in each zone ──▶ a relay for each group of shards ──▶ replicas
+//! ```
+//!
+//! Only committed entries are served, so any source is as right as any other, and a slow one is simply
+//! raced against the next. Sources keep nothing about whom they serve.
+
+mod narrow;
+mod relay;
+mod source;
+mod upstream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, ShardId};
+use hexad_runtime::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::relay::Relays;
+pub(crate) use self::source::serve;
+use self::upstream::Upstream;
+use crate::client::Shared;
+use crate::entry::Slice;
+use crate::record::{Tick, Trimmed};
+use crate::voter::messages::News;
+
+/// The longest that a source keeps a question without answering.
+pub(crate) const HOLD: Duration = Duration::from_secs(3);
+/// About the most that one answer holds.
+const BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct Fetch {
+    range: ShardId,
+    after: Commit,
+    /// Whether to wait for a later commit, if there is none yet.
+    wait: bool,
+    /// Asks the node to act as the relay of these buckets, rather than as a voter.
+    group: Option<ShardId>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum FetchReply {
+    Batch(Batch),
+    /// This source's entries begin later.
+    Gone,
+}
+
+impl Message for Fetch {
+    const NAME: &'static str = "log.fetch";
+    const LANE: Lane = Lane::Log;
+    const CANCELLABLE: bool = true;
+    type Reply = FetchReply;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Batch {
+    /// Never less than what was asked after.
+    through: Commit,
+    slices: Vec<Slice>,
+    /// Its `commit` is the last that the source could serve.
+    news: News,
+    /// Whether the source learns of commits promptly.
+    is_fresh: bool,
+}
+
+impl Batch {
+    fn is_current(&self) -> bool {
+        self.is_fresh && self.through == self.news.commit
+    }
+}
+
+/// The events of one range of buckets, in order, without gaps or repeats.
+pub struct Feed {
+    shared: Arc<Shared>,
+    range: ShardId,
+    after: Commit,
+    upstream: Upstream,
+}
+
+impl Feed {
+    pub(crate) fn new(shared: Arc<Shared>, range: ShardId, after: Commit) -> Self {
+        Self { upstream: Upstream::of_replica(range), shared, range, after }
+    }
+
+    /// Waits for as long as it takes. With nothing to deliver, it gives an empty tick at first and then every
+    /// few seconds. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> Result<Tick, Trimmed> {
+        loop {
+            let batch = self.upstream.fetch(&self.shared, self.after).await?;
+            // Cutting a wider slice down needs to know which objects were hubs.
+            let needs_hubs = batch.slices.iter().any(|slice| !self.range.covers(slice.shard));
+            let version = if needs_hubs { batch.news.layout_version } else { 0 };
+            let Ok(layout) = self.shared.layouts.at_least(version).await else { continue };
+            let events = narrow::events_for(self.range, &batch.slices, &layout.hubs)?;
+            self.after = batch.through;
+            return Ok(Tick { through: batch.through, events, is_current: batch.is_current() });
+        }
+    }
+}

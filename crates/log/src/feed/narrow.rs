@@ -1,0 +1,69 @@
+//! Fitting slices to a range of buckets other than the shard that they were cut for.
+//!
+//! The halves of a split follow the log before they are in the placement, and the whole after it has left.
+
+use hexad_model::{Commit, HubState, Hubs, Quad, ShardChanges, ShardId, Side};
+
+use crate::entry::Slice;
+use crate::record::{ShardEvent, Trimmed};
+
+/// One event for each commit. A load's files cannot be cut, so a range that they do not fit must be copied.
+pub(super) fn events_for(
+    range: ShardId,
+    slices: &[Slice],
+    hubs: &Hubs,
+) -> Result<Vec<(Commit, ShardEvent)>, Trimmed> {
+    let mut events = Vec::new();
+    for slices in slices.chunk_by(|a, b| a.commit == b.commit) {
+        let commit = slices[0].commit;
+        let decode = |slice: &Slice| {
+            slice.decode().map_err(|error| {
+                tracing::error!("commit {commit} of shard {}: {error}", slice.shard);
+                Trimmed
+            })
+        };
+        if slices[0].shard == range {
+            events.push((commit, decode(&slices[0])?));
+            continue;
+        }
+        let mut fitted = ShardChanges::default();
+        for slice in slices {
+            let ShardEvent::Changes(changes) = decode(slice)? else { return Err(Trimmed) };
+            add_within(range, changes, |quad| hubs.state(quad.object, commit), &mut fitted, slice.shard);
+        }
+        if !fitted.is_empty() {
+            events.push((commit, ShardEvent::Changes(fitted)));
+        }
+    }
+    Ok(events)
+}
+
+/// Adds what [`ShardChanges::split`] would have given to `range`, out of what it gave to `shard`.
+fn add_within(
+    range: ShardId,
+    changes: ShardChanges,
+    state_of: impl Fn(Quad) -> HubState,
+    fitted: &mut ShardChanges,
+    shard: ShardId,
+) {
+    for (&id, term) in changes.term_ids.iter().zip(changes.terms.iter()) {
+        if range.contains(id.bucket()) {
+            fitted.term_ids.push(id);
+            fitted.terms.push(term);
+        }
+    }
+    fitted.clears = changes.clears;
+    for (entries, is_insert) in [(changes.deletes, false), (changes.inserts, true)] {
+        for (side, quad) in entries {
+            let is_here = |bucket| range.contains(bucket) && shard.contains(bucket);
+            let (has_subject, has_object) = (is_here(quad.subject.bucket()), is_here(quad.object.bucket()));
+            let state = state_of(quad);
+            let is_with_object = side == Side::Object && state == HubState::Plain;
+            if range.covers(shard) || if is_with_object { has_object } else { has_subject } {
+                if is_insert { &mut fitted.inserts } else { &mut fitted.deletes }.push((side, quad));
+            } else if side == Side::Object && state == HubState::Spreading && has_object {
+                fitted.deletes.push((side, quad));
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Serving feeds from a voter's log: from memory for those that keep up, and from the disk for the rest.
+
+use std::sync::Arc;
+
+use hexad_model::Result;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::{BATCH_BYTES, Batch, Fetch, FetchReply, HOLD, relay};
+use crate::client::Shared;
+use crate::entry::{Slice, slices_of};
+use crate::state::FOUNDING_COMMIT;
+
+/// How many lagging feeds read the disk at once.
+const READERS_MAX: usize = 2;
+/// About the most of the log that is searched for one answer.
+const SEARCHED_BYTES_MAX: usize = 8 << 20;
+
+pub(crate) fn serve(shared: &Arc<Shared>) {
+    let (node, readers) = (shared.clone(), Arc::new(Semaphore::new(READERS_MAX)));
+    shared.env.net.handle(move |_, fetch: Fetch| {
+        let (node, readers) = (node.clone(), readers.clone());
+        async move {
+            match fetch.group {
+                Some(group) => relay::answer(&node, group, fetch).await,
+                None => answer(&node, &readers, fetch).await,
+            }
+        }
+    });
+}
+
+async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<FetchReply> {
+    let mut voter = shared.voter()?;
+    if !voter.view.borrow().is_voting {
+        return Err(shared.unreachable("its copy of the commit log is catching up"));
+    }
+    // One that is asked not to wait is still kept until there is something to say.
+    let has_news =
+        voter.view.wait_for(|view| view.news.commit > fetch.after || (!fetch.wait && view.is_fresh));
+    if timeout(HOLD, has_news).await.is_ok_and(|view| view.is_err()) {
+        return Err(shared.unreachable("its voter has stopped"));
+    }
+    let view = voter.view.borrow().clone();
+    let last = view.news.commit;
+    let mut batch =
+        Batch { through: fetch.after, slices: Vec::new(), news: view.news, is_fresh: view.is_fresh };
+    if fetch.after < FOUNDING_COMMIT {
+        batch.through = FOUNDING_COMMIT;
+    }
+
+    let (mut batch_bytes, mut searched_bytes) = (0, 0);
+    while batch.through < last && batch_bytes < BATCH_BYTES && searched_bytes < SEARCHED_BYTES_MAX {
+        let first = batch.through + 1;
+        let cached = voter.store.cached(first, last, BATCH_BYTES);
+        let is_from_disk = cached.is_none();
+        let entries = match cached {
+            Some(entries) => Some(entries),
+            None => {
+                let (_reading, store) = (readers.acquire().await, voter.store.clone());
+                shared.env.tasks.blocking(move || store.read(first, last)).await?
+            }
+        };
+        let Some(entries) = entries else { return Ok(FetchReply::Gone) };
+        for entry in &entries {
+            for mut slice in slices_of(entry, fetch.range) {
+                if is_from_disk {
+                    // Or each small slice would keep all that was read with it in memory.
+                    slice.event = slice.event.to_vec().into();
+                }
+                batch_bytes += Slice::size_bytes(&slice);
+                batch.slices.push(slice);
+            }
+            searched_bytes += crate::entry::size_bytes(entry);
+            batch.through = entry.index;
+        }
+    }
+    Ok(FetchReply::Batch(batch))
+}

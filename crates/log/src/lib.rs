@@ -1,0 +1,37 @@
+//! The commit log: one replicated sequence of commits, of which every shard is a materialised view.
+//!
+//! A write of a thousand triples touches nearly every shard, so there is one log rather than one for each.
+//! Three or five *voters* run Raft. Every node, voter or not, reaches them through a [`Log`].
+//!
+//! ```text
+//! Log::append ──▶ sequencer ──▶ Raft ──▶ storage ──▶ feed ──▶ Feed::next
+//!  any node       the leader    voters   each voter   voters,    each replica
+//!                 numbers terms,                      relays
+//!                 cuts by shard
+//! ```
+//!
+//! - `client` finds the leader, re-sends safely, confirms snapshots, and keeps the layout.
+//! - `sequencer` decides, on the leader alone, what a record does. Only its decision is replicated.
+//! - `state` is the little that every voter keeps: counters, the layout, idempotency keys, open loads.
+//! - `voter` drives raft-rs, and adds what Raft lacks: safety when a disk comes back old or empty.
+//! - `storage` is checksummed segment files behind a snapshot of the state.
+//! - `feed` brings each shard its slice of every commit.
+//!
+//! Left out: the log is not partitioned, so one leader's disk and links bound the write rate.
+
+mod client;
+mod config;
+mod entry;
+mod feed;
+mod loads;
+mod record;
+mod sequencer;
+mod state;
+mod storage;
+mod voter;
+
+pub use client::{Log, LogStatus};
+pub use config::LogConfig;
+pub use feed::Feed;
+pub use loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
+pub use record::{Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write};

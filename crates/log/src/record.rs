@@ -1,0 +1,172 @@
+//! What can be asked of the log, what it answers, and what it tells each shard.
+
+use std::sync::Arc;
+
+use hexad_model::{
+    BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, ShardChanges, TermKind, TermList,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::loads::{LoadId, LoadOutcome, LoadRecord};
+
+/// A request for one commit.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Record {
+    Write(Write),
+    /// Replaces the placement, unless the layout has changed since `layout_version`.
+    ///
+    /// A shard may give way to its two halves. That, and marking one as splitting, is refused while a hub
+    /// is spreading or a load is open. One voter may be added, removed, or swapped for another; a swap shows
+    /// in the layout as a removal and, a moment later, an addition.
+    SetPlacement {
+        layout_version: Commit,
+        placement: Arc<Placement>,
+    },
+    /// Plain objects start to spread. Refused while a load has pinned the hubs, or a shard is splitting.
+    StartHubs {
+        objects: Vec<Id>,
+    },
+    /// Moves entries of spreading hubs to their subjects. The quads were seen at `read_at`; if one of them
+    /// may have been deleted or cleared since, the outcome is [`Outcome::Conflict`].
+    MoveHubEntries {
+        read_at: Commit,
+        quads: Vec<Quad>,
+    },
+    /// Says that no entry of these spreading hubs is left to move.
+    FinishHubs {
+        objects: Vec<Id>,
+    },
+    Load(LoadRecord),
+}
+
+impl Record {
+    /// About how much memory it takes.
+    pub fn size_bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 256;
+        FIXED_BYTES
+            + match self {
+                Self::Write(write) => {
+                    let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
+                    let quads = size_of_val(&*write.deletes) + size_of_val(&*write.inserts);
+                    write.terms.size_bytes() + size_of_val(&*write.clears) + quads + patterns
+                }
+                Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
+                Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
+                Self::SetPlacement { .. } | Self::Load(_) => 0,
+            }
+    }
+}
+
+/// Changes to quads. Clears apply first, then deletes, then inserts.
+///
+/// Wherever it holds an id, a temporary one is a *slot*: its counter is a position in `terms`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Write {
+    /// The client's idempotency key.
+    pub key: Option<String>,
+    /// A commit at which the dictionary held none of `terms`.
+    pub looked_up_at: Commit,
+    /// Terms without an id. None of them is inline.
+    pub terms: TermList,
+    pub clears: Vec<GraphTarget>,
+    pub deletes: Vec<Quad>,
+    pub inserts: Vec<Quad>,
+    pub reads: Option<Reads>,
+}
+
+/// What a write was computed from. It commits only if nothing that matches has changed since `snapshot`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reads {
+    pub snapshot: Commit,
+    pub patterns: Vec<ReadPattern>,
+}
+
+/// `None` matches anything.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPattern {
+    pub subject: Option<Id>,
+    pub predicate: Option<Id>,
+    pub object: Option<Id>,
+    pub graph: GraphTarget,
+}
+
+/// The next unused counter, for each kind of term and each bucket.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Counters(Vec<u64>);
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self(vec![0; TermKind::ALL.len() * BUCKETS])
+    }
+}
+
+impl Counters {
+    pub fn get(&self, kind: TermKind, bucket: Bucket) -> u64 {
+        self.0[Self::position(kind, bucket)]
+    }
+
+    pub fn get_mut(&mut self, kind: TermKind, bucket: Bucket) -> &mut u64 {
+        &mut self.0[Self::position(kind, bucket)]
+    }
+
+    fn position(kind: TermKind, bucket: Bucket) -> usize {
+        (kind as usize - 1) * BUCKETS + usize::from(bucket)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// `ids[i]` is the id of a write's `terms.get(i)`.
+    Committed {
+        commit: Commit,
+        ids: Vec<Id>,
+    },
+    /// It had been committed before: under the same key, or by a try whose answer was lost. A write that
+    /// only numbers terms, and has no key, never gets this outcome.
+    Repeated {
+        commit: Commit,
+    },
+    /// The log no longer remembers all the terms that were numbered since the lookup. Look them up again,
+    /// at `at_least` or later.
+    StaleLookup {
+        at_least: Commit,
+    },
+    /// What was read may have been overwritten.
+    Conflict,
+    /// The layout is not, or is no longer, one in which the record can be committed. Nothing changed.
+    Refused(String),
+    Load(LoadOutcome),
+}
+
+/// A snapshot that holds every write acknowledged before it was asked for, and the layout that goes with it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPoint {
+    pub commit: Commit,
+    pub layout_version: Commit,
+}
+
+/// What one commit means for one shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardEvent {
+    Changes(ShardChanges),
+    /// These staged files of a bulk load become part of the shard.
+    Adopt {
+        load: LoadId,
+        files: Vec<String>,
+    },
+}
+
+/// The next stretch of a shard's feed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Tick {
+    /// There is nothing else for the shard up to this commit.
+    pub through: Commit,
+    /// In order, and at most one for each commit.
+    pub events: Vec<(Commit, ShardEvent)>,
+    /// Whether `through` was the newest commit that the sender knew of.
+    pub is_current: bool,
+}
+
+/// The log no longer holds what a feed needs next. The replica must be copied from a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Trimmed;

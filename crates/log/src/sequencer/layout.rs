@@ -1,0 +1,157 @@
+//! Records that change the layout: placements, hubs and bulk loads.
+//!
+//! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
+//! is refused while another is under way.
+
+use hexad_model::{Commit, Hub, Id, NodeId, Placement};
+
+use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
+use crate::loads::LoadRecord;
+use crate::record::{Outcome, ShardEvent};
+use crate::state::{LayoutChange, majority, voters, voters_of};
+
+fn refuse<T>(reason: impl Into<String>) -> Result<T, Outcome> {
+    Err(Outcome::Refused(reason.into()))
+}
+
+impl Sequencer {
+    pub(super) fn set_placement(&mut self, based_on: Commit, new: &Placement, draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        if based_on != layout.version || self.state.heir.is_some() {
+            return refuse(format!("the layout has changed since version {based_on}"));
+        }
+        self.check_shards(new)?;
+        check_voters(&layout.placement, new)?;
+
+        let (before, after) = (voters(layout), voters_of(new));
+        let added: Vec<NodeId> = after.iter().copied().filter(|node| !before.contains(node)).collect();
+        let removed: Vec<NodeId> = before.iter().copied().filter(|node| !after.contains(node)).collect();
+        // A swap starts with the removal. The voter that goes is usually dead, and the heir has no log yet,
+        // so counting both at once would leave no majority that can write.
+        (draft.voter_change, draft.effect.heir) = match (&*removed, &*added) {
+            ([], []) => (None, None),
+            ([], &[node]) => (Some(VoterChange::Add(node)), None),
+            (&[node], []) => (Some(VoterChange::Remove(node)), None),
+            (&[node], &[heir]) if before.len() > 1 => (Some(VoterChange::Remove(node)), Some(heir)),
+            _ => return refuse("voters change one at a time, and the last cannot be swapped"),
+        };
+        let without_heir = draft.effect.heir.map(|heir| with_vote(new, heir, false));
+        let new = without_heir.as_ref().unwrap_or(new);
+        if without_heir.is_some() {
+            check_voters(&layout.placement, new)?;
+        }
+        draft.effect.layout =
+            Some(LayoutChange::new(layout, draft.commit).with_placement(&layout.placement, new));
+        Ok(draft.committed())
+    }
+
+    fn check_shards(&self, new: &Placement) -> Result<(), Outcome> {
+        let layout = &self.state.layout;
+        let old = &layout.placement;
+        let mut is_splitting = !new.splitting.is_subset(&old.splitting);
+        for shard in new.shards() {
+            let whole = old.shards()[old.index_of(shard.id.start)].id;
+            if whole != shard.id && whole.halves().is_none_or(|halves| !halves.contains(&shard.id)) {
+                return refuse(format!("shard {} is neither an old shard nor half of one", shard.id));
+            }
+            is_splitting |= whole != shard.id;
+            if shard.replicas.iter().any(|replica| new.member(replica.node).is_none())
+                || !shard.replicas.iter().any(|replica| replica.serving)
+            {
+                return refuse(format!(
+                    "shard {} needs a serving replica, and all must be members",
+                    shard.id
+                ));
+            }
+        }
+        if is_splitting && !layout.loads.is_empty() {
+            return refuse("no shard splits while a load is open");
+        }
+        if is_splitting && layout.hubs.iter().any(|(_, hub)| hub.spread_from.is_none()) {
+            return refuse("no shard splits while a hub is spreading");
+        }
+        Ok(())
+    }
+
+    /// The second half of a swap of voters, if one is due.
+    pub fn crown_heir(&mut self, time_ms: u64) -> Option<Proposal> {
+        let heir = self.state.heir?;
+        let mut draft = self.draft(time_ms);
+        let layout = &self.state.layout;
+        let new = with_vote(&layout.placement, heir, true);
+        draft.effect.layout =
+            Some(LayoutChange::new(layout, draft.commit).with_placement(&layout.placement, &new));
+        draft.voter_change = Some(VoterChange::Add(heir));
+        Some(self.finish(draft))
+    }
+
+    pub(super) fn start_hubs(&mut self, objects: &[Id], draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        if self.state.loads.are_hubs_pinned() || !layout.placement.splitting.is_empty() {
+            return refuse("no hub starts while a load has pinned the hubs, or a shard is splitting");
+        }
+        let hubs = self.new_hubs(objects, draft.commit);
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_hubs(hubs));
+        Ok(draft.committed())
+    }
+
+    fn new_hubs(&self, objects: &[Id], commit: Commit) -> Vec<(Id, Hub)> {
+        let plain = objects.iter().filter(|&&object| self.state.layout.hubs.get(object).is_none());
+        plain.map(|&object| (object, Hub { spreading_from: commit, spread_from: None })).collect()
+    }
+
+    pub(super) fn finish_hubs(&mut self, objects: &[Id], draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        let mut hubs = Vec::new();
+        for &object in objects {
+            let Some(hub) = layout.hubs.get(object) else {
+                return refuse(format!("{object:?} is not a hub"));
+            };
+            hubs.push((object, Hub { spread_from: hub.spread_from.or(Some(draft.commit)), ..hub }));
+        }
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_hubs(hubs));
+        Ok(draft.committed())
+    }
+
+    pub(super) fn load(&mut self, record: &LoadRecord, draft: &mut Draft) -> Outcome {
+        let (outcome, effects) = self.state.apply_load(draft.commit, record.clone());
+        draft.effect.load = Some(record.clone());
+        if effects.changes_quads {
+            self.window.record_unknown(draft.commit);
+        }
+        let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());
+        if !hubs.is_empty() || open != self.state.layout.loads {
+            let change = LayoutChange::new(&self.state.layout, draft.commit);
+            draft.effect.layout = Some(change.with_hubs(hubs).with_loads(open));
+        }
+        let adoptions = effects.adoptions.into_iter();
+        draft.events = adoptions
+            .map(|(load, staged)| (staged.shard, ShardEvent::Adopt { load, files: staged.files }))
+            .collect();
+        Outcome::Load(outcome)
+    }
+}
+
+/// A majority acknowledges a write, so once the voters span two zones, every majority must.
+fn check_voters(old: &Placement, new: &Placement) -> Result<(), Outcome> {
+    fn zones(placement: &Placement) -> Vec<&str> {
+        placement.members().iter().filter(|member| member.voter).map(|voter| voter.zone.as_str()).collect()
+    }
+    let (old, new) = (zones(old), zones(new));
+    let spans_zones = old.iter().any(|zone| *zone != old[0]);
+    let has_majority = |zone: &&&str| new.iter().filter(|other| other == zone).count() >= majority(new.len());
+    match new.iter().find(has_majority) {
+        _ if new.is_empty() => refuse("a cluster needs a voter"),
+        Some(zone) if spans_zones => refuse(format!("zone {zone} would hold a majority of the voters")),
+        _ => Ok(()),
+    }
+}
+
+fn with_vote(placement: &Placement, node: NodeId, voter: bool) -> Placement {
+    let mut members = placement.members().to_vec();
+    members.iter_mut().filter(|member| member.id == node).for_each(|member| member.voter = voter);
+    let mut changed = Placement::new(members, placement.shards().to_vec());
+    changed.draining.clone_from(&placement.draining);
+    changed.splitting.clone_from(&placement.splitting);
+    changed
+}

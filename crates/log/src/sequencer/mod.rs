@@ -1,0 +1,159 @@
+//! The leader's decision on each record: refuse it, or turn it into the next entry.
+//!
+//! Within one term a leader's log only grows, so the sequencer can run ahead of what is committed: it keeps
+//! a copy of the [`State`] with all its own proposals applied, and is thrown away when the term ends.
+//!
+//! What it remembers beyond that, recent terms and recent quads, is not replicated. A new leader remembers
+//! nothing, and so sends back every lookup and every read from before its term.
+
+mod layout;
+mod terms;
+mod window;
+mod write;
+
+use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+
+use self::terms::RecentTerms;
+use self::window::Window;
+use crate::config::Limits;
+use crate::entry::{Effect, encode_payload};
+use crate::record::{Outcome, Record, ShardEvent};
+use crate::state::{Key, State};
+
+pub(crate) struct Sequencer {
+    state: State,
+    /// The last commit that is in `state`.
+    last: Commit,
+    terms: RecentTerms,
+    window: Window,
+    keys_bytes_max: usize,
+}
+
+pub(crate) enum Decision {
+    /// The sequencer has counted this entry, so it must be proposed. The outcome holds once it commits.
+    Propose(Proposal, Outcome),
+    /// Nothing changes.
+    Answer(Outcome),
+}
+
+pub(crate) struct Proposal {
+    pub commit: Commit,
+    pub payload: Vec<u8>,
+    pub voter_change: Option<VoterChange>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum VoterChange {
+    Add(NodeId),
+    Remove(NodeId),
+}
+
+/// An entry that is being put together.
+struct Draft {
+    commit: Commit,
+    effect: Effect,
+    events: Vec<(ShardId, ShardEvent)>,
+    voter_change: Option<VoterChange>,
+}
+
+/// `Err` is a refusal, which leaves the sequencer as it was.
+type Verdict = std::result::Result<Outcome, Outcome>;
+
+impl Sequencer {
+    /// `state` holds every entry of the log, of which the last is `last`.
+    pub fn new(state: State, last: Commit, limits: Limits) -> Self {
+        Self {
+            state,
+            last,
+            terms: RecentTerms::new(last, limits.terms_bytes),
+            window: Window::new(last, limits.window_bytes),
+            keys_bytes_max: limits.keys_bytes,
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.terms.size_bytes() + self.window.size_bytes()
+    }
+
+    /// The commit that this request, or one with the same key, has made. It may not be committed yet.
+    pub fn earlier_commit(&self, request: Key, record: &Record) -> Option<Commit> {
+        let key = match record {
+            Record::Write(write) => write.key.as_deref().map(Key::of_text),
+            _ => None,
+        };
+        self.state.requests.get(request).or_else(|| self.state.keys.get(key?))
+    }
+
+    /// Decides on a record for which there is no [`Sequencer::earlier_commit`].
+    pub fn decide(&mut self, request: Key, record: &Record, time_ms: u64) -> Result<Decision> {
+        let mut draft = self.draft(time_ms);
+        draft.effect.request = (!is_idempotent(record)).then_some(request);
+        let verdict = match record {
+            Record::Write(write) => {
+                if write.key.is_some() && !self.state.has_room_for_a_key(time_ms, self.keys_bytes_max) {
+                    let reason = "the commit log holds as many idempotency keys as its memory allows";
+                    return Err(Error::Overloaded(reason.into()));
+                }
+                write::check(write)?;
+                self.write(write, &mut draft)
+            }
+            Record::MoveHubEntries { read_at, quads } => self.move_hub_entries(*read_at, quads, &mut draft),
+            Record::SetPlacement { layout_version, placement } => {
+                self.set_placement(*layout_version, placement, &mut draft)
+            }
+            Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
+            Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
+            Record::Load(record) => Ok(self.load(record, &mut draft)),
+        };
+        Ok(match verdict {
+            Ok(outcome) => Decision::Propose(self.finish(draft), outcome),
+            Err(outcome) => Decision::Answer(outcome),
+        })
+    }
+
+    /// An entry that lets every voter trim its log up to `through`.
+    pub fn allow_trimming(&mut self, through: Commit, time_ms: u64) -> Proposal {
+        let mut draft = self.draft(time_ms);
+        draft.effect.trimmable = Some(through);
+        self.finish(draft)
+    }
+
+    fn draft(&self, time_ms: u64) -> Draft {
+        let effect = Effect { time_ms, ..Effect::default() };
+        Draft { commit: self.last + 1, effect, events: Vec::new(), voter_change: None }
+    }
+
+    fn finish(&mut self, draft: Draft) -> Proposal {
+        let Draft { commit, mut effect, events, voter_change } = draft;
+        let payload = encode_payload(&effect, &events);
+        // A load's step was applied in order to learn its outcome.
+        effect.load = None;
+        self.state.apply(commit, &effect);
+        self.last = commit;
+        Proposal { commit, payload, voter_change }
+    }
+}
+
+impl Draft {
+    fn committed(&self) -> Outcome {
+        Outcome::Committed { commit: self.commit, ids: Vec::new() }
+    }
+}
+
+/// Whether committing the record twice does no harm. Its sender then needs the whole outcome each time.
+pub(crate) fn is_idempotent(record: &Record) -> bool {
+    match record {
+        Record::Write(write) => {
+            write.key.is_none()
+                && write.clears.is_empty()
+                && write.deletes.is_empty()
+                && write.inserts.is_empty()
+        }
+        Record::Load(_) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,121 @@
+//! Records that change quads: numbering their terms, checking their reads, and cutting them by shard.
+
+use hexad_model::{Commit, Error, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges};
+
+use super::{Draft, Sequencer, Verdict};
+use crate::record::{Outcome, ReadPattern, ShardEvent, Write};
+use crate::state::Key;
+
+/// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
+pub(super) fn check(write: &Write) -> Result<()> {
+    let quads = write.deletes.iter().chain(&write.inserts);
+    let mut ids = quads.flat_map(|quad| [quad.subject, quad.predicate, quad.object, quad.graph]);
+    if ids.any(|id| id.is_temporary() && id.counter() >= write.terms.len() as u64) {
+        return Err(Error::Internal("a write refers to a term that it does not hold".into()));
+    }
+    if write.terms.iter().any(|term| Inline::id_of(term).is_some()) {
+        return Err(Error::Internal("a write asks for the id of an inline term".into()));
+    }
+    Ok(())
+}
+
+impl Sequencer {
+    pub(super) fn write(&mut self, write: &Write, draft: &mut Draft) -> Verdict {
+        let adoptions = write.terms.iter().map(|term| self.state.loads.terms_adopted_at(term.bucket()));
+        if let Some(adopted_at) = adoptions.max() {
+            let at_least = adopted_at.max(self.terms.forgotten_through());
+            if write.looked_up_at < at_least {
+                return Err(Outcome::StaleLookup { at_least });
+            }
+        }
+
+        let known: Vec<Option<Id>> = write.terms.iter().map(|term| self.terms.get(term)).collect();
+        if let Some(reads) = &write.reads {
+            // A slot that is still unknown stays a temporary id, which no written quad matches.
+            let resolve = |id: Id| match known.get(id.counter() as usize) {
+                Some(&Some(known)) if id.is_temporary() => known,
+                _ => id,
+            };
+            let patterns = reads.patterns.iter().map(|pattern| ReadPattern {
+                subject: pattern.subject.map(resolve),
+                predicate: pattern.predicate.map(resolve),
+                object: pattern.object.map(resolve),
+                graph: resolve_target(pattern.graph, resolve),
+            });
+            if self.window.may_have_changed(reads.snapshot, patterns) {
+                return Err(Outcome::Conflict);
+            }
+        }
+
+        let mut new_terms = Vec::new();
+        let mut ids = Vec::with_capacity(known.len());
+        for (term, known) in write.terms.iter().zip(known) {
+            // Asked again, in case the write lists a term twice.
+            ids.push(known.or_else(|| self.terms.get(term)).unwrap_or_else(|| {
+                let (kind, bucket) = (term.kind(), term.bucket());
+                let counter = self.state.counters.get_mut(kind, bucket);
+                let id = Id::stored(kind, bucket, *counter);
+                *counter += 1;
+                self.terms.insert(term, id, draft.commit);
+                new_terms.push((term, id));
+                id
+            }));
+        }
+        self.terms.forget_excess();
+
+        let resolve =
+            |id: Id| if id.is_temporary() { ids.get(id.counter() as usize).map_or(id, |&id| id) } else { id };
+        let resolve_all = |quads: &[Quad]| -> Vec<Quad> {
+            let resolved = quads.iter().map(|quad| Quad {
+                subject: resolve(quad.subject),
+                predicate: resolve(quad.predicate),
+                object: resolve(quad.object),
+                graph: resolve(quad.graph),
+            });
+            resolved.collect()
+        };
+        let (deletes, inserts) = (resolve_all(&write.deletes), resolve_all(&write.inserts));
+        let clears: Vec<_> = write.clears.iter().map(|&target| resolve_target(target, resolve)).collect();
+
+        let layout = &self.state.layout;
+        let mut slices =
+            ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &deletes, &inserts);
+        for &(term, id) in &new_terms {
+            let slice = &mut slices[layout.placement.index_of(id.bucket())];
+            slice.term_ids.push(id);
+            slice.terms.push(term);
+        }
+        slices.iter_mut().for_each(|slice| slice.clears.clone_from(&clears));
+        self.deliver(slices, draft);
+        draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
+        draft.effect.key = write.key.as_deref().map(Key::of_text);
+        self.window.record(draft.commit, clears, deletes, inserts);
+        Ok(Outcome::Committed { commit: draft.commit, ids })
+    }
+
+    /// Inserting a quad of a spreading hub again is what moves it. No snapshot's contents change.
+    pub(super) fn move_hub_entries(&mut self, read_at: Commit, quads: &[Quad], draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        if quads.iter().any(|quad| layout.hubs.state(quad.object, draft.commit) != HubState::Spreading) {
+            return Err(Outcome::Refused("an entry's object is not a spreading hub".into()));
+        }
+        if self.window.may_have_been_removed(read_at, quads) {
+            return Err(Outcome::Conflict);
+        }
+        self.deliver(ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &[], quads), draft);
+        Ok(draft.committed())
+    }
+
+    fn deliver(&self, slices: Vec<ShardChanges>, draft: &mut Draft) {
+        let slices = self.state.layout.placement.shards().iter().zip(slices);
+        let needed = slices.filter(|(_, slice)| !slice.is_empty());
+        draft.events = needed.map(|(shard, slice)| (shard.id, ShardEvent::Changes(slice))).collect();
+    }
+}
+
+fn resolve_target(target: GraphTarget, resolve: impl Fn(Id) -> Id) -> GraphTarget {
+    match target {
+        GraphTarget::One(graph) => GraphTarget::One(resolve(graph)),
+        GraphTarget::Named | GraphTarget::All => target,
+    }
+}

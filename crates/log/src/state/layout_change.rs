@@ -1,0 +1,89 @@
+//! The difference between one layout and the next.
+//!
+//! A layout grows with the nodes and goes to every node, so sending it whole would be quadratic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hexad_model::{Commit, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::overlap;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct LayoutChange {
+    pub from_version: Commit,
+    pub version: Commit,
+    placement: Option<PlacementChange>,
+    hubs: Vec<(Id, Hub)>,
+    loads: Vec<Commit>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct PlacementChange {
+    /// New or changed.
+    members: Vec<Member>,
+    departed: Vec<NodeId>,
+    /// Each replaces those that it overlaps.
+    shards: Vec<Shard>,
+    draining: BTreeSet<NodeId>,
+    splitting: BTreeSet<ShardId>,
+}
+
+impl LayoutChange {
+    /// A change of nothing but the version.
+    pub fn new(from: &Layout, version: Commit) -> Self {
+        Self {
+            from_version: from.version,
+            version,
+            placement: None,
+            hubs: Vec::new(),
+            loads: from.loads.clone(),
+        }
+    }
+
+    pub fn with_hubs(self, hubs: Vec<(Id, Hub)>) -> Self {
+        Self { hubs, ..self }
+    }
+
+    pub fn with_loads(self, loads: Vec<Commit>) -> Self {
+        Self { loads, ..self }
+    }
+
+    pub fn with_placement(self, old: &Placement, new: &Placement) -> Self {
+        let change = PlacementChange {
+            members: new.members().iter().filter(|it| old.member(it.id) != Some(it)).cloned().collect(),
+            departed: old.members().iter().map(|it| it.id).filter(|&id| new.member(id).is_none()).collect(),
+            shards: new.shards().iter().filter(|it| old.shard(it.id) != Some(it)).cloned().collect(),
+            draining: new.draining.clone(),
+            splitting: new.splitting.clone(),
+        };
+        Self { placement: Some(change), ..self }
+    }
+
+    pub fn apply(&self, from: &Layout) -> Layout {
+        assert_eq!(from.version, self.from_version, "a change applies to the layout that it was made from");
+        let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
+        for &(object, hub) in &self.hubs {
+            Arc::make_mut(&mut layout.hubs).insert(object, hub);
+        }
+        if let Some(change) = &self.placement {
+            layout.placement = Arc::new(change.apply(&from.placement));
+        }
+        layout
+    }
+}
+
+impl PlacementChange {
+    fn apply(&self, old: &Placement) -> Placement {
+        let staying = old.members().iter().filter(|member| !self.departed.contains(&member.id));
+        let members: BTreeMap<NodeId, &Member> =
+            staying.chain(&self.members).map(|member| (member.id, member)).collect();
+        let kept = old.shards().iter().filter(|old| !self.shards.iter().any(|new| overlap(old.id, new.id)));
+        let shards = kept.chain(&self.shards).cloned().collect();
+        let mut placement = Placement::new(members.into_values().cloned().collect(), shards);
+        placement.draining = self.draining.clone();
+        placement.splitting = self.splitting.clone();
+        placement
+    }
+}

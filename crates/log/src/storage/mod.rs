@@ -1,0 +1,293 @@
+//! One voter's copy of the log.
+//!
+//! ```text
+//! log/voter/base                 the state at the commit just before the first entry
+//! log/voter/ballot               term and vote
+//! log/voter/<first>.segment      entries, each in a checksummed frame
+//! ```
+//!
+//! The base stays where the log is trimmed to, not at the newest commit. A voter that starts from nothing
+//! gets the base and then every entry, so it holds all that the shards may not have synced yet.
+//!
+//! Raft sees an entry as soon as it is in the [`Store`]'s memory. The [`Writer`] puts it on the disk a moment
+//! later, and it leaves the memory only once it is both synced and applied.
+
+mod files;
+mod open;
+mod segment;
+mod writer;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_runtime::Disk;
+use parking_lot::Mutex;
+use raft::prelude::{ConfState, Entry, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::files::{Ballot, Base, FOLDER, read_checked, write_checked};
+pub(crate) use self::open::{Opened, open};
+use self::segment::Segment;
+pub(crate) use self::writer::{Job, Writer};
+use crate::entry::{effect_of, size_bytes};
+use crate::state::voters;
+
+/// The most that is read from a segment at once, unless one entry is larger.
+pub(crate) const READ_BYTES: usize = 256 << 10;
+
+/// The end of a log. The greater of two positions is the newer log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: Commit,
+}
+
+/// Raft reserves the id 0.
+pub(crate) fn raft_id(node: NodeId) -> u64 {
+    u64::from(node) + 1
+}
+
+pub(crate) fn node_id(raft_id: u64) -> Option<NodeId> {
+    raft_id.checked_sub(1).map(|node| node as NodeId)
+}
+
+pub(crate) struct Store {
+    disk: Disk,
+    tail: Mutex<Tail>,
+    segments: Mutex<VecDeque<Segment>>,
+    /// Held while the base is being replaced.
+    base_file: Mutex<()>,
+    /// The first damage that a read has met. The voter then starts again, and repairs itself from a peer.
+    damage: Mutex<Option<Error>>,
+}
+
+/// The log as Raft sees it.
+#[derive(Default)]
+struct Tail {
+    base: Position,
+    last: Commit,
+    /// The first entry of each term, in order.
+    terms: Vec<Position>,
+    /// The newest entries, up to `last`.
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+}
+
+impl Tail {
+    fn first_cached(&self) -> Commit {
+        self.last + 1 - self.cache.len() as u64
+    }
+
+    /// Adds `entry`, in place of any from its index on.
+    fn push(&mut self, entry: Entry) {
+        while let Some(replaced) = self.cache.pop_back_if(|cached| cached.index >= entry.index) {
+            self.cache_bytes -= size_bytes(&replaced);
+        }
+        while self.terms.pop_if(|first| first.index >= entry.index).is_some() {}
+        if self.terms.last().is_none_or(|first| first.term != entry.term) {
+            self.terms.push(Position { term: entry.term, index: entry.index });
+        }
+        self.last = entry.index;
+        self.cache_bytes += size_bytes(&entry);
+        self.cache.push_back(entry);
+    }
+
+    fn evict(&mut self, through: Commit, bytes_max: usize) {
+        while self.cache_bytes > bytes_max
+            && let Some(oldest) = self.cache.pop_front_if(|oldest| oldest.index <= through)
+        {
+            self.cache_bytes -= size_bytes(&oldest);
+        }
+    }
+
+    fn term(&self, index: Commit) -> u64 {
+        let run = self.terms.partition_point(|first| first.index <= index);
+        if index == self.base.index { self.base.term } else { self.terms[run - 1].term }
+    }
+}
+
+impl Store {
+    /// The last commit that is no longer held as an entry.
+    pub fn base(&self) -> Commit {
+        self.tail.lock().base.index
+    }
+
+    pub fn append(&self, entries: &[Entry]) {
+        let mut tail = self.tail.lock();
+        entries.iter().for_each(|entry| tail.push(entry.clone()));
+    }
+
+    /// Forgets every entry, for a base that came from the leader.
+    pub fn reset(&self, base: Position) {
+        *self.tail.lock() = Tail { base, last: base.index, ..Tail::default() };
+    }
+
+    /// Lets go of entries up to `applied` until the cache fits, and says what it then takes.
+    pub fn evict(&self, applied: Commit, bytes_max: usize) -> usize {
+        let mut tail = self.tail.lock();
+        tail.evict(applied, bytes_max);
+        tail.cache_bytes
+    }
+
+    /// Entries from `first` up to at most `last`, and about `bytes_max` of them, if `first` is in memory.
+    pub fn cached(&self, first: Commit, last: Commit, bytes_max: usize) -> Option<Vec<Entry>> {
+        let tail = self.tail.lock();
+        let skipped = first.checked_sub(tail.first_cached())? as usize;
+        let mut bytes = 0;
+        let wanted = tail.cache.iter().skip(skipped).take_while(|entry| {
+            let has_room = bytes == 0 || bytes < bytes_max;
+            bytes += size_bytes(entry);
+            entry.index <= last && has_room
+        });
+        Some(wanted.cloned().collect())
+    }
+
+    /// As [`Store::cached`], from the disk. `None` if `first` has been trimmed.
+    pub fn read(&self, first: Commit, last: Commit) -> Result<Option<Vec<Entry>>> {
+        let span = {
+            let segments = self.segments.lock();
+            segments
+                .get(segments.partition_point(|segment| segment.last < first))
+                .and_then(|it| it.span(first))
+        };
+        let entries = match span {
+            Some(span) => span.read(&self.disk, first, last),
+            None => Err(Error::Corrupt(format!("no segment of the commit log holds commit {first}"))),
+        };
+        match entries {
+            _ if first <= self.base() => Ok(None),
+            Ok(entries) => Ok(Some(entries)),
+            Err(error) => Err(self.note_damage(error)),
+        }
+    }
+
+    fn note_damage(&self, error: Error) -> Error {
+        if matches!(error, Error::Corrupt(_)) {
+            self.damage.lock().get_or_insert_with(|| error.clone());
+        }
+        error
+    }
+
+    pub fn damage(&self) -> Option<Error> {
+        self.damage.lock().clone()
+    }
+
+    pub fn read_base(&self) -> Result<Base> {
+        let base = Base::read(&self.disk)
+            .and_then(|base| base.ok_or_else(|| Error::Corrupt("the commit log's base is missing".into())));
+        base.map_err(|error| self.note_damage(error))
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.segments.lock().iter().map(|segment| segment.bytes).sum()
+    }
+
+    /// The end of the last segment that could be removed if the log were trimmed up to `through`, while
+    /// keeping at least `kept_bytes`. The segment that is being written always stays.
+    pub fn trim_point(&self, through: Commit, kept_bytes: u64) -> Option<Commit> {
+        let segments = self.segments.lock();
+        let mut later_bytes = 0;
+        let removable = segments.iter().rev().find(|segment| {
+            let is_removable = later_bytes >= kept_bytes.max(1) && segment.last <= through;
+            later_bytes += segment.bytes;
+            is_removable
+        });
+        removable.map(|segment| segment.last)
+    }
+
+    /// Moves the base on the disk up to `through`, a [`Store::trim_point`] that has been applied. The old
+    /// segments stay until [`Store::forget_through`]. This blocks.
+    pub fn advance_base(&self, through: Commit) -> Result<()> {
+        let _replacing = self.base_file.lock();
+        let mut base = self.read_base()?;
+        while base.position.index < through {
+            let Some(entries) = self.read(base.position.index + 1, through)? else { return Ok(()) };
+            for entry in entries {
+                base.state.apply(entry.index, &effect_of(&entry)?);
+                base.position = Position { term: entry.term, index: entry.index };
+            }
+        }
+        base.write(&self.disk)
+    }
+
+    /// Called between Raft's steps, so that the log never shrinks within one. A [`Job`] removes the files.
+    pub fn forget_through(&self, through: Commit) {
+        let mut tail = self.tail.lock();
+        if through > tail.base.index {
+            tail.base = Position { term: tail.term(through), index: through };
+            tail.evict(through, 0);
+            let run = tail.terms.partition_point(|first| first.index <= through);
+            tail.terms.drain(..run.saturating_sub(1));
+        }
+    }
+}
+
+/// The [`Store`], as raft-rs wants it.
+pub(crate) struct RaftStorage {
+    pub store: Arc<Store>,
+    pub initial: RaftState,
+}
+
+impl raft::Storage for RaftStorage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let bytes_max = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
+        if low <= self.store.base() {
+            return Err(StorageError::Compacted.into());
+        }
+        if let Some(entries) = self.store.cached(low, high - 1, bytes_max) {
+            return Ok(entries);
+        }
+        // Only entries for a follower that is far behind are read from the disk, and those can wait.
+        match self.store.read(low, high - 1) {
+            Ok(Some(entries)) => Ok(entries),
+            Ok(None) | Err(_) => Err(StorageError::LogTemporarilyUnavailable.into()),
+        }
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let tail = self.store.tail.lock();
+        match index {
+            _ if index < tail.base.index => Err(StorageError::Compacted.into()),
+            _ if index > tail.last => Err(StorageError::Unavailable.into()),
+            _ => Ok(tail.term(index)),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.store.base() + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.store.tail.lock().last)
+    }
+
+    fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
+        let base = self.store.read_base().map_err(|_| StorageError::SnapshotTemporarilyUnavailable)?;
+        let mut snapshot = Snapshot { data: crate::entry::encode(&base).into(), ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (base.position.term, base.position.index);
+        let mut members = conf_state(&voters(&base.state.layout));
+        // Raft refuses a snapshot that does not name its receiver, which may have become a voter since.
+        if !members.voters.contains(&to) {
+            members.learners.push(to);
+        }
+        metadata.set_conf_state(members);
+        Ok(snapshot)
+    }
+}
+
+pub(crate) fn conf_state(voters: &[NodeId]) -> ConfState {
+    ConfState { voters: voters.iter().copied().map(raft_id).collect(), ..ConfState::default() }
+}

@@ -1,0 +1,154 @@
+//! A file of consecutive entries.
+//!
+//! ```text
+//! frame:  magic:4 | length:4 | checksum:8 | committed:8 | Raft entry
+//! ```
+//!
+//! The length and the checksum cover all that follows them. `committed` is a commit that was known to be
+//! final when the frame was written, so a restart learns it without a sync of its own. The magic lets a
+//! reader find the frames behind a damaged one.
+
+use bytes::Bytes;
+use hexad_model::{Commit, Error, Result};
+use hexad_runtime::Disk;
+use protobuf::Message as _;
+use raft::prelude::Entry;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{FOLDER, READ_BYTES};
+
+/// 0xF8 occurs in no text.
+const MAGIC: [u8; 4] = *b"\xF8hxl";
+const HEADER_BYTES: usize = 16;
+const SUFFIX: &str = ".segment";
+
+/// The place of one entry in about this many bytes is kept in memory: 2 MiB for a log of 8 GiB.
+const MARK_BYTES: u64 = 64 << 10;
+
+/// Where a segment's entries are.
+#[derive(Debug, Clone)]
+pub(super) struct Segment {
+    pub first: Commit,
+    /// `first - 1` while it is empty.
+    pub last: Commit,
+    pub bytes: u64,
+    /// Entries, with the offsets of their frames.
+    marks: Vec<(Commit, u64)>,
+}
+
+/// Whole frames of one segment.
+pub(super) struct Span {
+    path: String,
+    start: u64,
+    end: u64,
+}
+
+pub(super) struct Frame {
+    pub entry: Entry,
+    pub committed: Commit,
+    /// The offset just behind it.
+    pub end: usize,
+}
+
+impl Segment {
+    pub fn new(first: Commit) -> Self {
+        Self { first, last: first - 1, bytes: 0, marks: Vec::new() }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        name.strip_suffix(SUFFIX)?.parse().ok().filter(|&first| first > 0).map(Self::new)
+    }
+
+    pub fn path(&self) -> String {
+        format!("{FOLDER}/{:020}{SUFFIX}", self.first)
+    }
+
+    /// Counts the next entry's frame.
+    pub fn push(&mut self, frame_bytes: usize) {
+        self.last += 1;
+        if self.marks.last().is_none_or(|&(_, offset)| self.bytes - offset >= MARK_BYTES) {
+            self.marks.push((self.last, self.bytes));
+        }
+        self.bytes += frame_bytes as u64;
+    }
+
+    /// The frames around `index`, and some that follow.
+    pub fn span(&self, index: Commit) -> Option<Span> {
+        let mark = self.marks.partition_point(|&(marked, _)| marked <= index).checked_sub(1)?;
+        let start = self.marks[mark].1;
+        let mut later = self.marks[mark..].iter().map(|&(_, offset)| offset);
+        let end = later.find(|offset| offset - start >= READ_BYTES as u64).unwrap_or(self.bytes);
+        Some(Span { path: self.path(), start, end })
+    }
+
+    /// What is left without the entries from `index` on, which must be one of its own. The file is unchanged.
+    pub fn before(&self, disk: &Disk, index: Commit) -> Result<Self> {
+        let span = self.span(index).expect("the segment holds the entry");
+        let bytes = span.bytes(disk)?;
+        let mut offset = 0;
+        loop {
+            let frame = read_frame(&bytes, offset).ok_or_else(|| span.damaged(offset))?;
+            if frame.entry.index == index {
+                break;
+            }
+            offset = frame.end;
+        }
+        let marks = self.marks.iter().copied().filter(|&(marked, _)| marked < index).collect();
+        Ok(Self { first: self.first, last: index - 1, bytes: span.start + offset as u64, marks })
+    }
+}
+
+impl Span {
+    /// Its entries from `first`, which it holds, up to at most `last`.
+    pub fn read(&self, disk: &Disk, first: Commit, last: Commit) -> Result<Vec<Entry>> {
+        let bytes = self.bytes(disk)?;
+        let (mut entries, mut offset) = (Vec::new(), 0);
+        while first + entries.len() as u64 <= last && (offset < bytes.len() || entries.is_empty()) {
+            let frame = read_frame(&bytes, offset).ok_or_else(|| self.damaged(offset))?;
+            if frame.entry.index == first + entries.len() as u64 {
+                entries.push(frame.entry);
+            }
+            offset = frame.end;
+        }
+        Ok(entries)
+    }
+
+    /// Fewer than it should have if the file is shorter: its end may just have been replaced by a new leader.
+    fn bytes(&self, disk: &Disk) -> Result<Bytes> {
+        if !disk.exists(&self.path) {
+            return Err(Error::Corrupt(format!("{} is missing", self.path)));
+        }
+        let file = disk.open(&self.path)?;
+        let mut bytes = vec![0; self.end.min(file.len()?).saturating_sub(self.start) as usize];
+        file.read_at(self.start, &mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn damaged(&self, offset: usize) -> Error {
+        Error::Corrupt(format!("{} is damaged at byte {}", self.path, self.start + offset as u64))
+    }
+}
+
+pub(super) fn write_frame(out: &mut Vec<u8>, entry: &Entry, committed: Commit) {
+    let start = out.len();
+    out.extend([0; HEADER_BYTES]);
+    out.extend(committed.min(entry.index).to_le_bytes());
+    entry.write_to_vec(out).expect("an entry can be encoded");
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&MAGIC);
+    header[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
+}
+
+/// `None` unless there is a whole, sound frame at `offset`.
+pub(super) fn read_frame(bytes: &Bytes, offset: usize) -> Option<Frame> {
+    let (length, rest) = bytes.get(offset..)?.strip_prefix(&MAGIC)?.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
+        return None;
+    }
+    let (committed, entry) = body.split_first_chunk()?;
+    let entry = Entry::parse_from_carllerche_bytes(&bytes.slice_ref(entry)).ok()?;
+    Some(Frame { entry, committed: u64::from_le_bytes(*committed), end: offset + HEADER_BYTES + body.len() })
+}

@@ -1,0 +1,164 @@
+//! How a voter that may have forgotten its promises takes part in Raft.
+//!
+//! Raft assumes that a disk keeps what was synced. Here one may come back empty, or as last week's image
+//! with every checksum valid, and the voter cannot tell. So *every* start goes through three stages:
+//!
+//! 1. It ignores Raft, until a [survey](super::survey) gives it a *floor*: a log position at least as new as
+//!    anything that it may have helped to commit, and a term at least as high as any that it promised.
+//! 2. It takes entries, but stands for nothing, and backs only a candidate whose log has reached the floor.
+//! 3. Its own synced log has reached the floor, and it is an ordinary voter.
+
+use hexad_model::Commit;
+use raft::prelude::{Message, MessageType};
+use raft::{INVALID_ID, StateRole};
+
+use super::messages::SurveyReply;
+use super::{IN_FLIGHT_MAX, Voter};
+use crate::storage::Position;
+
+#[derive(Default)]
+pub(super) struct Abstention {
+    stage: Stage,
+    /// It neither votes nor stands in terms up to this one, as it promised to a voter that restarted.
+    fenced_term: u64,
+    /// The newest commit that a leader has announced.
+    pub leader_commit: Commit,
+    pub problem: Option<String>,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Surveying,
+    Below(Position),
+    Over,
+}
+
+impl Abstention {
+    pub fn has_surveyed(&self) -> bool {
+        self.stage != Stage::Surveying
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.stage == Stage::Over
+    }
+}
+
+impl Voter {
+    pub(super) fn answer_survey(&mut self, fence: bool) -> SurveyReply {
+        let term = self.raw.raft.term;
+        if fence {
+            self.abstention.fenced_term = term + 1;
+        }
+        SurveyReply {
+            term,
+            last: self.last(),
+            lost_through: self.ballot.lost_through,
+            is_abstaining: !self.abstention.is_over(),
+            is_leader: self.is_leader(),
+            layout_version: self.shared.layouts.current().version,
+        }
+    }
+
+    pub(super) fn accept_floor(&mut self, floor: Position, term: u64) {
+        self.abstention.problem = None;
+        match self.abstention.stage {
+            Stage::Surveying => {
+                let raft = &mut self.raw.raft;
+                raft.become_follower(term.max(raft.term), INVALID_ID);
+                // It may have voted in this term, so it does not vote in it again.
+                raft.vote = raft.id;
+                self.abstention.stage = Stage::Below(floor);
+            }
+            // Every floor is high enough. The first may rest on a log that has since been lost.
+            Stage::Below(earlier) => self.abstention.stage = Stage::Below(floor.min(earlier)),
+            Stage::Over => {}
+        }
+    }
+
+    pub(super) fn end_abstention_if_due(&mut self) {
+        let Stage::Below(floor) = self.abstention.stage else { return };
+        let log = &self.raw.raft.raft_log;
+        let synced = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
+        if synced >= floor {
+            tracing::info!(term = self.raw.raft.term, last = self.last().index, "caught up; voting again");
+            self.abstention.stage = Stage::Over;
+            if self.raft_voters() == [self.shared.env.node] {
+                let _ = self.raw.campaign();
+            }
+        }
+    }
+
+    /// Whether Raft may see `message`, which this corrects for what either side may have forgotten.
+    pub(super) fn admit(&mut self, message: &mut Message) -> bool {
+        let Abstention { stage, fenced_term, .. } = self.abstention;
+        let raft = &mut self.raw.raft;
+        match message.get_msg_type() {
+            _ if stage == Stage::Surveying => return false,
+            kind @ (MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
+                // This way nobody stands in a term unless a majority has reached the one before, which
+                // bounds the votes that a restarted voter can have forgotten.
+                if kind == MessageType::MsgRequestPreVote && raft.term + 1 < message.term {
+                    raft.become_follower(message.term - 1, INVALID_ID);
+                }
+                let candidate = Position { term: message.log_term, index: message.index };
+                return message.term > fenced_term
+                    && !matches!(stage, Stage::Below(floor) if candidate < floor);
+            }
+            MessageType::MsgTimeoutNow => {
+                let is_fenced = raft.term < fenced_term;
+                if is_fenced && message.term == raft.term {
+                    raft.become_follower(fenced_term, INVALID_ID);
+                }
+                return stage == Stage::Over && !is_fenced;
+            }
+            MessageType::MsgAppend => {
+                self.abstention.leader_commit = self.abstention.leader_commit.max(message.commit);
+            }
+            MessageType::MsgHeartbeat => self.check_heartbeat(message),
+            // A follower rejects entries that follow on what it had acknowledged: it has lost them.
+            MessageType::MsgAppendResponse if message.reject && message.term == raft.term => {
+                let is_leader = raft.state == StateRole::Leader;
+                if let Some(progress) = raft.mut_prs().get_mut(message.from)
+                    && is_leader
+                    && message.index <= progress.matched
+                {
+                    *progress = raft::Progress::new(message.index + 1, IN_FLIGHT_MAX);
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// A heartbeat says "commit what you have acknowledged". If this log does not hold that, it must commit
+    /// nothing, and tell the leader, who might otherwise have no reason to send it entries.
+    fn check_heartbeat(&mut self, heartbeat: &mut Message) {
+        let log = &self.raw.raft.raft_log;
+        let holds_it = heartbeat.log_term > 0 && log.match_term(heartbeat.commit, heartbeat.log_term);
+        if heartbeat.commit <= log.committed || holds_it {
+            return;
+        }
+        let mut rejection = Message {
+            from: heartbeat.to,
+            to: heartbeat.from,
+            term: heartbeat.term,
+            index: std::mem::take(&mut heartbeat.commit),
+            reject: true,
+            reject_hint: log.last_index(),
+            ..Message::default()
+        };
+        rejection.set_msg_type(MessageType::MsgAppendResponse);
+        self.send(rejection);
+    }
+
+    /// A voter that is about to stand in a fenced term stands in the one after it.
+    pub(super) fn skip_fenced_term(&mut self) {
+        let raft = &mut self.raw.raft;
+        if raft.state == StateRole::PreCandidate && raft.term < self.abstention.fenced_term {
+            raft.msgs.retain(|message| message.get_msg_type() != MessageType::MsgRequestPreVote);
+            raft.become_follower(self.abstention.fenced_term, INVALID_ID);
+            let _ = self.raw.campaign();
+        }
+    }
+}

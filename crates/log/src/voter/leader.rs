@@ -1,0 +1,218 @@
+//! What a voter does only while it leads: taking records, and answering when they are committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hexad_model::{Commit, Error, Result};
+use raft::prelude::{ConfChange, ConfChangeType};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::Voter;
+use super::messages::{Append, AppendReply};
+use super::trimming::Durability;
+use crate::record::{Outcome, Record};
+use crate::sequencer::{Decision, Proposal, Sequencer, VoterChange, is_idempotent};
+use crate::storage::raft_id;
+
+/// A leader whose sync has taken this long looks for a successor.
+const STALLED_TICKS: usize = 20;
+
+/// Dropping it says that the outcome is unknown.
+type Reply = oneshot::Sender<Result<AppendReply>>;
+
+pub(super) struct Request {
+    pub append: Append,
+    pub reply: Reply,
+}
+
+pub(super) struct Leader {
+    term: u64,
+    pub sequencer: Sequencer,
+    /// When it took office, by its own clock and by the log's.
+    since: Instant,
+    since_ms: u64,
+    /// Answers that hold once their commit is applied.
+    waiting: BTreeMap<Commit, Vec<(Outcome, Reply)>>,
+    pub durability: Durability,
+    /// The Raft ids of the followers whose disks take writes.
+    writable: BTreeSet<u64>,
+    /// Whether a change of voters has yet to be followed by an entry that records it as committed.
+    owes_entry: bool,
+}
+
+impl Leader {
+    pub fn time_ms(&self) -> u64 {
+        self.since_ms + self.since.elapsed().as_millis() as u64
+    }
+
+    pub fn note_disk(&mut self, follower: u64, can_write: bool) {
+        let _ = if can_write { self.writable.insert(follower) } else { self.writable.remove(&follower) };
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.sequencer.size_bytes()
+    }
+}
+
+impl Voter {
+    /// Takes office once every entry of earlier terms is applied, and leaves it with the term.
+    pub(super) fn follow_role(&mut self) {
+        let (term, is_leader) = (self.raw.raft.term, self.is_leader());
+        if self.leader.take_if(|leader| !is_leader || leader.term != term).is_some() {
+            tracing::info!(term, "no longer leading the commit log");
+        }
+        if let (None, Some(state)) = (&self.leader, &self.state)
+            && is_leader
+            && self.applied == self.last().index
+        {
+            tracing::info!(term, commit = self.applied, "leading the commit log");
+            self.leader = Some(Leader {
+                term,
+                sequencer: Sequencer::new(state.clone(), self.applied, self.shared.limits),
+                since: Instant::now(),
+                since_ms: state.time_ms,
+                waiting: BTreeMap::new(),
+                durability: Durability::default(),
+                writable: BTreeSet::new(),
+                owes_entry: false,
+            });
+        }
+        self.finish_change_of_voters();
+    }
+
+    /// A voter that starts cold knows a change of voters to be committed only from a later entry. Without
+    /// one, it would wait for the voter that was removed.
+    fn finish_change_of_voters(&mut self) {
+        if !self.can_propose() || self.raw.raft.has_pending_conf() {
+            return;
+        }
+        let Some(leader) = &mut self.leader else { return };
+        let time_ms = leader.time_ms();
+        let owes_entry = std::mem::take(&mut leader.owes_entry);
+        let crowning = leader.sequencer.crown_heir(time_ms);
+        if let Some(proposal) =
+            crowning.or_else(|| owes_entry.then(|| leader.sequencer.allow_trimming(0, time_ms)))
+        {
+            self.propose(proposal);
+        }
+    }
+
+    pub(super) fn can_propose(&self) -> bool {
+        let raft = &self.raw.raft;
+        self.is_leader()
+            && self.leader.as_ref().is_some_and(|leader| leader.term == raft.term)
+            && raft.lead_transferee.is_none()
+    }
+
+    pub(super) fn append(&mut self, Request { append, reply }: Request) {
+        match self.decide(&append) {
+            Ok(Ok((commit, outcome))) => {
+                let leader = self.leader.as_mut().expect("only a leader decides");
+                leader.waiting.entry(commit).or_default().push((outcome, reply));
+                self.answer_applied();
+            }
+            Ok(Err(answer)) => drop(reply.send(Ok(answer))),
+            Err(error) => drop(reply.send(Err(error))),
+        }
+    }
+
+    /// An outcome and the commit that it waits for, or else an answer that can go at once.
+    fn decide(&mut self, append: &Append) -> Result<Result<(Commit, Outcome), AppendReply>> {
+        let Append { term, request, sent_after, record } = append;
+        if !self.can_propose() || *term != self.raw.raft.term {
+            return Ok(Err(AppendReply::NotTaken));
+        }
+        let sequencer = &self.leader.as_ref().expect("it can propose").sequencer;
+        if let Some(commit) = sequencer.earlier_commit(*request, record) {
+            return Ok(Ok((commit, Outcome::Repeated { commit })));
+        }
+        if *sent_after < sequencer.state().requests.forgotten_through() && !is_idempotent(record) {
+            return Ok(Err(AppendReply::Forgotten));
+        }
+        if let Record::SetPlacement { layout_version, placement } = &**record
+            && *layout_version == sequencer.state().layout.version
+        {
+            let keeps_its_vote = placement.member(self.shared.env.node).is_some_and(|member| member.voter);
+            if self.raw.raft.has_pending_conf() || (!keeps_its_vote && self.hand_over()) {
+                return Ok(Err(AppendReply::NotTaken));
+            } else if !keeps_its_vote {
+                let refusal = Outcome::Refused("the leader has nobody to hand over to".into());
+                return Ok(Err(AppendReply::Done(refusal, self.news())));
+            }
+        }
+        self.check_room(record)?;
+
+        let leader = self.leader.as_mut().expect("it can propose");
+        Ok(match leader.sequencer.decide(*request, record, leader.time_ms())? {
+            Decision::Answer(outcome) => Err(AppendReply::Done(outcome, self.news())),
+            Decision::Propose(proposal, outcome) => {
+                let commit = proposal.commit;
+                self.propose(proposal);
+                Ok((commit, outcome))
+            }
+        })
+    }
+
+    /// A log that is full because it cannot be trimmed still takes placements, which are the cure.
+    fn check_room(&self, record: &Record) -> Result<()> {
+        if let Some(problem) = self.disk_problem() {
+            return Err(Error::Unavailable(problem));
+        }
+        let is_bulky = matches!(record, Record::Write(_) | Record::MoveHubEntries { .. });
+        if is_bulky && self.store.disk_bytes() >= self.shared.config.full_bytes {
+            let reason = "the commit log is full, since some shard has not been synced in two zones";
+            return Err(Error::Unavailable(reason.into()));
+        }
+        Ok(())
+    }
+
+    /// Only after [`Voter::can_propose`], and for a change of voters, while no other is pending.
+    pub(super) fn propose(&mut self, Proposal { commit, payload, voter_change }: Proposal) {
+        let proposed = match voter_change {
+            None => self.raw.propose(Vec::new(), payload),
+            Some(change) => {
+                assert!(!self.raw.raft.has_pending_conf(), "voters change one at a time");
+                self.leader.iter_mut().for_each(|leader| leader.owes_entry = true);
+                let (change_type, node) = match change {
+                    VoterChange::Add(node) => (ConfChangeType::AddNode, node),
+                    VoterChange::Remove(node) => (ConfChangeType::RemoveNode, node),
+                };
+                let change = ConfChange { change_type, node_id: raft_id(node), ..ConfChange::default() };
+                self.raw.propose_conf_change(payload, change)
+            }
+        };
+        assert!(proposed.is_ok() && self.last().index == commit, "Raft takes what the sequencer has counted");
+    }
+
+    /// Must follow [`Voter::publish`], so that every later snapshot holds what is acknowledged here.
+    pub(super) fn answer_applied(&mut self) {
+        let news = self.news();
+        let Some(leader) = &mut self.leader else { return };
+        while let Some(answers) = leader.waiting.first_entry().filter(|answers| *answers.key() <= news.commit)
+        {
+            for (outcome, reply) in answers.remove() {
+                let _ = reply.send(Ok(AppendReply::Done(outcome, news)));
+            }
+        }
+    }
+
+    /// One failing disk should not stop the writes of the whole cluster.
+    pub(super) fn hand_over_if_unfit(&mut self) {
+        if self.can_propose() && (self.disk_problem().is_some() || self.syncs.busy_ticks() > STALLED_TICKS) {
+            self.hand_over();
+        }
+    }
+
+    /// Starts to pass the lead to a follower that is up to date, if there is one.
+    fn hand_over(&mut self) -> bool {
+        let Some(leader) = &self.leader else { return false };
+        let raft = &self.raw.raft;
+        let is_current = |&&follower: &&u64| {
+            raft.prs()
+                .get(follower)
+                .is_some_and(|it| it.recent_active && it.matched >= raft.raft_log.committed)
+        };
+        let successor = leader.writable.iter().find(is_current).copied();
+        successor.map(|successor| self.raw.transfer_leader(successor)).is_some()
+    }
+}

@@ -1,0 +1,199 @@
+//! Running a voter for as long as the layout gives this node a vote, and passing it its messages.
+//!
+//! A voter that meets damage is not mended in place. It stops and starts again, which cuts its log at the
+//! damage; it then catches up as from any old disk.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hexad_model::{Error, Result};
+use protobuf::Message as _;
+use tokio::sync::{mpsc, oneshot};
+
+use super::leader::Request;
+use super::messages::{Append, AppendReply, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey};
+use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
+use crate::client::Shared;
+use crate::state::{FOUNDING_COMMIT, State};
+use crate::storage::{self, Base, FOLDER, Opened, Position, READ_BYTES};
+
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
+const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+
+/// Fails if this node is the only voter, and its log cannot be read.
+pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
+    serve(shared);
+    let is_alone = shared.layouts.voters() == [shared.env.node];
+    let opened = if is_alone { Some(open(shared).await?) } else { None };
+    shared.env.tasks.spawn(supervise(shared.clone(), opened)).detach();
+    Ok(())
+}
+
+async fn open(shared: &Shared) -> Result<Opened> {
+    let (disk, has_peers) = (shared.env.disk.clone(), shared.layouts.voters().len() > 1);
+    shared.env.tasks.blocking(move || storage::open(&disk, has_peers)).await
+}
+
+async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
+    let mut layouts = shared.layouts.watch();
+    loop {
+        let _ = layouts
+            .wait_for(|layout| layout.placement.member(shared.env.node).is_some_and(|it| it.voter))
+            .await
+            .map(drop);
+        let (disk, founding) = (shared.env.disk.clone(), shared.config.clone());
+        let result = match run(&shared, opened.take()).await {
+            Stop::Found => {
+                tracing::info!("founding the commit log");
+                let position = Position { term: 1, index: FOUNDING_COMMIT };
+                let base = Base { position, state: State::founding(&founding.founding) };
+                shared.env.tasks.blocking(move || base.write(&disk)).await
+            }
+            Stop::Dismissed => {
+                tracing::info!("no longer a voter");
+                // The layout first, or a restart would take this node for a voter with an empty disk.
+                let saved = shared.layouts.save().await;
+                shared.env.tasks.blocking(move || saved.and_then(|()| disk.remove_dir(FOLDER))).await
+            }
+            Stop::Failed(error) => Err(error),
+        };
+        if let Err(error) = result {
+            tracing::error!("the voter has stopped, and will start again: {error}");
+            tokio::time::sleep(RESTART_PAUSE).await;
+        }
+    }
+}
+
+async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
+    let opened = match opened {
+        Some(opened) => Ok(opened),
+        None => open(shared).await,
+    };
+    let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
+    let mut voter = match opened.and_then(|opened| Voter::new(shared.clone(), opened, sender)) {
+        Ok(voter) => voter,
+        Err(error) => return Stop::Failed(error),
+    };
+    *shared.voter.lock() = Some(voter.handle());
+    let helpers = [
+        shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(scrub(shared.clone(), voter.handle())),
+    ];
+    let stop = voter.run(&mut inputs).await;
+
+    *shared.voter.lock() = None;
+    let Voter { syncs, trimming, leader, view, .. } = voter;
+    drop((helpers, inputs, leader, view));
+    syncs.stop().await;
+    if let Some(trimming) = trimming {
+        trimming.await;
+    }
+    stop
+}
+
+/// Reads the whole log over and over. The store remembers any damage, and the voter looks at every tick.
+async fn scrub(shared: Arc<Shared>, voter: Handle) {
+    loop {
+        tokio::time::sleep(SCRUB_INTERVAL).await;
+        let View { news, is_fresh: true, .. } = voter.view.borrow().clone() else { continue };
+        let store = voter.store.clone();
+        let _ = shared.env.tasks.blocking(move || store.read_base()).await;
+        let mut next = voter.store.base() + 1;
+        while next <= news.commit {
+            let store = voter.store.clone();
+            let Ok(Some(entries)) = shared.env.tasks.blocking(move || store.read(next, news.commit)).await
+            else {
+                break;
+            };
+            next += entries.len() as u64;
+            drop(entries);
+            tokio::time::sleep(Duration::from_secs_f64(READ_BYTES as f64 / SCRUB_BYTES_PER_SECOND)).await;
+        }
+    }
+}
+
+fn serve(shared: &Arc<Shared>) {
+    let net = &shared.env.net;
+    let node = shared.clone();
+    net.handle(move |_, signal: RaftSignal| {
+        std::future::ready(pass_to_raft(&node, &signal.message, Some(signal.can_write)))
+    });
+    let node = shared.clone();
+    net.handle(move |_, data: RaftData| std::future::ready(pass_to_raft(&node, &data.0, None)));
+    let node = shared.clone();
+    net.handle(move |from, report: ReportDurable| {
+        let is_leader = node.voter().is_ok_and(|voter| voter.view.borrow().leads.is_some());
+        std::future::ready(match is_leader {
+            true => pass(&node, Input::Durable(from, report.0)),
+            false => Err(node.unreachable("it does not lead the commit log")),
+        })
+    });
+    let node = shared.clone();
+    net.handle(move |_, _: Probe| std::future::ready(answer_probe(&node)));
+    let node = shared.clone();
+    net.handle(move |from, survey: Survey| {
+        node.layouts.hear_of(survey.layout_version, from);
+        let (reply, answer) = oneshot::channel();
+        let passed = pass(&node, Input::Survey { fence: survey.fence, reply });
+        let stopped = node.unreachable("its voter has stopped");
+        async move { passed.and(answer.await.map_err(|_| stopped)) }
+    });
+    let (node, pending_bytes) = (shared.clone(), Arc::new(AtomicUsize::new(0)));
+    net.handle(move |_, append: Append| {
+        let (reply, answer) = oneshot::channel();
+        let admitted = Pending::admit(&pending_bytes, append.record.size_bytes(), node.limits.pending_bytes);
+        let passed = admitted.map(|pending| (pending, pass(&node, Input::Append(Request { append, reply }))));
+        async move {
+            match passed? {
+                (_, Err(_)) => Ok(AppendReply::NotTaken),
+                (_pending, Ok(())) => answer.await.unwrap_or(Ok(AppendReply::Unknown)),
+            }
+        }
+    });
+}
+
+fn pass(shared: &Shared, input: Input) -> Result<()> {
+    shared.voter()?.inputs.try_send(input).map_err(|_| shared.unreachable("its voter is too busy"))
+}
+
+fn pass_to_raft(shared: &Shared, bytes: &Bytes, can_write: Option<bool>) -> Result<()> {
+    let message = raft::prelude::Message::parse_from_carllerche_bytes(bytes)
+        .map_err(|error| Error::Corrupt(format!("a Raft message: {error}")))?;
+    pass(shared, Input::Raft { message: Box::new(message), can_write })
+}
+
+fn answer_probe(shared: &Shared) -> Result<ProbeReply> {
+    match shared.voter()?.view.borrow().clone() {
+        View { news, leads, has_surveyed: true, .. } => Ok(ProbeReply { news, leads }),
+        View { problem, .. } => Err(shared.unreachable(
+            problem.as_deref().unwrap_or("it has restarted, and waits to hear from enough other voters"),
+        )),
+    }
+}
+
+/// Counts a record from when it arrives until it is answered.
+struct Pending {
+    total: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl Pending {
+    /// Any record gets in while there is some room, or a large one would never find enough.
+    fn admit(total: &Arc<AtomicUsize>, bytes: usize, bytes_max: usize) -> Result<Self> {
+        let before = total.fetch_add(bytes, Ordering::Relaxed);
+        let pending = Self { total: total.clone(), bytes };
+        if before >= bytes_max {
+            return Err(Error::Overloaded("too many writes are waiting for the commit log".into()));
+        }
+        Ok(pending)
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}

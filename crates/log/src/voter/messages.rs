@@ -1,0 +1,123 @@
+//! What is said to a voter.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hexad_model::{Commit, NodeId, ShardId};
+use hexad_runtime::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Outcome, Record};
+use crate::state::Key;
+use crate::storage::Position;
+
+/// A message of raft-rs, other than entries.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftSignal {
+    pub message: Bytes,
+    /// Whether the sender's disk takes writes.
+    pub can_write: bool,
+}
+
+impl Message for RaftSignal {
+    const NAME: &'static str = "log.raft-signal";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+/// Entries or a base, on a lane where they hold up no heartbeat.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftData(pub Bytes);
+
+impl Message for RaftData {
+    const NAME: &'static str = "log.raft-data";
+    const LANE: Lane = Lane::Log;
+    type Reply = ();
+}
+
+/// What any answer tells of the log. It may be old, but all of it was true once.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    pub commit: Commit,
+    pub layout_version: Commit,
+}
+
+/// Asks for a voter's term, to confirm a snapshot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ProbeReply {
+    pub news: News,
+    /// The voters, if it leads them and has applied every commit of earlier terms.
+    pub leads: Option<Vec<NodeId>>,
+}
+
+impl Message for Probe {
+    const NAME: &'static str = "log.probe";
+    const LANE: Lane = Lane::Control;
+    type Reply = ProbeReply;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Append {
+    /// Only the leader of this term acts on it, so a copy that was delayed cannot surprise a later one.
+    pub term: u64,
+    pub request: Key,
+    /// A commit that was made before the request was first sent.
+    pub sent_after: Commit,
+    pub record: Arc<Record>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum AppendReply {
+    Done(Outcome, News),
+    /// This copy changed nothing. Send it again, to whoever leads.
+    NotTaken,
+    /// This copy changed nothing, and the leader cannot tell whether an earlier one did.
+    Forgotten,
+    /// The leader was deposed while the record was on its way.
+    Unknown,
+}
+
+impl Message for Append {
+    const NAME: &'static str = "log.append";
+    const LANE: Lane = Lane::Log;
+    type Reply = AppendReply;
+}
+
+/// Tells the leader how far a node's replicas have synced.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportDurable(pub Vec<(ShardId, Commit)>);
+
+impl Message for ReportDurable {
+    const NAME: &'static str = "log.report-durable";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+/// From a voter that has restarted.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey {
+    /// Asks for a promise not to vote in the next term.
+    pub fence: bool,
+    pub layout_version: Commit,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SurveyReply {
+    pub term: u64,
+    pub last: Position,
+    pub lost_through: Commit,
+    pub is_abstaining: bool,
+    pub is_leader: bool,
+    pub layout_version: Commit,
+}
+
+impl Message for Survey {
+    const NAME: &'static str = "log.survey";
+    const LANE: Lane = Lane::Control;
+    type Reply = SurveyReply;
+}

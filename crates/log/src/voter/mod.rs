@@ -1,0 +1,306 @@
+//! A voter: one task that owns a raft-rs core, and never waits for the disk or the network.
+//!
+//! - `lifecycle` starts and stops it as the layout and its disk demand, and takes its messages.
+//! - `replication` carries out what Raft asks for: send, sync, apply.
+//! - `leader` takes records, and decides when the log may be trimmed.
+//! - `survey` and `abstention` keep a voter whose disk may be old from harming a committed entry.
+//!
+//! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
+
+mod abstention;
+mod leader;
+mod lifecycle;
+pub(crate) mod messages;
+mod replication;
+mod survey;
+mod trimming;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_runtime::{Pool, Reservation, Task};
+use raft::prelude::{HardState, Message, MessageType};
+use raft::{RaftState, RawNode, StateRole};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+
+use self::abstention::Abstention;
+use self::leader::{Leader, Request};
+pub(crate) use self::lifecycle::start;
+use self::messages::{News, SurveyReply};
+use self::replication::Syncs;
+use self::survey::Finding;
+use crate::client::Shared;
+use crate::state::{State, voters};
+use crate::storage::{
+    Ballot, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
+};
+
+const TICK: Duration = Duration::from_millis(50);
+const HEARTBEAT_TICKS: usize = 2;
+/// A follower backs its leader for this long after hearing from it, and a leader needs a majority this often.
+const LEASE_TICKS: usize = 10;
+/// The voters stand for election one after the other, this far apart, so they rarely split the vote.
+const STAGGER_TICKS: usize = 2;
+const STAGGERS_MAX: usize = 8;
+/// A follower that has not heard from its leader for this long, or whose sync takes as long, may be behind.
+const FRESH_TICKS: usize = 6;
+const HOUSEKEEPING_TICKS: u64 = 20;
+/// Messages of entries on their way to one follower.
+const IN_FLIGHT_MAX: usize = 16;
+const INPUTS_MAX: usize = 4096;
+/// The most inputs that are taken before their results are sent.
+const INPUTS_PER_STEP: usize = 64;
+
+/// What the rest of the node sees of its voter.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    inputs: mpsc::Sender<Input>,
+    pub view: watch::Receiver<View>,
+    pub store: Arc<Store>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct View {
+    /// Its `commit` is the last that this voter has applied.
+    pub news: News,
+    /// The voters, if it leads them and has applied every commit of earlier terms.
+    pub leads: Option<Vec<NodeId>>,
+    /// Whether its term is at least any that it promised before it restarted.
+    pub has_surveyed: bool,
+    pub is_voting: bool,
+    /// Whether it learns of commits promptly.
+    pub is_fresh: bool,
+    pub problem: Option<String>,
+}
+
+enum Input {
+    Raft {
+        message: Box<Message>,
+        can_write: Option<bool>,
+    },
+    Append(Request),
+    Durable(NodeId, Vec<(ShardId, Commit)>),
+    Survey {
+        fence: bool,
+        reply: oneshot::Sender<SurveyReply>,
+    },
+    Surveyed(Finding),
+    /// The job that the writer was given last is done, or has failed and is being retried.
+    Synced(Result<()>),
+    FreeBytes(u64),
+    BaseAdvanced(Result<Commit>),
+}
+
+/// Why a voter has stopped.
+enum Stop {
+    /// No voter has a log, and this one is to begin it.
+    Found,
+    Dismissed,
+    Failed(Error),
+}
+
+struct Voter {
+    shared: Arc<Shared>,
+    raw: RawNode<RaftStorage>,
+    store: Arc<Store>,
+    /// `None` until a voter with an empty disk has been sent the base.
+    state: Option<State>,
+    applied: Commit,
+    /// The last that was given to the writer.
+    ballot: Ballot,
+    abstention: Abstention,
+    leader: Option<Leader>,
+    syncs: Syncs,
+    is_short_of_room: bool,
+    /// Moves the base forward.
+    trimming: Option<Task<()>>,
+    ticks: u64,
+    inputs: mpsc::Sender<Input>,
+    view: watch::Sender<View>,
+    memory: Reservation,
+}
+
+impl Voter {
+    fn new(shared: Arc<Shared>, opened: Opened, inputs: mpsc::Sender<Input>) -> Result<Self> {
+        let Opened { store, ballot, state, applied } = opened;
+        let config = raft::Config {
+            id: raft_id(shared.env.node),
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: LEASE_TICKS,
+            max_election_tick: LEASE_TICKS + (STAGGERS_MAX + 1) * STAGGER_TICKS,
+            applied,
+            max_size_per_msg: READ_BYTES as u64,
+            max_inflight_msgs: IN_FLIGHT_MAX,
+            check_quorum: true,
+            pre_vote: true,
+            ..raft::Config::default()
+        };
+        let hard_state =
+            HardState { term: ballot.term, vote: ballot.vote, commit: applied, ..HardState::default() };
+        let members = state.as_ref().map(|state| voters(&state.layout)).unwrap_or_default();
+        let storage =
+            RaftStorage { store: store.clone(), initial: RaftState::new(hard_state, conf_state(&members)) };
+        let raw = RawNode::new(&config, storage, &slog::Logger::root(slog::Discard, slog::o!()))
+            .map_err(|error| Error::Internal(format!("cannot start Raft: {error}")))?;
+        if let Some(state) = &state {
+            shared.layouts.adopt(state.layout.clone());
+        }
+        Ok(Self {
+            syncs: Syncs::start(&shared, store.clone(), inputs.clone()),
+            memory: shared.env.memory.empty(Pool::Log),
+            shared,
+            raw,
+            store,
+            state,
+            applied,
+            ballot,
+            abstention: Abstention::default(),
+            leader: None,
+            is_short_of_room: false,
+            trimming: None,
+            ticks: 0,
+            inputs,
+            view: watch::Sender::default(),
+        })
+    }
+
+    fn handle(&self) -> Handle {
+        Handle { inputs: self.inputs.clone(), view: self.view.subscribe(), store: self.store.clone() }
+    }
+
+    async fn run(&mut self, inputs: &mut mpsc::Receiver<Input>) -> Stop {
+        let mut ticks = tokio::time::interval(TICK);
+        // A node that was frozen counts that as one tick, and so does not blame its leader for it.
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut batch = Vec::new();
+        loop {
+            let stepped = tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tick(),
+                _ = inputs.recv_many(&mut batch, INPUTS_PER_STEP) => {
+                    batch.drain(..).try_for_each(|input| self.take(input))
+                }
+            };
+            if let Err(stop) = stepped.and_then(|()| self.advance().map_err(Stop::Failed)) {
+                return stop;
+            }
+        }
+    }
+
+    fn take(&mut self, input: Input) -> Result<(), Stop> {
+        match input {
+            Input::Raft { message, can_write } => self.step(*message, can_write),
+            Input::Append(request) => self.append(request),
+            Input::Durable(node, shards) => self.note_durable(node, shards),
+            Input::Survey { fence, reply } => drop(reply.send(self.answer_survey(fence))),
+            Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),
+            Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
+            Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
+            Input::Synced(result) => self.synced(result),
+            Input::FreeBytes(bytes) => self.is_short_of_room = bytes < self.shared.config.free_bytes_min,
+            Input::BaseAdvanced(result) => self.base_advanced(result),
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> Result<(), Stop> {
+        if let Some(damage) = self.store.damage() {
+            return Err(Stop::Failed(damage));
+        }
+        let voters = self.shared.layouts.voters();
+        let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
+        self.raw
+            .raft
+            .set_randomized_election_timeout(LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS);
+        if self.abstention.is_over() {
+            self.raw.tick();
+            self.skip_fenced_term();
+        } else {
+            self.raw.raft.election_elapsed += 1;
+        }
+        self.syncs.tick();
+        self.hand_over_if_unfit();
+        if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
+            self.allow_trimming();
+            self.trim();
+            self.count_memory();
+        }
+        self.ticks += 1;
+        Ok(())
+    }
+
+    fn step(&mut self, mut message: Message, can_write: Option<bool>) {
+        if let (Some(leader), Some(can_write)) = (&mut self.leader, can_write) {
+            leader.note_disk(message.from, can_write);
+        }
+        // A follower whose disk has fallen behind drops entries; the leader sends them again.
+        let is_flooded = self.syncs.queued_bytes() > self.shared.limits.pending_bytes;
+        let is_data = matches!(message.get_msg_type(), MessageType::MsgAppend | MessageType::MsgSnapshot);
+        if !(is_flooded && is_data) && self.admit(&mut message) {
+            // An error is a message from a node that is no longer a voter.
+            let _ = self.raw.step(message);
+        }
+    }
+
+    fn is_leader(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    fn last(&self) -> Position {
+        let log = &self.raw.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn disk_problem(&self) -> Option<String> {
+        let full = self.is_short_of_room.then(|| "the commit log's disk is full".to_owned());
+        full.or_else(|| {
+            self.syncs.failure().map(|error| format!("the commit log cannot be written: {error}"))
+        })
+    }
+
+    fn news(&self) -> News {
+        News {
+            term: self.raw.raft.term,
+            leader: node_id(self.raw.raft.leader_id),
+            commit: self.applied,
+            layout_version: self.state.as_ref().map_or(0, |state| state.layout.version),
+        }
+    }
+
+    /// Must come before any message is sent, so that no snapshot is confirmed by a term that it has left.
+    fn publish(&self) {
+        let raft = &self.raw.raft;
+        let hears_leader = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < FRESH_TICKS;
+        let view = View {
+            news: self.news(),
+            leads: self.leader.as_ref().map(|_| self.raft_voters()),
+            has_surveyed: self.abstention.has_surveyed(),
+            is_voting: self.abstention.is_over() && self.state.is_some(),
+            is_fresh: self.abstention.is_over()
+                && (hears_leader || self.leader.is_some())
+                && self.syncs.busy_ticks() < FRESH_TICKS
+                && raft.raft_log.committed >= self.abstention.leader_commit,
+            problem: self.disk_problem().or_else(|| self.abstention.problem.clone()),
+        };
+        self.shared.hear(view.news);
+        self.view.send_if_modified(|old| std::mem::replace(old, view.clone()) != view);
+    }
+
+    /// The voters as of the last applied commit.
+    fn raft_voters(&self) -> Vec<NodeId> {
+        let mut voters: Vec<NodeId> =
+            self.raw.raft.prs().conf().voters().ids().iter().filter_map(node_id).collect();
+        voters.sort_unstable();
+        voters
+    }
+
+    /// Every part has its own bound, so this only keeps the node's accounts true.
+    fn count_memory(&mut self) {
+        let keys =
+            self.state.as_ref().map_or(0, |state| state.keys.bytes_since(0) + state.requests.bytes_since(0));
+        let cache = self.store.evict(self.applied, self.shared.limits.cache_bytes);
+        let _ = self.memory.try_resize(keys + cache + self.leader.as_ref().map_or(0, Leader::size_bytes));
+    }
+}

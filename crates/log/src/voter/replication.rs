@@ -1,0 +1,244 @@
+//! Carrying out what Raft asks for.
+//!
+//! One job is with the disk at a time, and all that Raft asks for meanwhile is merged into the next: that is
+//! the group commit. A leader's entries go to the followers while it syncs them itself. Whatever a follower
+//! promises, a vote or an acknowledgement, is held back until the job that it depends on is durable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Error, Result};
+use hexad_runtime::Task;
+use protobuf::Message as _;
+use raft::SnapshotStatus;
+use raft::prelude::{ConfChange, Entry, EntryType, Message, MessageType};
+use tokio::sync::mpsc;
+
+use super::messages::{RaftData, RaftSignal};
+use super::{Input, Voter};
+use crate::client::Shared;
+use crate::entry::{decode, effect_of, size_bytes};
+use crate::storage::{Ballot, Base, Job, Store, Writer, node_id};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The most messages that wait for one job. Raft sends again whatever is lost.
+const HELD_MESSAGES_MAX: usize = 4096;
+
+/// The jobs that are not durable yet.
+pub(super) struct Syncs {
+    jobs: mpsc::Sender<Job>,
+    writer: Task<()>,
+    running: Option<Batch>,
+    next: Batch,
+    next_job: Job,
+    busy_ticks: usize,
+    failure: Option<Error>,
+}
+
+/// What waits for one job.
+#[derive(Default)]
+struct Batch {
+    /// The last of Raft's `Ready`s that it covers, or 0.
+    ready_number: u64,
+    messages: Vec<Message>,
+    bytes: usize,
+}
+
+impl Syncs {
+    pub fn start(shared: &Arc<Shared>, store: Arc<Store>, inputs: mpsc::Sender<Input>) -> Self {
+        let (jobs, queue) = mpsc::channel(1);
+        let writer = Writer::new(store, shared.config.segment_bytes);
+        let writer = shared.env.tasks.spawn(write_jobs(shared.clone(), writer, queue, inputs));
+        let (next, next_job) = Default::default();
+        Self { jobs, writer, running: None, next, next_job, busy_ticks: 0, failure: None }
+    }
+
+    /// Waits until nothing more can reach the disk. The inputs must have been closed.
+    pub async fn stop(self) {
+        drop(self.jobs);
+        self.writer.await;
+    }
+
+    pub fn push(&mut self, job: Job) {
+        self.next.bytes += job.entries.iter().map(size_bytes).sum::<usize>();
+        self.next_job.merge(job);
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.next.bytes
+    }
+
+    pub fn tick(&mut self) {
+        self.busy_ticks += usize::from(self.running.is_some());
+    }
+
+    /// How long the disk has had its present job.
+    pub fn busy_ticks(&self) -> usize {
+        self.busy_ticks
+    }
+
+    pub fn failure(&self) -> Option<&Error> {
+        self.failure.as_ref()
+    }
+}
+
+async fn write_jobs(
+    shared: Arc<Shared>,
+    mut writer: Writer,
+    mut jobs: mpsc::Receiver<Job>,
+    inputs: mpsc::Sender<Input>,
+) {
+    let env = &shared.env;
+    let mut room_checks = tokio::time::interval(ROOM_CHECK_INTERVAL);
+    room_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut failed = None;
+    loop {
+        let job = tokio::select! {
+            biased;
+            _ = room_checks.tick() => {
+                let disk = env.disk.clone();
+                if let Ok(bytes) = env.tasks.urgent(move || disk.free_bytes()).await {
+                    let _ = inputs.try_send(Input::FreeBytes(bytes));
+                }
+                continue;
+            }
+            job = jobs.recv() => job,
+            () = tokio::time::sleep(RETRY_PAUSE), if failed.is_some() => failed.take(),
+        };
+        let Some(job) = job else { return };
+        let (result, job, returned) = env.tasks.urgent(move || (writer.run(&job), job, writer)).await;
+        (writer, failed) = (returned, result.is_err().then_some(job));
+        let _ = inputs.send(Input::Synced(result)).await;
+    }
+}
+
+impl Voter {
+    /// Does all that Raft has to be done, short of waiting.
+    pub(super) fn advance(&mut self) -> Result<()> {
+        loop {
+            self.end_abstention_if_due();
+            self.follow_role();
+            if self.raw.has_ready() {
+                self.take_ready()?;
+            } else if self.syncs.running.is_none() && !self.syncs.next_job.is_empty() {
+                let job = std::mem::take(&mut self.syncs.next_job);
+                self.syncs.running = Some(std::mem::take(&mut self.syncs.next));
+                self.syncs
+                    .jobs
+                    .try_send(job)
+                    .map_err(|_| Error::Internal("the log's writer has stopped".into()))?;
+            } else if self.syncs.running.is_none() && self.syncs.next.ready_number > 0 {
+                let batch = std::mem::take(&mut self.syncs.next);
+                self.release(batch);
+            } else {
+                self.publish();
+                return Ok(());
+            }
+        }
+    }
+
+    fn take_ready(&mut self) -> Result<()> {
+        let mut ready = self.raw.ready();
+        let raft = &self.raw.raft;
+        let ballot = Ballot { term: raft.term, vote: raft.vote, ..self.ballot };
+        let mut job = Job {
+            ballot: (std::mem::replace(&mut self.ballot, ballot) != ballot).then_some(ballot),
+            entries: ready.take_entries(),
+            committed: raft.raft_log.committed,
+            ..Job::default()
+        };
+        if !ready.snapshot().is_empty() {
+            let base: Base = decode(&ready.snapshot().data)?;
+            self.store.reset(base.position);
+            self.shared.layouts.adopt(base.state.layout.clone());
+            (self.state, self.applied) = (Some(base.state.clone()), base.position.index);
+            job.base = Some(base);
+        }
+        self.store.append(&job.entries);
+        self.syncs.push(job);
+        self.syncs.next.ready_number = ready.number();
+
+        let mut messages = ready.take_messages();
+        for message in ready.take_persisted_messages() {
+            // This one promises nothing, and keeps the leader in office while disks are slow or full.
+            if message.get_msg_type() == MessageType::MsgHeartbeatResponse {
+                messages.push(message);
+            } else if self.syncs.next.messages.len() < HELD_MESSAGES_MAX {
+                self.syncs.next.messages.push(message);
+            }
+        }
+        let committed = ready.take_committed_entries();
+        self.raw.advance_append_async(ready);
+        committed.iter().try_for_each(|entry| self.apply(entry))?;
+        self.store.evict(self.applied, self.shared.limits.cache_bytes);
+        self.report_applied();
+
+        self.publish();
+        self.answer_applied();
+        messages.into_iter().for_each(|message| self.send(message));
+        Ok(())
+    }
+
+    fn apply(&mut self, entry: &Entry) -> Result<()> {
+        let effect = effect_of(entry)?;
+        let state = self.state.as_mut().expect("a base comes before any entry");
+        state.apply(entry.index, &effect);
+        self.applied = entry.index;
+        if let Some(change) = effect.layout {
+            self.shared.layouts.advance(change, state.layout.clone());
+        }
+        if entry.get_entry_type() == EntryType::EntryConfChange {
+            let failed =
+                |error: &dyn std::error::Error| Error::Internal(format!("cannot change the voters: {error}"));
+            let change = ConfChange::parse_from_bytes(&entry.data).map_err(|error| failed(&error))?;
+            self.raw.apply_conf_change(&change).map_err(|error| failed(&error))?;
+        }
+        Ok(())
+    }
+
+    /// A new base is in the state at once, but counts for Raft only when it is durable.
+    fn report_applied(&mut self) {
+        let log = &self.raw.raft.raft_log;
+        if self.applied > log.applied && self.applied <= log.persisted {
+            self.raw.advance_apply_to(self.applied);
+        }
+    }
+
+    pub(super) fn synced(&mut self, result: Result<()>) {
+        if let (Err(error), None) = (&result, &self.syncs.failure) {
+            tracing::error!("the commit log cannot be written, and will try again: {error}");
+        }
+        self.syncs.failure = result.err();
+        if self.syncs.failure.is_none() {
+            let batch = self.syncs.running.take().expect("a job was running");
+            self.syncs.busy_ticks = 0;
+            self.release(batch);
+        }
+    }
+
+    fn release(&mut self, batch: Batch) {
+        self.raw.on_persist_ready(batch.ready_number);
+        self.report_applied();
+        batch.messages.into_iter().for_each(|message| self.send(message));
+    }
+
+    pub(super) fn send(&mut self, mut message: Message) {
+        let (kind, net) = (message.get_msg_type(), &self.shared.env.net);
+        let Some(to) = node_id(message.to) else { return };
+        if kind == MessageType::MsgHeartbeat {
+            // See `admit`: the follower's disk may no longer hold what it acknowledged.
+            message.log_term = self.raw.raft.raft_log.term(message.commit).unwrap_or(0);
+        }
+        let bytes = message.write_to_bytes().expect("a Raft message can be encoded").into();
+        match kind {
+            MessageType::MsgAppend => net.send(to, RaftData(bytes)),
+            MessageType::MsgSnapshot => {
+                net.send(to, RaftData(bytes));
+                // If it is lost, the follower rejects the next entries, and it is sent again.
+                self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
+            }
+            _ => net.send(to, RaftSignal { message: bytes, can_write: self.disk_problem().is_none() }),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Deciding how much of the log can go, and removing it.
+//!
+//! Replicas tell the leader how far they have synced. The leader writes its conclusion into the log, and each
+//! voter then trims its own files. An entry may go once its shard is synced in two zones. While the log is
+//! small it is kept for the slowest replica too, which would otherwise have to be copied whole.
+
+use std::collections::BTreeMap;
+
+use hexad_model::{Commit, NodeId, Placement, Result, Shard, ShardId};
+
+use super::{Input, Voter};
+use crate::storage::Job;
+
+/// The latest report of each node.
+#[derive(Default)]
+pub(super) struct Durability(BTreeMap<NodeId, Vec<(ShardId, Commit)>>);
+
+impl Durability {
+    fn of(&self, node: NodeId, shard: ShardId) -> Option<Commit> {
+        self.0.get(&node)?.iter().find(|(id, _)| *id == shard).map(|&(_, commit)| commit)
+    }
+
+    /// How far the shard is synced in two zones, or in the only one that there is.
+    fn in_two_zones(&self, shard: &Shard, placement: &Placement, is_one_zone: bool) -> Commit {
+        let mut zones: BTreeMap<&str, Commit> = BTreeMap::new();
+        for replica in shard.replicas.iter().filter(|replica| replica.serving) {
+            let Some(member) = placement.member(replica.node) else { continue };
+            let synced = zones.entry(&member.zone).or_default();
+            *synced = self.of(replica.node, shard.id).unwrap_or(0).max(*synced);
+        }
+        let mut synced: Vec<Commit> = zones.into_values().collect();
+        synced.sort_unstable();
+        synced.into_iter().nth_back(usize::from(!is_one_zone)).unwrap_or(0)
+    }
+
+    /// How far every replica is synced, those of the halves of a split included.
+    fn everywhere(&self, shard: &Shard, placement: &Placement) -> Commit {
+        let halves = shard.id.halves().filter(|_| placement.splitting.contains(&shard.id));
+        let ids = || halves.into_iter().flatten().chain([shard.id]);
+        let synced = shard.replicas.iter().flat_map(|replica| ids().map(|id| self.of(replica.node, id)));
+        synced.min().flatten().unwrap_or(0)
+    }
+}
+
+impl Voter {
+    pub(super) fn note_durable(&mut self, node: NodeId, shards: Vec<(ShardId, Commit)>) {
+        if let Some(leader) = &mut self.leader {
+            leader.durability.0.insert(node, shards);
+        }
+    }
+
+    pub(super) fn allow_trimming(&mut self) {
+        if !self.can_propose() || self.syncs.failure().is_some() {
+            return;
+        }
+        let Some(leader) = &mut self.leader else { return };
+        let (state, durability) = (leader.sequencer.state(), &leader.durability);
+        let placement = &state.layout.placement;
+        let is_one_zone = placement.members().windows(2).all(|pair| pair[0].zone == pair[1].zone);
+        let shards = || placement.shards().iter();
+        let safe =
+            shards().map(|shard| durability.in_two_zones(shard, placement, is_one_zone)).min().unwrap_or(0);
+        let unwanted = shards().map(|shard| durability.everywhere(shard, placement)).min().unwrap_or(0);
+
+        let retained_bytes = if self.is_short_of_room { 0 } else { self.shared.config.retained_bytes };
+        let through =
+            self.store.trim_point(unwanted.min(safe), 0).max(self.store.trim_point(safe, retained_bytes));
+        if let Some(through) = through.filter(|&through| through > state.trimmable) {
+            let proposal = leader.sequencer.allow_trimming(through, leader.time_ms());
+            self.propose(proposal);
+        }
+    }
+
+    /// Starts to move this voter's base up to where the leader allows.
+    pub(super) fn trim(&mut self) {
+        let trimmable = self.state.as_ref().map_or(0, |state| state.trimmable.min(self.applied));
+        let through = self.store.trim_point(trimmable, 0).filter(|&through| through > self.store.base());
+        let (Some(through), None) = (through, &self.trimming) else { return };
+        let (store, inputs, tasks) = (self.store.clone(), self.inputs.clone(), self.shared.env.tasks.clone());
+        self.trimming = Some(self.shared.env.tasks.spawn(async move {
+            let result = tasks.blocking(move || store.advance_base(through)).await;
+            let _ = inputs.send(Input::BaseAdvanced(result.map(|()| through))).await;
+        }));
+    }
+
+    pub(super) fn base_advanced(&mut self, result: Result<Commit>) {
+        self.trimming = None;
+        match result {
+            // Unless the leader has sent a newer base meanwhile.
+            Ok(through) if through > self.store.base() => {
+                self.store.forget_through(through);
+                self.syncs.push(Job { trimmed_through: through, ..Job::default() });
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!("the commit log cannot be trimmed: {error}"),
+        }
+    }
+}
