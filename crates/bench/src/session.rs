@@ -45,7 +45,8 @@ impl Session {
             client.query(first, false).await.context("the store does not answer")?.commit().is_some();
         let dice = Dice::new(args.traffic_seed.unwrap_or(args.seed));
         let record = Record::open(args.record.as_deref(), &graph)?;
-        let writers = Writers::start(graph.clone(), client.clone(), record, dice.fork(u64::MAX)).await?;
+        let writers =
+            Writers::start(graph.clone(), client.clone(), record, names_commits, dice.fork(u64::MAX)).await?;
         let readers = Readers {
             graph: graph.clone(),
             client: client.clone(),

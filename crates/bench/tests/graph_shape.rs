@@ -99,7 +99,7 @@ fn expect(what: &str, measured: f64, bounds: impl std::ops::RangeBounds<f64>) {
 fn check_contents(graph: &Parsed) {
     let entities = graph.members("Entity").len();
     assert_eq!(entities, graph.subjects_in_file_order.len());
-    assert_eq!(entities, Kind::ALL.iter().map(|kind| graph.members(kind.name()).len()).sum());
+    assert_eq!(entities, Kind::ALL.iter().map(|kind| graph.members(kind.name()).len()).sum::<usize>());
     assert_eq!(entities, graph.pairs(&format!("{RDFS}label")).len() + graph.pairs("title").len());
     assert_eq!(entities, graph.subjects("accession").len());
     let languages: FxHashSet<_> = graph.literals("synonym").map(|text| text.language().unwrap()).collect();

@@ -1,5 +1,7 @@
 //! Sends the workload over HTTP, and notes what came back and when. It judges nothing.
 
+#![allow(clippy::disallowed_methods, reason = "this is a client: its tasks end with its own runtime")]
+
 mod client;
 mod connections;
 mod nodes;

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hyper::StatusCode;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use super::{Client, Window, milliseconds_since};
 use crate::dice::Dice;
@@ -49,6 +49,9 @@ pub struct Writers {
     graph: Arc<Graph>,
     client: Arc<Client>,
     desk: Arc<Mutex<Desk>>,
+    /// If the store names no commits, the order of its replies must stand for their order. That matters
+    /// between `DELETE/INSERT WHERE`s, so they then take turns.
+    turn_to_restate: Option<Arc<Semaphore>>,
 }
 
 struct Desk {
@@ -73,12 +76,14 @@ impl Writers {
         graph: Arc<Graph>,
         client: Arc<Client>,
         record: Record,
+        names_commits: bool,
         dice: Dice,
     ) -> Result<Writers> {
         let (curator, now) = (Curator::new(&graph, &record, dice), Instant::now());
         let (unsettled, acknowledgements) = (record.unsettled(), record.writes().len() as u64);
         let desk = Desk { record, curator, acknowledgements, next_change: now, next_restate: now };
-        let writers = Writers { graph, client, desk: Arc::new(Mutex::new(desk)) };
+        let turn_to_restate = (!names_commits).then(|| Arc::new(Semaphore::new(1)));
+        let writers = Writers { graph, client, desk: Arc::new(Mutex::new(desk)), turn_to_restate };
         for write in unsettled {
             let transaction = writers.record().writes()[write].0.clone();
             let job = Job { write, transaction, triples: 0, due: now };
@@ -155,6 +160,10 @@ impl Writers {
         if job.due > Instant::now() {
             tokio::time::sleep_until(job.due.into()).await;
         }
+        let _turn = match (&self.turn_to_restate, &job.transaction) {
+            (Some(turn), Transaction::Restate { .. }) => Some(turn.acquire().await?),
+            _ => None,
+        };
         let (floor, began) = (self.client.highest_commit(), Instant::now());
         let mut written = Written {
             scheduled_s: window.seconds_into(job.due),

@@ -1,0 +1,237 @@
+//! Whole runs over HTTP, against a small store that is honest, or flaky, or wrong in one chosen way.
+
+mod reference;
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex};
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use clap::Parser;
+use hexad_bench::{BenchArgs, Graph};
+use reference::Reference;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// The chains are left to the oracle's own test: they take the reference store a second each.
+const QUICK_CLASSES: &str = "compound-star,lookup,papers-on-compound,triangles,disease-subtree,hub-star";
+
+static LOADED: LazyLock<Reference> = LazyLock::new(|| Reference::load(&Graph::new(100_000, 1).unwrap()));
+
+#[derive(Clone, Copy, PartialEq)]
+enum Quirk {
+    None,
+    /// Commits a third of the writes but answers 504, and then turns away the next try.
+    LosesReplies,
+    NamesNoCommits,
+    /// One row of one answer.
+    DropsARow,
+    /// Answers rightly for the commit that it names, but that commit is old.
+    ServesAnOldSnapshot,
+    /// Acknowledges every write, and applies none.
+    ForgetsWrites,
+    RefusesTriangles,
+}
+
+struct Store {
+    quirk: Quirk,
+    data: Reference,
+    commit: u64,
+    /// For each idempotency key: its commit, and how often it has come.
+    keys: HashMap<String, (u64, u32)>,
+    has_dropped_a_row: bool,
+    scrapes: u64,
+}
+
+impl Store {
+    fn reply(&self, commit: u64, body: Vec<u8>) -> Response {
+        match self.quirk {
+            Quirk::NamesNoCommits => body.into_response(),
+            _ => ([("hexad-commit", commit.to_string())], body).into_response(),
+        }
+    }
+
+    fn query(&mut self, text: &str) -> Response {
+        let mut json = self.data.query(text);
+        match self.quirk {
+            Quirk::ServesAnOldSnapshot => return self.reply(0, LOADED.query(text)),
+            Quirk::RefusesTriangles if text.contains("?a, ?b") => {
+                return StatusCode::TOO_MANY_REQUESTS.into_response();
+            }
+            Quirk::DropsARow if text.contains("OPTIONAL") && !self.has_dropped_a_row => {
+                let mut answer: Value = serde_json::from_slice(&json).unwrap();
+                self.has_dropped_a_row =
+                    answer["results"]["bindings"].as_array_mut().unwrap().pop().is_some();
+                json = answer.to_string().into();
+            }
+            _ => {}
+        }
+        self.reply(self.commit, json)
+    }
+
+    fn update(&mut self, text: &str, key: &str) -> Response {
+        let (commit, tries) = self.keys.entry(key.to_owned()).or_insert_with(|| {
+            if self.quirk != Quirk::ForgetsWrites {
+                self.data.update(text);
+            }
+            self.commit += 1;
+            (self.commit, 0)
+        });
+        *tries += 1;
+        match (self.quirk, *commit, *tries) {
+            (Quirk::LosesReplies, commit, 1) if commit % 3 == 1 => {
+                StatusCode::GATEWAY_TIMEOUT.into_response()
+            }
+            (Quirk::LosesReplies, commit, 2) if commit % 3 == 1 => {
+                StatusCode::SERVICE_UNAVAILABLE.into_response()
+            }
+            (_, commit, _) => self.reply(commit, Vec::new()),
+        }
+    }
+}
+
+type Shared = State<Arc<Mutex<Store>>>;
+
+async fn sparql(State(store): Shared, headers: HeaderMap, text: String) -> Response {
+    let mut store = store.lock().unwrap();
+    match headers.get("idempotency-key") {
+        Some(key) => store.update(&text, key.to_str().unwrap()),
+        None => store.query(&text),
+    }
+}
+
+async fn metrics(State(store): Shared) -> String {
+    let mut store = store.lock().unwrap();
+    store.scrapes += 1;
+    let count = store.scrapes;
+    format!(
+        "process_cpu_seconds_total {count}\nhexad_memory_peak_bytes 1e6\n\
+         hexad_network_sent_bytes_total{{lane=\"a\"}} {count}0\nhexad_network_sent_bytes_total{{lane=\"b\"}} {count}00\n"
+    )
+}
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: BenchArgs,
+}
+
+struct Rig {
+    url: String,
+    folder: TempDir,
+    _runtime: tokio::runtime::Runtime,
+}
+
+impl Rig {
+    fn start(quirk: Quirk) -> Rig {
+        let store = Store {
+            quirk,
+            data: LOADED.clone(),
+            commit: 0,
+            keys: HashMap::new(),
+            has_dropped_a_row: false,
+            scrapes: 0,
+        };
+        let routes = axum::Router::new().route("/sparql", post(sparql)).route("/metrics", get(metrics));
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, routes.with_state(Arc::new(Mutex::new(store)))).into_future());
+        Rig { url, folder: TempDir::new().unwrap(), _runtime: runtime }
+    }
+
+    /// `DIR` in `more` stands for the rig's folder. An error comes back as its text.
+    fn run(&self, more: &str) -> Result<Value, String> {
+        let line = format!(
+            "bench --triples 100k --endpoint {} --only {QUICK_CLASSES} --rate 50 --write-rate 5000 \
+             --warm-up 0.2 --duration 2 --out DIR/report {more}",
+            self.url
+        );
+        let words =
+            line.split_whitespace().map(|word| word.replace("DIR", self.folder.path().to_str().unwrap()));
+        Command::parse_from(words).args.run().map(|()| self.report()).map_err(|error| format!("{error:#}"))
+    }
+
+    fn report(&self) -> Value {
+        serde_json::from_slice::<Value>(&std::fs::read(self.folder.path().join("report.json")).unwrap())
+            .unwrap()["runs"][0]
+            .take()
+    }
+
+    #[track_caller]
+    fn expect_void(&self, fault: &str) {
+        assert!(self.run("").unwrap_err().contains("void"));
+        let faults = self.report()["verdict"]["faults"].to_string();
+        assert!(faults.contains(fault), "{faults}");
+    }
+}
+
+fn number(report: &Value, path: &str) -> f64 {
+    report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {path} in {report}"))
+}
+
+#[test]
+fn an_honest_store_passes_again_and_again_with_its_record() {
+    let rig = Rig::start(Quirk::None);
+    let report = rig.run("--record DIR/writes").unwrap();
+    assert!(number(&report, "/verdict/checked") >= number(&report, "/queries/count"));
+    assert!(number(&report, "/queries/count") > 50.0 && number(&report, "/queries/errors") == 0.0);
+    assert_eq!(number(&report, "/nodes/0/sent_to_peers_bytes"), 110.0 * number(&report, "/nodes/0/cpu_s"));
+    assert!(std::fs::read_to_string(rig.folder.path().join("report.svg")).unwrap().ends_with("</svg>\n"));
+
+    // As if the run had been killed while it noted its last acknowledgement.
+    let record = rig.folder.path().join("writes");
+    let text = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, &text[..text.len() - 5]).unwrap();
+    rig.run("--record DIR/writes").unwrap();
+    let serial = rig.run("--record DIR/writes --mode serial --rounds 3").unwrap();
+    assert_eq!(number(&serial, "/verdict/checked"), 18.0);
+
+    assert!(rig.run("").unwrap_err().contains("does not hold this graph"));
+    assert!(rig.run("--record DIR/writes --seed 2").unwrap_err().contains("belongs to a graph"));
+    assert!(rig.run("--record DIR/report.json").unwrap_err().contains("some other file"));
+}
+
+#[test]
+fn writes_without_a_reply_are_settled_by_sending_them_again() {
+    let rig = Rig::start(Quirk::LosesReplies);
+    let report = rig.run("").unwrap();
+    assert!(report["errors"].to_string().contains("504") && number(&report, "/writes/errors") == 0.0);
+}
+
+#[test]
+fn a_store_that_names_no_commits_is_checked_after_the_writes() {
+    let report = Rig::start(Quirk::NamesNoCommits).run("").unwrap();
+    assert!(number(&report, "/classes/5/checked") >= 20.0);
+}
+
+#[test]
+fn one_missing_row_voids_the_run() {
+    Rig::start(Quirk::DropsARow).expect_void("compound-star at commit");
+}
+
+#[test]
+fn an_old_snapshot_voids_the_run() {
+    Rig::start(Quirk::ServesAnOldSnapshot).expect_void("had been seen before it was asked");
+}
+
+#[test]
+fn lost_writes_void_the_run() {
+    Rig::start(Quirk::ForgetsWrites).expect_void("should have");
+}
+
+#[test]
+fn a_refused_query_is_infinitely_slow() {
+    let report = Rig::start(Quirk::RefusesTriangles).run("").unwrap();
+    assert_eq!((&report["queries"]["p99_ms"], &report["kept_up"]), (&Value::Null, &Value::Bool(false)));
+    assert_eq!(report["classes"][3]["errors"], report["classes"][3]["count"]);
+}
+
+#[test]
+fn failover_hides_a_dead_endpoint_and_says_so() {
+    let report = Rig::start(Quirk::None).run("--endpoint http://127.0.0.1:1 --failover 30").unwrap();
+    assert!(number(&report, "/queries/errors") == 0.0 && number(&report, "/failovers") > 0.0);
+}
