@@ -41,6 +41,19 @@ impl ShardId {
     }
 }
 
+impl std::str::FromStr for ShardId {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> crate::Result<Self> {
+        let range =
+            text.split_once('-').and_then(|(start, end)| Some((start.parse().ok()?, end.parse().ok()?)));
+        match range {
+            Some((start, end)) if start < end && usize::from(end) <= BUCKETS => Ok(Self { start, end }),
+            _ => Err(crate::Error::Invalid(format!("a shard is named like 0000-2048, not {text}"))),
+        }
+    }
+}
+
 impl fmt::Display for ShardId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:04}-{:04}", self.start, self.end)
@@ -57,6 +70,13 @@ pub struct Member {
     /// The base URL for clients.
     pub http: String,
     pub voter: bool,
+}
+
+impl Member {
+    /// Whether both describe one node, whatever has become of its vote.
+    pub fn is_same_node(&self, other: &Self) -> bool {
+        (self.id, &self.zone, &self.peer_address) == (other.id, &other.zone, &other.peer_address)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +129,11 @@ impl Placement {
         self.shards.get(self.index_of(id.start)).filter(|shard| shard.id == id)
     }
 
+    /// The shards that `node` serves or is building.
+    pub fn shards_of(&self, node: NodeId) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().filter(move |shard| shard.replicas.iter().any(|replica| replica.node == node))
+    }
+
     /// The position in [`Placement::shards`] of the shard that owns `bucket`.
     #[inline]
     pub fn index_of(&self, bucket: Bucket) -> usize {
@@ -125,4 +150,11 @@ pub struct Layout {
     pub hubs: Arc<Hubs>,
     /// The bulk loads that are open, each named by the commit that opened it.
     pub loads: Vec<Commit>,
+}
+
+impl Layout {
+    /// A split assumes that entries stay where they are, which they do not while a hub spreads or a load is open.
+    pub fn allows_splits(&self) -> bool {
+        self.loads.is_empty() && self.hubs.iter().all(|(_, hub)| hub.spread_from.is_some())
+    }
 }

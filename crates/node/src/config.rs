@@ -1,0 +1,64 @@
+//! What a node is told when it starts.
+
+use std::time::Duration;
+
+use hexad_model::Member;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone)]
+pub struct NodeConfig {
+    /// The cluster's name. It is written into the node's folder, and another cluster's folder is refused.
+    pub cluster: String,
+    /// This node. If it is not among the `founders`, it asks them to let it join.
+    pub me: Member,
+    /// The members that the cluster was founded with; the same list on every node, for ever. Later changes
+    /// are records in the commit log.
+    pub founders: Vec<Member>,
+    /// How many shards the cluster is founded with. By default, as many as its largest zone has nodes.
+    pub shards: Option<usize>,
+    pub settings: Settings,
+}
+
+/// What an operator may tune. Nodes need not agree on any of it. Durations are written like `2s` or `10min`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The longest that a query may run, and so how long overwritten versions are kept.
+    #[serde(with = "humantime_serde")]
+    pub query_time_max: Duration,
+    /// An object with more entries than this becomes a hub. By default it grows with the number of shards.
+    pub hub_entries_min: Option<u64>,
+    /// How long a node may be silent before its replicas and its vote go to others in its zone.
+    #[serde(with = "humantime_serde")]
+    pub dead_after: Duration,
+    /// A shard that is larger than this is split in two.
+    pub shard_bytes_max: u64,
+    /// How fast one node sends files to replicas that are being built.
+    pub copy_bytes_per_second: u64,
+    /// How fast one node re-reads its own files in search of corruption.
+    pub scrub_bytes_per_second: u64,
+    /// The longest that an applied commit stays only in memory, and so keeps the log from being trimmed.
+    #[serde(with = "humantime_serde")]
+    pub flush_interval: Duration,
+    /// How much of the log is kept so that a replica that was away can replay it, rather than be copied.
+    pub log_retained_bytes: u64,
+    /// How often the leader reviews the placement, and each node its hubs.
+    #[serde(with = "humantime_serde")]
+    pub review_interval: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            query_time_max: Duration::from_secs(600),
+            hub_entries_min: None,
+            dead_after: Duration::from_secs(120),
+            shard_bytes_max: 8 << 30,
+            copy_bytes_per_second: 48 << 20,
+            scrub_bytes_per_second: 2 << 20,
+            flush_interval: Duration::from_secs(30),
+            log_retained_bytes: 512 << 20,
+            review_interval: Duration::from_secs(2),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! A running node. Every node is alike: it holds some shard replicas, and takes any request.
+//!
+//! - `node` starts the parts, after `identity` has checked that the folder is this node's.
+//! - `replicas` keeps this node's shards current, and rebuilds them when they are lost or corrupt.
+//! - `write` turns quads of terms into a commit.
+//! - `hubs` finds objects that have outgrown their shard, and spreads them.
+//! - `placement` decides where shards live, and moves them as nodes come and go.
+//! - `health` remembers which peers not to wait for; `status` says how this node is doing.
+//!
+//! [`testing`] runs whole clusters of these in one thread.
+
+mod config;
+mod health;
+mod hubs;
+mod identity;
+mod node;
+mod placement;
+mod replicas;
+mod status;
+pub mod testing;
+mod write;
+
+pub use config::{NodeConfig, Settings};
+pub use health::Health;
+pub use identity::Identity;
+pub use node::Node;
+pub use placement::{PlacementOrder, choose_voters, initial_placement};
+pub use replicas::Replicas;
+pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
+pub use write::{Placeholders, WriteRequest};

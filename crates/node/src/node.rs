@@ -1,0 +1,126 @@
+//! Starting a node, and the parts that it is made of.
+
+use std::future::ready;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hexad_log::{Log, LogConfig, ReadPoint};
+use hexad_model::{Error, Layout, Result};
+use hexad_runtime::Env;
+use tokio::time::{Instant, sleep};
+
+use crate::health::Probe;
+use crate::status::AskStatus;
+use crate::write::Dictionary;
+use crate::{
+    Health, Identity, NodeConfig, PlacementOrder, Replicas, Settings, hubs, initial_placement, placement,
+};
+
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+const LOG_RETRY_GAP: Duration = Duration::from_millis(250);
+
+/// Its tasks keep it running until [`Env::shutdown`].
+pub struct Node {
+    env: Env,
+    config: NodeConfig,
+    log: Log,
+    health: Health,
+    replicas: Replicas,
+    pub(crate) dictionary: Dictionary,
+    /// What a quorum said was committed, once this node had started and was a member.
+    pub(crate) arrival: OnceLock<ReadPoint>,
+}
+
+impl Node {
+    /// Returns as soon as the folder has been checked and opened, without waiting for any other node.
+    pub async fn start(env: Env, config: NodeConfig) -> Result<Arc<Self>> {
+        if config.me.id != env.node {
+            return Err(Error::Internal(format!(
+                "node {} was given the machine of {}",
+                config.me.id, env.node
+            )));
+        }
+        let founding = initial_placement(&config.founders, config.shards)?;
+        let (identity, disk) = (Identity::new(&config, &founding), env.disk.clone());
+        env.tasks.blocking(move || identity.claim(&disk)).await?;
+
+        let log_config = LogConfig::new(founding);
+        let retained_bytes = config.settings.log_retained_bytes;
+        // The log is trimmed by whole segments, so a small log needs small ones.
+        let segment_bytes = log_config.segment_bytes.min(retained_bytes / 4);
+        let log = Log::start(env.clone(), LogConfig { retained_bytes, segment_bytes, ..log_config }).await?;
+
+        let zone = &config.me.zone;
+        let health = Health::new(env.clone());
+        let replicas = Replicas::start(&env, zone, &config.settings, &log, &health).await?;
+        let dictionary = Dictionary::start(&env, zone, &log, &health, &replicas);
+        let node =
+            Arc::new(Self { env, config, log, health, replicas, dictionary, arrival: OnceLock::new() });
+
+        let (net, tasks) = (&node.env.net, &node.env.tasks);
+        let this = node.clone();
+        net.handle(move |_, AskStatus| ready(Ok(this.status())));
+        let this = node.clone();
+        net.handle(move |_, Probe| ready(Ok(this.is_fit_to_serve())));
+        tasks.spawn(node.clone().arrive()).detach();
+        tasks.spawn(placement::control(node.clone())).detach();
+        tasks.spawn(hubs::tend(node.clone())).detach();
+        Ok(node)
+    }
+
+    pub fn env(&self) -> &Env {
+        &self.env
+    }
+
+    pub fn config(&self) -> &NodeConfig {
+        &self.config
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.config.settings
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn health(&self) -> &Health {
+        &self.health
+    }
+
+    pub fn replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+
+    /// Joins the cluster if need be, and learns how far this node must catch up before it is ready.
+    async fn arrive(self: Arc<Self>) {
+        let order = PlacementOrder::Add(self.config.me.clone());
+        loop {
+            let (point, layout) = confirmed_layout(&self.log).await;
+            if layout
+                .placement
+                .member(self.env.node)
+                .is_some_and(|member| member.is_same_node(&self.config.me))
+            {
+                self.arrival.get_or_init(|| point);
+                return;
+            }
+            if let Err(error) = self.order(&order, Instant::now() + LOG_TIMEOUT).await {
+                tracing::error!(%error, "cannot join the cluster");
+                sleep(LOG_TIMEOUT).await;
+            }
+        }
+    }
+}
+
+/// A commit that a quorum confirms from now on, and a layout that is no older. It waits for as long as it takes.
+pub(crate) async fn confirmed_layout(log: &Log) -> (ReadPoint, Arc<Layout>) {
+    loop {
+        if let Ok(point) = log.read_commit().await
+            && let Ok(layout) = log.layout_at_least(point.layout_version).await
+        {
+            return (point, layout);
+        }
+        sleep(LOG_RETRY_GAP).await;
+    }
+}

@@ -1,0 +1,134 @@
+//! The placement that a cluster is founded with. Every founder works it out alone, from the same list.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hexad_model::{BUCKETS, Bucket, Error, Member, NodeId, Placement, Replica, Result, Shard, ShardId};
+
+/// Equal shards, with one replica of each in each zone, dealt out to the zone's nodes in turn.
+pub fn initial_placement(founders: &[Member], shards: Option<usize>) -> Result<Placement> {
+    let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+    let mut seen = BTreeSet::new();
+    for member in founders {
+        if !seen.insert(member.id) {
+            return Err(Error::Invalid(format!("node {} is listed twice", member.id)));
+        }
+        zones.entry(&member.zone).or_default().push(member.id);
+    }
+    zones.values_mut().for_each(|nodes| nodes.sort_unstable());
+    check_voters(founders)?;
+
+    let largest_zone = zones.values().map(Vec::len).max().unwrap_or_default();
+    let count = shards.unwrap_or(largest_zone.min(BUCKETS));
+    if !(1..=BUCKETS).contains(&count) {
+        return Err(Error::Invalid(format!("a cluster has from 1 to {BUCKETS} shards, not {count}")));
+    }
+    let boundary = |index: usize| (index * BUCKETS / count) as Bucket;
+    let shards = (0..count).map(|index| Shard {
+        id: ShardId { start: boundary(index), end: boundary(index + 1) },
+        replicas: zones
+            .values()
+            .map(|nodes| Replica { node: nodes[index % nodes.len()], serving: true })
+            .collect(),
+    });
+    Ok(Placement::new(founders.to_vec(), shards.collect()))
+}
+
+/// A write is acknowledged by a majority of the voters, which must therefore span two zones if there are two.
+fn check_voters(members: &[Member]) -> Result<()> {
+    let voters: Vec<&Member> = members.iter().filter(|member| member.voter).collect();
+    if voters.is_empty() {
+        return Err(Error::Invalid("a cluster needs at least one voter".into()));
+    }
+    for voter in &voters {
+        let in_zone = voters.iter().filter(|other| other.zone == voter.zone).count();
+        if in_zone * 2 > voters.len() && members.iter().any(|other| other.zone != voter.zone) {
+            return Err(Error::Invalid(format!(
+                "zone {} holds {in_zone} of the {} voters, so it could acknowledge a write alone",
+                voter.zone,
+                voters.len()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Picks the voters of a new cluster: the zones take turns, and none gets a majority.
+///
+/// That is three voters, or five from 15 nodes up, so that one can restart while another is down. Two zones
+/// get one each: any odd number would let one of them acknowledge a write alone.
+pub fn choose_voters(members: &mut [Member]) {
+    let mut zones: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+    for (index, member) in members.iter().enumerate() {
+        zones.entry(member.zone.clone()).or_default().push(index);
+    }
+    let (wanted, in_zone_max) = match (zones.len(), members.len()) {
+        (1, 0..3) => (1, 1),
+        (1, _) => (3, 3),
+        (2, _) => (2, 1),
+        (_, 0..15) => (3, 1),
+        _ => (5, 2),
+    };
+    members.iter_mut().for_each(|member| member.voter = false);
+    let turns = (0..in_zone_max).flat_map(|turn| zones.values().filter_map(move |nodes| nodes.get(turn)));
+    for &index in turns.take(wanted) {
+        members[index].voter = true;
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// Members numbered from 0, with `zone_sizes[z]` of them in zone `z`.
+    pub fn members(zone_sizes: &[usize]) -> Vec<Member> {
+        let zones = zone_sizes.iter().enumerate().flat_map(|(zone, &size)| std::iter::repeat_n(zone, size));
+        let mut members: Vec<Member> = (0..)
+            .zip(zones)
+            .map(|(id, zone)| Member {
+                id,
+                zone: format!("z{zone}"),
+                peer_address: format!("node{id}:1"),
+                http: format!("http://node{id}"),
+                voter: false,
+            })
+            .collect();
+        choose_voters(&mut members);
+        members
+    }
+
+    #[test]
+    fn every_shard_is_once_in_every_zone_and_every_node_has_one() {
+        for sizes in [&[1][..], &[4], &[1, 1], &[2, 1], &[2, 2, 2], &[5, 3, 1], &[13, 1, 1], &[334, 333, 333]]
+        {
+            let placement = initial_placement(&members(sizes), None).unwrap();
+            assert_eq!(placement.shards().len(), *sizes.iter().max().unwrap());
+            let mut holders = BTreeSet::new();
+            for shard in placement.shards() {
+                let zones: BTreeSet<_> = shard
+                    .replicas
+                    .iter()
+                    .map(|replica| &placement.member(replica.node).unwrap().zone)
+                    .collect();
+                assert_eq!((zones.len(), shard.replicas.len()), (sizes.len(), sizes.len()));
+                holders.extend(shard.replicas.iter().map(|replica| replica.node));
+            }
+            assert_eq!(holders.len(), sizes.iter().sum::<usize>());
+        }
+    }
+
+    #[test]
+    fn the_order_of_the_list_does_not_matter() {
+        let mut founders = members(&[3, 2, 2]);
+        let placement = initial_placement(&founders, Some(7)).unwrap();
+        founders.reverse();
+        assert_eq!(initial_placement(&founders, Some(7)).unwrap(), placement);
+    }
+
+    #[test]
+    fn a_zone_with_most_of_the_voters_is_refused() {
+        let mut founders = members(&[2, 1]);
+        founders.iter_mut().for_each(|member| member.voter = true);
+        let error = initial_placement(&founders, None).unwrap_err();
+        assert!(error.to_string().contains("zone z0 holds 2 of the 3 voters"), "{error}");
+    }
+}

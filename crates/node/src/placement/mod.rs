@@ -1,0 +1,15 @@
+//! Deciding where shards live: at the founding, and ever after.
+//!
+//! The placement is part of the log's state, and changes only by a record that names the layout it was
+//! computed from. So anybody may propose a change and the log picks one, and a controller on a deposed leader
+//! can do no harm. `review` decides, `controller` feeds it, and `orders` are what operators and newcomers ask.
+
+mod controller;
+mod draft;
+mod initial;
+mod orders;
+mod review;
+
+pub(crate) use self::controller::control;
+pub use self::initial::{choose_voters, initial_placement};
+pub use self::orders::PlacementOrder;

@@ -1,0 +1,130 @@
+//! Changes to the placement that somebody asks for. Each only states an intent; the controller carries it out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{Outcome, Record};
+use hexad_model::{Commit, Error, Member, NodeId, Placement, Result, ShardId};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::draft::Draft;
+use crate::Node;
+
+const RETRY_GAP_MAX: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PlacementOrder {
+    /// Makes a node a member, without a vote. It gets shards once it answers.
+    Add(Member),
+    /// Moves a node's replicas and vote to the rest of its zone, and then removes it.
+    Drain(NodeId),
+    Split(ShardId),
+}
+
+impl Node {
+    /// Records `order` in the placement, and gives a commit that holds it. Repeating it changes nothing.
+    pub async fn order(&self, order: &PlacementOrder, deadline: Instant) -> Result<Commit> {
+        let mut refusal = "the log did not answer".to_owned();
+        let tries = async {
+            loop {
+                let point = self.log().read_commit().await?;
+                let layout = self.log().layout_at_least(point.layout_version).await?;
+                let placement = order.applied_to(&layout.placement)?;
+                if placement == *layout.placement {
+                    return Ok(layout.version);
+                }
+                let record =
+                    Record::SetPlacement { layout_version: layout.version, placement: Arc::new(placement) };
+                match self.log().append(record, deadline).await? {
+                    Outcome::Committed { commit, .. } | Outcome::Repeated { commit } => return Ok(commit),
+                    Outcome::Refused(reason) => refusal = reason,
+                    other => {
+                        return Err(Error::Internal(format!("the log answered an order with {other:?}")));
+                    }
+                }
+                sleep(self.env().random.duration(Duration::ZERO, RETRY_GAP_MAX)).await;
+            }
+        };
+        timeout_at(deadline, tries).await.unwrap_or(Err(Error::Timeout(refusal)))
+    }
+}
+
+impl PlacementOrder {
+    fn applied_to(&self, placement: &Placement) -> Result<Placement> {
+        let mut draft = Draft::of(placement);
+        match self {
+            Self::Add(member) => add(&mut draft, member),
+            Self::Drain(node) => drain(&mut draft, *node),
+            Self::Split(shard) => split(&mut draft, *shard),
+        }
+        .map_err(Error::Invalid)?;
+        Ok(draft.finish())
+    }
+}
+
+fn add(draft: &mut Draft, new: &Member) -> Result<(), String> {
+    let clashes =
+        |old: &&Member| !old.is_same_node(new) && (old.id == new.id || old.peer_address == new.peer_address);
+    if let Some(old) = draft.members.values().find(clashes) {
+        return Err(format!(
+            "node {} is already a member, at {} in zone {}",
+            old.id, old.peer_address, old.zone
+        ));
+    }
+    draft.members.entry(new.id).or_insert_with(|| Member { voter: false, ..new.clone() });
+    Ok(())
+}
+
+fn drain(draft: &mut Draft, node: NodeId) -> Result<(), String> {
+    let leaving = draft.members.get(&node).ok_or(format!("there is no node {node}"))?;
+    let staying = || {
+        let others = draft.members.values().filter(|other| other.id != node && other.zone == leaving.zone);
+        others.filter(|other| !draft.draining.contains(&other.id))
+    };
+    if staying().next().is_none() || leaving.voter && staying().all(|other| other.voter) {
+        return Err(format!(
+            "no node in zone {} could take the place of node {node}; add one first",
+            leaving.zone
+        ));
+    }
+    draft.draining.insert(node);
+    Ok(())
+}
+
+fn split(draft: &mut Draft, shard: ShardId) -> Result<(), String> {
+    let replicas = draft.shards.get(&shard).ok_or(format!("there is no shard {shard}"))?;
+    if shard.halves().is_none() {
+        return Err(format!("shard {shard} is a single bucket"));
+    }
+    if replicas.iter().any(|replica| !replica.serving) {
+        return Err(format!("shard {shard} is being moved; try again when it has arrived"));
+    }
+    draft.splitting.insert(shard);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::initial::initial_placement;
+    use crate::placement::initial::tests::members;
+
+    #[test]
+    fn orders_that_would_cost_a_copy_or_confuse_two_nodes_are_refused() {
+        let founders = members(&[2, 1, 1]);
+        let placement = initial_placement(&founders, None).unwrap();
+        let refusal = |order: PlacementOrder, placement| order.applied_to(placement).unwrap_err().to_string();
+
+        assert!(refusal(PlacementOrder::Drain(2), &placement).contains("add one first"));
+        let draining = PlacementOrder::Drain(1).applied_to(&placement).unwrap();
+        assert!(refusal(PlacementOrder::Drain(0), &draining).contains("add one first"));
+        assert!(refusal(PlacementOrder::Drain(7), &placement).contains("no node 7"));
+        assert!(
+            refusal(PlacementOrder::Split(ShardId { start: 0, end: 5 }), &placement).contains("no shard")
+        );
+
+        let impostor = Member { id: 0, peer_address: "elsewhere:1".into(), ..founders[0].clone() };
+        assert!(refusal(PlacementOrder::Add(impostor), &placement).contains("already a member"));
+        assert_eq!(PlacementOrder::Add(founders[0].clone()).applied_to(&placement).unwrap(), placement);
+    }
+}

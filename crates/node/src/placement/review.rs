@@ -1,0 +1,228 @@
+//! The next placement, as a pure function of this one and of what the nodes say about themselves.
+//!
+//! Every change has two steps, so that a shard never has fewer serving replicas than before. A *move* adds a
+//! replica that does not serve, and later swaps it for its zone's old one. A *split* has every replica build
+//! both halves, and later swaps them for the whole. Nothing is remembered between reviews: a new leader picks
+//! up whatever the placement says is under way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hexad_model::{NodeId, Placement, ShardId};
+
+use super::draft::Draft;
+use crate::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
+
+/// The most shards that are being split at once, as a share of all: a split doubles its shard on disk.
+const SPLITTING_SHARE_MAX: f64 = 0.25;
+
+/// What the leader knows of one member.
+#[derive(Debug, Clone)]
+pub enum Observation {
+    Answered(NodeStatus),
+    /// It did not answer, but may only be restarting.
+    Silent,
+    Dead,
+}
+
+pub struct Review<'a> {
+    /// A member that is missing counts as silent.
+    pub observations: &'a BTreeMap<NodeId, Observation>,
+    pub founders: &'a BTreeSet<NodeId>,
+    pub shard_bytes_max: u64,
+    /// False while a hub is spreading or a load is open.
+    pub may_split: bool,
+}
+
+impl Review<'_> {
+    /// `None` if there is nothing to change now.
+    pub fn next(&self, placement: &Placement) -> Option<Placement> {
+        let mut draft = Draft::of(placement);
+        self.finish_moves(&mut draft);
+        self.finish_splits(&mut draft);
+        self.replace_a_voter(&mut draft);
+        for zone in draft.zones() {
+            self.restore_replicas(&mut draft, &zone);
+        }
+        for zone in draft.zones() {
+            self.balance(&mut draft, &zone);
+        }
+        self.split_large_shards(&mut draft);
+        remove_drained(&mut draft, placement);
+        Some(draft.finish()).filter(|next| next != placement)
+    }
+
+    fn is_dead(&self, node: NodeId) -> bool {
+        matches!(self.observations.get(&node), Some(Observation::Dead))
+    }
+
+    fn is_leaving(&self, draft: &Draft, node: NodeId) -> bool {
+        self.is_dead(node) || draft.draining.contains(&node)
+    }
+
+    fn status(&self, node: NodeId) -> Option<&NodeStatus> {
+        match self.observations.get(&node) {
+            Some(Observation::Answered(status)) => Some(status),
+            _ => None,
+        }
+    }
+
+    /// The node's replica of `shard`, if it is up to date and in good order.
+    fn sound_replica(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaStatus> {
+        self.status(node)?.replicas.iter().find(|replica| {
+            replica.shard == shard && replica.state == ReplicaState::Current && replica.problem.is_none()
+        })
+    }
+
+    /// The members of `zone` that can take on more work.
+    fn takers(&self, draft: &Draft, zone: &str) -> Vec<NodeId> {
+        let is_ready = |node| self.status(node).is_some_and(|status| status.state == NodeState::Ready);
+        let in_zone = draft.members.values().filter(|member| member.zone == zone).map(|member| member.id);
+        in_zone.filter(|&node| is_ready(node) && !draft.draining.contains(&node)).collect()
+    }
+
+    fn finish_moves(&self, draft: &mut Draft) {
+        for (shard, replicas) in draft.shards.clone() {
+            let mut next = replicas.clone();
+            for builder in replicas.iter().filter(|replica| !replica.serving).map(|replica| replica.node) {
+                if self.is_leaving(draft, builder) {
+                    next.retain(|replica| replica.node != builder);
+                } else if self.sound_replica(builder, shard).is_some() {
+                    let zone = draft.zone_of(builder);
+                    next.retain(|replica| replica.node == builder || draft.zone_of(replica.node) != zone);
+                    next.iter_mut().for_each(|replica| replica.serving |= replica.node == builder);
+                }
+            }
+            draft.shards.insert(shard, next);
+        }
+    }
+
+    fn finish_splits(&self, draft: &mut Draft) {
+        for shard in draft.splitting.clone() {
+            let replicas = draft.shards[&shard].clone();
+            let halves = shard.halves().expect("only a shard with halves is marked as splitting");
+            let has_halves = |node| halves.iter().all(|&half| self.sound_replica(node, half).is_some());
+            if replicas.iter().all(|replica| has_halves(replica.node)) {
+                draft.splitting.remove(&shard);
+                draft.shards.remove(&shard);
+                draft.shards.extend(halves.map(|half| (half, replicas.clone())));
+            } else if replicas.iter().any(|replica| self.is_dead(replica.node)) {
+                // Redundancy comes first, and a splitting shard does not move.
+                draft.splitting.remove(&shard);
+            }
+        }
+    }
+
+    /// Hands one leaving voter's vote to a node of the same zone, so that no zone gains a majority.
+    fn replace_a_voter(&self, draft: &mut Draft) {
+        let leaving =
+            draft.members.values().filter(|member| member.voter && self.is_leaving(draft, member.id));
+        let handover = leaving.into_iter().find_map(|voter| {
+            let heir = self.takers(draft, &voter.zone).into_iter().find(|node| !draft.members[node].voter)?;
+            Some([(voter.id, false), (heir, true)])
+        });
+        for (node, voter) in handover.into_iter().flatten() {
+            draft.members.entry(node).and_modify(|member| member.voter = voter);
+        }
+    }
+
+    /// Starts to build the replicas that `zone` lacks, or is about to. A node builds one at a time.
+    fn restore_replicas(&self, draft: &mut Draft, zone: &str) {
+        let holdings = draft.holdings();
+        let building: BTreeSet<NodeId> = draft
+            .shards
+            .values()
+            .flatten()
+            .filter(|replica| !replica.serving)
+            .map(|replica| replica.node)
+            .collect();
+        let mut idle = self.takers(draft, zone);
+        idle.retain(|node| !building.contains(node));
+        // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.
+        let lightest = self.takers(draft, zone).iter().map(|node| buckets(&holdings[node])).min();
+        idle.sort_by_key(|node| std::cmp::Reverse((buckets(&holdings[node]), *node)));
+
+        for (shard, replicas) in draft.shards.clone() {
+            let is_held = replicas
+                .iter()
+                .any(|replica| draft.zone_of(replica.node) == zone && !self.is_leaving(draft, replica.node));
+            let has_source = replicas
+                .iter()
+                .any(|replica| replica.serving && self.sound_replica(replica.node, shard).is_some());
+            if is_held || !has_source || draft.splitting.contains(&shard) {
+                continue;
+            }
+            let limit = lightest.unwrap_or_default() + buckets(&[shard]);
+            if let Some(node) = idle.pop_if(|node| buckets(&holdings[node]) < limit) {
+                draft.start_building(shard, node);
+            }
+        }
+    }
+
+    /// Moves shards from a zone's fullest nodes to its emptiest, if nothing else is going on in it.
+    fn balance(&self, draft: &mut Draft, zone: &str) {
+        let in_zone = |node: NodeId| draft.zone_of(node) == zone;
+        let is_busy = draft.shards.values().flatten().any(|replica| {
+            in_zone(replica.node) && (!replica.serving || self.is_leaving(draft, replica.node))
+        });
+        if is_busy {
+            return;
+        }
+        let holdings = draft.holdings();
+        let mut nodes = self.takers(draft, zone);
+        nodes.sort_by_key(|node| buckets(&holdings[node]));
+        for (&light, &heavy) in nodes.iter().zip(nodes.iter().rev()).take(nodes.len() / 2) {
+            let gap = buckets(&holdings[&heavy]) - buckets(&holdings[&light]);
+            let settled = || holdings[&heavy].iter().copied().filter(|&shard| draft.is_settled(shard));
+            // A move must narrow the gap by enough to be worth its copy.
+            let movable = settled()
+                .filter(|&shard| buckets(&[shard]) * 5 <= gap * 4)
+                .min_by_key(|&shard| (buckets(&[shard]) * 2).abs_diff(gap));
+            if let Some(shard) = movable {
+                draft.start_building(shard, light);
+            } else if holdings[&light].is_empty() && !self.founders.contains(&light) {
+                // A newcomer, and too few shards to go round. A founder may have been left idle on purpose.
+                let widest = settled().max_by_key(|&shard| buckets(&[shard]));
+                widest.into_iter().for_each(|shard| self.start_split(draft, shard));
+            }
+        }
+    }
+
+    fn split_large_shards(&self, draft: &mut Draft) {
+        for (shard, replicas) in draft.shards.clone() {
+            // The smallest replica is the one that has been compacted best.
+            let sizes = replicas.iter().filter_map(|replica| self.sound_replica(replica.node, shard));
+            if sizes.map(|replica| replica.disk_bytes).min().is_some_and(|bytes| bytes > self.shard_bytes_max)
+            {
+                self.start_split(draft, shard);
+            }
+        }
+    }
+
+    fn start_split(&self, draft: &mut Draft, shard: ShardId) {
+        let has_room = (draft.splitting.len() as f64) < draft.shards.len() as f64 * SPLITTING_SHARE_MAX;
+        let is_sound =
+            draft.shards[&shard].iter().all(|replica| self.sound_replica(replica.node, shard).is_some());
+        if self.may_split && has_room && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
+            draft.splitting.insert(shard);
+        }
+    }
+}
+
+/// A drained node leaves one review after it gave up the last thing, so it is told of that first.
+fn remove_drained(draft: &mut Draft, before: &Placement) {
+    let before = Draft::of(before);
+    let holdings = before.holdings();
+    for node in &before.draining {
+        if holdings[node].is_empty() && !before.members[node].voter {
+            draft.members.remove(node);
+            draft.draining.remove(node);
+        }
+    }
+}
+
+fn buckets(shards: &[ShardId]) -> usize {
+    shards.iter().map(|shard| usize::from(shard.end - shard.start)).sum()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,193 @@
+use hexad_model::Member;
+use proptest::prelude::*;
+
+use super::*;
+use crate::placement::initial::initial_placement;
+use crate::placement::initial::tests::members;
+
+/// A cluster whose living nodes build whatever they are assigned at once.
+struct Model {
+    placement: Placement,
+    founders: BTreeSet<NodeId>,
+    dead: BTreeSet<NodeId>,
+    bytes_per_bucket: u64,
+}
+
+const SHARD_BYTES_MAX: u64 = 1 << 20;
+
+impl Model {
+    fn new(zone_sizes: &[usize], shards: Option<usize>) -> Self {
+        let placement = initial_placement(&members(zone_sizes), shards).unwrap();
+        let founders = placement.members().iter().map(|member| member.id).collect();
+        Self { placement, founders, dead: BTreeSet::new(), bytes_per_bucket: 1 }
+    }
+
+    fn add(&mut self, id: NodeId, zone: &str) {
+        let mut draft = Draft::of(&self.placement);
+        let member = Member { id, zone: zone.into(), voter: false, ..self.placement.members()[0].clone() };
+        draft.members.insert(id, member);
+        self.placement = draft.finish();
+    }
+
+    fn observe(&self) -> BTreeMap<NodeId, Observation> {
+        let holdings = Draft::of(&self.placement).holdings();
+        let observe = |(id, mut shards): (NodeId, Vec<ShardId>)| {
+            if self.dead.contains(&id) {
+                return (id, Observation::Dead);
+            }
+            let splitting = self.placement.splitting.iter().filter(|shard| shards.contains(shard));
+            let halves: Vec<ShardId> = splitting.flat_map(|shard| shard.halves().unwrap()).collect();
+            shards.extend(halves);
+            let replicas = shards.into_iter().map(|shard| ReplicaStatus {
+                shard,
+                state: ReplicaState::Current,
+                applied: 0,
+                durable: 0,
+                disk_bytes: buckets(&[shard]) as u64 * self.bytes_per_bucket,
+                problem: None,
+            });
+            let status = NodeStatus {
+                id,
+                zone: String::new(),
+                voter: false,
+                leader: false,
+                state: NodeState::Ready,
+                commit: 0,
+                layout_version: 0,
+                log_problem: None,
+                replicas: replicas.collect(),
+            };
+            (id, Observation::Answered(status))
+        };
+        holdings.into_iter().map(observe).collect()
+    }
+
+    fn review(&self, observations: &BTreeMap<NodeId, Observation>) -> Option<Placement> {
+        Review { observations, founders: &self.founders, shard_bytes_max: SHARD_BYTES_MAX, may_split: true }
+            .next(&self.placement)
+    }
+
+    /// One review, checked for what must hold at every step. False if it changed nothing.
+    fn step(&mut self) -> bool {
+        let Some(next) = self.review(&self.observe()) else { return false };
+        for shard in next.shards() {
+            let before = &self.placement.shards()[self.placement.index_of(shard.id.start)];
+            let serving_zones = |placement: &Placement, shard: &hexad_model::Shard| -> Vec<String> {
+                let serving = shard.replicas.iter().filter(|replica| replica.serving);
+                serving.map(|replica| placement.member(replica.node).unwrap().zone.clone()).collect()
+            };
+            let zones = serving_zones(&next, shard);
+            assert_eq!(zones.len(), zones.iter().collect::<BTreeSet<_>>().len(), "one to a zone");
+            assert!(serving_zones(&self.placement, before).iter().all(|zone| zones.contains(zone)));
+            for replica in shard.replicas.iter().filter(|replica| replica.serving) {
+                assert!(before.replicas.iter().any(|old| old.node == replica.node), "built before it serves");
+            }
+        }
+        let voter_zones = |placement: &Placement| {
+            let voters = placement.members().iter().filter(|member| member.voter);
+            let mut zones: Vec<String> = voters.map(|member| member.zone.clone()).collect();
+            zones.sort();
+            zones
+        };
+        assert_eq!(voter_zones(&next), voter_zones(&self.placement));
+        self.placement = next;
+        true
+    }
+
+    fn settle(&mut self) {
+        assert!((0..500).any(|_| !self.step()), "the reviews never come to rest");
+    }
+
+    fn buckets_of(&self, node: NodeId) -> usize {
+        buckets(&Draft::of(&self.placement).holdings()[&node])
+    }
+}
+
+#[test]
+fn a_healthy_cluster_is_left_alone() {
+    for (sizes, shards) in
+        [(&[1][..], None), (&[3, 2, 2], None), (&[4, 4, 4], Some(1)), (&[3, 3, 3], Some(7))]
+    {
+        assert!(!Model::new(sizes, shards).step(), "{sizes:?}");
+    }
+}
+
+#[test]
+fn a_silent_node_is_waited_for() {
+    let model = Model::new(&[2, 2, 2], None);
+    let mut observations = model.observe();
+    observations.insert(0, Observation::Silent);
+    assert_eq!(model.review(&observations), None);
+}
+
+#[test]
+fn a_dead_voter_loses_its_replicas_and_its_vote_to_its_zone() {
+    let mut model = Model::new(&[3, 3, 3], Some(6));
+    model.dead.insert(0);
+    model.settle();
+    assert_eq!([0, 1, 2].map(|node| model.buckets_of(node)), [0, 2048, 2048]);
+    assert!(!model.placement.member(0).unwrap().voter);
+
+    model.dead.clear();
+    model.settle();
+    assert!(model.buckets_of(0) > 1300, "it takes its share again when it returns");
+}
+
+#[test]
+fn a_replica_that_is_behind_does_not_take_over() {
+    let mut model = Model::new(&[2, 2, 2], None);
+    model.placement.draining.insert(1);
+    assert!(model.step());
+    let mut observations = model.observe();
+    let Some(Observation::Answered(builder)) = observations.get_mut(&0) else { panic!() };
+    builder.replicas[1].state = ReplicaState::CatchingUp;
+    assert_eq!(model.review(&observations), None);
+}
+
+#[test]
+fn doubling_the_nodes_splits_and_spreads_every_shard() {
+    let mut model = Model::new(&[2, 2, 2], None);
+    (6..12).for_each(|id| model.add(id, &format!("z{}", id % 3)));
+    model.settle();
+    assert!((0..12).all(|node| model.buckets_of(node) == 1024), "{:?}", model.placement.shards());
+}
+
+#[test]
+fn a_new_zone_gets_a_whole_copy() {
+    let mut model = Model::new(&[2, 2], None);
+    model.add(9, "z2");
+    model.settle();
+    assert_eq!(model.buckets_of(9), 4096);
+}
+
+#[test]
+fn large_shards_split_until_they_fit() {
+    let mut model = Model::new(&[1, 1, 1], None);
+    model.bytes_per_bucket = SHARD_BYTES_MAX / 600;
+    model.settle();
+    assert_eq!(model.placement.shards().len(), 8);
+}
+
+proptest! {
+    #[test]
+    fn any_history_keeps_every_zone_whole_and_comes_to_rest(
+        events in prop::collection::vec((0..6u8, 0..12 as NodeId), 0..40),
+    ) {
+        let mut model = Model::new(&[3, 2, 2], None);
+        for (event, node) in events {
+            // The first node of each zone stays, so that there is somewhere to go.
+            let may_leave = model.placement.member(node).is_some() && ![0, 3, 5].contains(&node);
+            match event {
+                0 if model.placement.member(node).is_none() => model.add(node, &format!("z{}", node % 3)),
+                1 if may_leave => drop(model.placement.draining.insert(node)),
+                2 if may_leave => drop(model.dead.insert(node)),
+                3 => drop(model.dead.remove(&node)),
+                _ => drop(model.step()),
+            }
+        }
+        model.dead.clear();
+        model.settle();
+        prop_assert!(model.placement.draining.is_empty() && model.placement.splitting.is_empty());
+        prop_assert!(model.placement.shards().iter().all(|shard| shard.replicas.len() == 3));
+    }
+}

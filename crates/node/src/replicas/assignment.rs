@@ -1,0 +1,116 @@
+//! Holding what the placement assigns to this node, and letting go of the rest.
+//!
+//! Letting go is the dangerous half. A replica's files are deleted only when no query can still be reading
+//! it, a quorum has confirmed that it is no longer assigned, and its successors in two zones have *synced*
+//! everything that it was responsible for. The last matters because the log may have been trimmed on this
+//! replica's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Commit, Layout, NodeId, Placement, Shard, ShardId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::folders::{self, Folder};
+use super::{Role, Shared};
+use crate::node::confirmed_layout;
+use crate::status::AskStatus;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) async fn follow_placement(shared: Arc<Shared>) {
+    // What the log knows at first may be the founding placement, or one from an old disk.
+    confirmed_layout(&shared.log).await;
+    let mut layouts = shared.log.watch_layout();
+    loop {
+        let layout = layouts.borrow_and_update().clone();
+        assign(&shared, &layout);
+        let retired = retired(&shared);
+        tokio::select! {
+            biased;
+            changed = layouts.changed() => if changed.is_err() { return },
+            () = sleep(shared.settings.review_interval), if !retired.is_empty() => {}
+        }
+        for (shard, at, since) in retired {
+            let is_due = since.elapsed() >= shared.settings.query_time_max;
+            if is_due && timeout(CALL_TIMEOUT, is_superseded(&shared, shard, at)).await == Ok(true) {
+                delete(&shared, shard).await;
+            }
+        }
+    }
+}
+
+fn roles(placement: &Placement, node: NodeId) -> BTreeMap<ShardId, Role> {
+    let mut roles = BTreeMap::new();
+    for shard in placement.shards_of(node) {
+        roles.insert(shard.id, Role::Assigned);
+        let halves = shard.id.halves().filter(|_| placement.splitting.contains(&shard.id));
+        roles.extend(halves.into_iter().flatten().map(|half| (half, Role::HalfOf(shard.id))));
+    }
+    roles
+}
+
+fn assign(shared: &Arc<Shared>, layout: &Layout) {
+    let mut wanted = roles(&layout.placement, shared.env.node);
+    for (shard, held) in shared.held.read().iter() {
+        let role = match (wanted.remove(shard), held.replica.role()) {
+            (Some(role), _) | (None, role @ Role::Retired { .. }) => role,
+            (None, _) => Role::Retired { at: layout.version, since: Instant::now() },
+        };
+        if held.replica.role() != role {
+            held.replica.role.send_replace(role);
+            // The log wants to hear what is durable from a replica that has just begun to count.
+            held.replica.flush_wanted.notify_one();
+        }
+    }
+    for (shard, role) in wanted {
+        shared.hold(shard, role, None);
+    }
+}
+
+fn retired(shared: &Shared) -> Vec<(ShardId, Commit, Instant)> {
+    let held = shared.held.read();
+    let retired = held.iter().filter_map(|(&shard, held)| match held.replica.role() {
+        Role::Retired { at, since } => Some((shard, at, since)),
+        _ => None,
+    });
+    retired.collect()
+}
+
+/// Whether others are now responsible for all of `shard`, and have synced it up to `retired_at`.
+async fn is_superseded(shared: &Shared, shard: ShardId, retired_at: Commit) -> bool {
+    let (_, layout) = confirmed_layout(&shared.log).await;
+    let placement = &layout.placement;
+    if roles(placement, shared.env.node).contains_key(&shard) {
+        return false;
+    }
+    let successors = &placement.shards()[placement.index_of(shard.start)..=placement.index_of(shard.end - 1)];
+    let checks = successors.iter().map(|successor| is_safe(shared, placement, successor, retired_at));
+    !join_all(checks).await.contains(&false)
+}
+
+async fn is_safe(shared: &Shared, placement: &Placement, shard: &Shard, through: Commit) -> bool {
+    let serving: Vec<NodeId> =
+        shard.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node).collect();
+    let zone_if_synced = async |node| {
+        let status = timeout(CALL_TIMEOUT / 2, shared.env.net.call(node, AskStatus)).await.ok()?.ok()?;
+        let replica = status.replicas.iter().find(|replica| replica.shard == shard.id)?;
+        Some(&placement.member(node)?.zone).filter(|_| replica.durable >= through)
+    };
+    let zones: BTreeSet<&String> =
+        join_all(serving.iter().copied().map(zone_if_synced)).await.into_iter().flatten().collect();
+    zones.len() >= serving.len().min(2)
+}
+
+async fn delete(shared: &Shared, shard: ShardId) {
+    shared.held.write().remove(&shard);
+    let first_kept = Folder { shard, generation: shared.next_generation.load(Relaxed) };
+    let disk = shared.env.disk.clone();
+    match shared.env.tasks.blocking(move || folders::remove_before(&disk, first_kept)).await {
+        Ok(()) => tracing::info!(%shard, "deleted a replica that has moved on"),
+        Err(error) => tracing::warn!(%shard, %error, "cannot delete a replica that has moved on"),
+    }
+}

@@ -1,0 +1,148 @@
+//! Building a replica from a peer's checkpoint.
+//!
+//! A large copy takes minutes, and by then the log may have been trimmed past the checkpoint. So the copy goes
+//! in rounds: each borrows a newer checkpoint and fetches only the files that are new, until a round is short.
+//! Every file is checked before it counts, so that damage on one replica does not spread to the next.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_runtime::Message;
+use hexad_store::{MANIFEST_FILE, ShardStore, verify_file};
+use tokio::time::{Instant, timeout};
+
+use super::Shared;
+use super::folders::Folder;
+use super::lend::{Borrow, GiveBack, Lent, ReadChunk};
+
+const ROUNDS_MAX: usize = 8;
+const SHORT_ROUND: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Syncing as it goes keeps the commit log's own syncs from queueing behind gigabytes.
+const UNSYNCED_BYTES_MAX: u64 = 16 << 20;
+
+/// Fills `folder`, under its unfinished name, from the first peer that can lend `at_least`.
+pub(super) async fn copy(shared: &Shared, folder: Folder, at_least: Commit) -> Result<()> {
+    let _turn = shared.builds.acquire().await;
+    let mut failures = Vec::new();
+    for lender in lenders(shared, folder.shard) {
+        let started = Instant::now();
+        match copy_from(shared, lender, folder, at_least).await {
+            Ok(commit) => {
+                tracing::info!(shard = %folder.shard, lender, commit, took = ?started.elapsed(), "copied a replica");
+                return Ok(());
+            }
+            Err(error) => failures.push(format!("node {lender}: {error}")),
+        }
+    }
+    Err(Error::Unavailable(format!("no peer can lend shard {}: {}", folder.shard, failures.join("; "))))
+}
+
+/// The serving replicas, best first. Last comes one other member, at random: if they are all behind or gone,
+/// a node that has lately given the shard up may still have it.
+fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
+    let placement = shared.log.layout().placement.clone();
+    let serving =
+        placement.shard(shard).map(|shard| shared.health.preferred_replicas(&placement, shard, &shared.zone));
+    let mut lenders = serving.unwrap_or_default();
+    let other = shared.env.random.choose(placement.members()).map(|member| member.id);
+    lenders.extend(other.filter(|other| !lenders.contains(other)));
+    lenders.retain(|&node| node != shared.env.node);
+    lenders
+}
+
+async fn copy_from(shared: &Shared, lender: NodeId, folder: Folder, at_least: Commit) -> Result<Commit> {
+    let (shard, mut origin, mut commit) = (folder.shard, None, 0);
+    for _ in 0..ROUNDS_MAX {
+        let started = Instant::now();
+        let lent = call(shared, lender, Borrow { shard, at_least }).await?;
+        let is_same_store = origin.replace(lent.origin) == Some(lent.origin);
+        let fetched = fetch_checkpoint(shared, lender, folder, &lent, is_same_store).await;
+        shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
+        fetched?;
+        commit = lent.commit;
+        if started.elapsed() < SHORT_ROUND {
+            break;
+        }
+    }
+    // Opening checks the manifest, and that each file is the one that it lists.
+    let (env, cache) = (shared.env.clone(), shared.cache.clone());
+    let open = move || ShardStore::open(&env, &folder.unfinished_path(), shard, &cache).map(|_| commit);
+    shared.env.tasks.blocking(open).await
+}
+
+async fn fetch_checkpoint(
+    shared: &Shared,
+    lender: NodeId,
+    folder: Folder,
+    lent: &Lent,
+    may_reuse: bool,
+) -> Result<()> {
+    let reusable =
+        lent.files.iter().map(|(name, _)| name.clone()).filter(|name| may_reuse && name != MANIFEST_FILE);
+    let (reusable, disk): (BTreeSet<String>, _) = (reusable.collect(), shared.env.disk.clone());
+    let prepare = move || {
+        let path = folder.unfinished_path();
+        disk.create_dir(&path)?;
+        let (kept, stale): (Vec<_>, Vec<_>) =
+            disk.list(&path)?.into_iter().partition(|name| reusable.contains(name));
+        stale.iter().try_for_each(|name| disk.remove(format!("{path}/{name}")))?;
+        Ok::<_, Error>((kept, disk.free_bytes()?))
+    };
+    let (kept, free_bytes) = shared.env.tasks.blocking(prepare).await?;
+
+    let missing: Vec<_> = lent.files.iter().filter(|(name, _)| !kept.contains(name)).collect();
+    let bytes: u64 = missing.iter().map(|(_, len)| len).sum();
+    // Filling the disk would stop the replicas that are already here.
+    if bytes + bytes / 4 > free_bytes {
+        return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
+    }
+    for (name, len) in missing {
+        fetch_file(shared, lender, folder, lent.loan, name, *len).await?;
+    }
+    Ok(())
+}
+
+async fn fetch_file(
+    shared: &Shared,
+    lender: NodeId,
+    folder: Folder,
+    loan: u64,
+    name: &str,
+    len: u64,
+) -> Result<()> {
+    let (tasks, path) = (&shared.env.tasks, format!("{}/{name}", folder.unfinished_path()));
+    if name.contains('/') {
+        return Err(Error::Corrupt(format!("a checkpoint lists {name}, which is outside its folder")));
+    }
+    let (disk, created) = (shared.env.disk.clone(), path.clone());
+    let file = Arc::new(tasks.blocking(move || disk.create(created)).await?);
+    let (mut offset, mut synced) = (0, 0);
+    while offset < len {
+        let chunk =
+            call(shared, lender, ReadChunk { shard: folder.shard, loan, name: name.into(), offset }).await?;
+        if chunk.is_empty() {
+            return Err(Error::Corrupt(format!("{name} ends at byte {offset} of {len}")));
+        }
+        offset += chunk.len() as u64;
+        let (file, must_sync) = (file.clone(), offset >= len.min(synced + UNSYNCED_BYTES_MAX));
+        tasks
+            .blocking(move || file.append(&chunk).and_then(|()| if must_sync { file.sync() } else { Ok(()) }))
+            .await?;
+        if must_sync {
+            synced = offset;
+        }
+    }
+    if name == MANIFEST_FILE {
+        return Ok(());
+    }
+    let disk = shared.env.disk.clone();
+    tasks.blocking(move || verify_file(&disk, path)).await
+}
+
+async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {
+    let silent = || Error::Unreachable { node: lender, reason: "it does not answer".into() };
+    timeout(CALL_TIMEOUT, shared.env.net.call(lender, message)).await.unwrap_or_else(|_| Err(silent()))
+}

@@ -1,0 +1,105 @@
+//! Applying a shard's feed to its store.
+
+use std::sync::Arc;
+
+use hexad_log::{ShardEvent, Tick, Trimmed};
+use hexad_model::{Commit, Error};
+use hexad_runtime::{Env, Pool};
+use hexad_store::ShardStore;
+use tokio::time::sleep;
+
+use super::upkeep::DISK_RETRY_GAP;
+use super::{Replica, Role, Shared};
+
+/// A tick with no more entries than this is applied without a change of thread.
+const INLINE_ENTRIES_MAX: usize = 256;
+
+/// A failure names its commit.
+type Applied = Result<(), (Commit, Error)>;
+
+/// Ends only if the feed cannot be applied, with the least commit that a copy must hold to get past that.
+pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
+    let shard = replica.shard;
+    let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
+    loop {
+        replica.role_becomes(|role| !is_done(role)).await;
+        let mut feed = shared.log.follow(shard, store.applied());
+        while !is_done(replica.role()) {
+            let tick = match feed.next().await {
+                Ok(tick) => tick,
+                Err(Trimmed) => return store.applied() + 1,
+            };
+            let is_current = tick.is_current;
+            if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {
+                tracing::warn!(%shard, commit, %error, "cannot apply a commit");
+                return commit;
+            }
+            replica.note_progress(is_current);
+            if store.needs_flush() {
+                replica.flush_wanted.notify_one();
+            }
+        }
+        replica.note_stranded();
+        replica.flush_wanted.notify_one();
+    }
+}
+
+/// With a full disk and no memory left for deltas, a replica falls behind rather than outgrow its budget.
+async fn apply_patiently(
+    shared: &Shared,
+    replica: &Replica,
+    store: &Arc<ShardStore>,
+    tick: Arc<Tick>,
+) -> Applied {
+    let memory = &shared.env.memory;
+    // A store that finds no memory flushes, which must not happen on this thread.
+    let has_room = || memory.used(Pool::Delta) < memory.limit(Pool::Delta) / 4 * 3;
+    loop {
+        let applied = if tick.events.is_empty() || is_small(&tick) && has_room() {
+            apply(&shared.env, store, &tick)
+        } else {
+            let (env, store, tick) = (shared.env.clone(), store.clone(), tick.clone());
+            shared.env.tasks.blocking(move || apply(&env, &store, &tick)).await
+        };
+        let is_adoption = |at| {
+            tick.events
+                .iter()
+                .any(|(commit, event)| *commit == at && !matches!(event, ShardEvent::Changes(_)))
+        };
+        match applied {
+            Err((commit, error @ Error::Disk(_))) if !is_adoption(commit) => replica.note_disk(Some(&error)),
+            applied => return applied,
+        }
+        replica.note_progress(false);
+        replica.flush_wanted.notify_one();
+        sleep(DISK_RETRY_GAP).await;
+    }
+}
+
+fn is_small(tick: &Tick) -> bool {
+    let entries = tick.events.iter().map(|(_, event)| match event {
+        ShardEvent::Changes(changes) if changes.clears.is_empty() => {
+            Some(changes.term_ids.len() + changes.deletes.len() + changes.inserts.len())
+        }
+        _ => None,
+    });
+    entries.sum::<Option<usize>>().is_some_and(|entries| entries <= INLINE_ENTRIES_MAX)
+}
+
+fn apply(env: &Env, store: &ShardStore, tick: &Tick) -> Applied {
+    for (commit, event) in tick.events.iter().filter(|(commit, _)| *commit > store.applied()) {
+        let applied = match event {
+            ShardEvent::Changes(changes) => store.apply(*commit, changes),
+            ShardEvent::Adopt { load, files } => {
+                let folder = format!("loads/{load}/{}", store.shard());
+                let files: Vec<String> = files.iter().map(|name| format!("{folder}/{name}")).collect();
+                store
+                    .adopt(*commit, &files)
+                    .and_then(|()| files.iter().try_for_each(|file| env.disk.remove(file)))
+            }
+        };
+        applied.map_err(|error| (*commit, error))?;
+    }
+    store.advance(tick.through);
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! Lending a checkpoint to a peer that is building a replica.
+//!
+//! A loan pins the checkpoint's files, so that compaction cannot take them away in mid-copy. Pinned files hold
+//! disk space, so a loan lapses soon after its borrower stops reading.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use hexad_runtime::{Lane, Message, Pool};
+use hexad_store::Checkpoint;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::pace::Pace;
+use super::{Shared, upkeep};
+
+const CHUNK_BYTES: usize = 512 << 10;
+const LOANS_MAX: usize = 8;
+const LOAN_IDLE_MAX: Duration = Duration::from_secs(20);
+
+/// Asks for a fresh checkpoint, in place of any that the caller has of this shard.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Borrow {
+    pub shard: ShardId,
+    pub at_least: Commit,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Lent {
+    pub loan: u64,
+    /// Two checkpoints with the same origin are of one open store, whose files never change.
+    pub origin: u64,
+    pub commit: Commit,
+    /// Names and lengths, with the manifest last.
+    pub files: Vec<(String, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadChunk {
+    pub shard: ShardId,
+    pub loan: u64,
+    pub name: String,
+    pub offset: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct GiveBack {
+    pub shard: ShardId,
+    pub loan: u64,
+}
+
+impl Message for Borrow {
+    const NAME: &'static str = "node.borrow";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Lent;
+}
+
+impl Message for ReadChunk {
+    const NAME: &'static str = "node.read_chunk";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Bytes;
+}
+
+impl Message for GiveBack {
+    const NAME: &'static str = "node.give_back";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = ();
+}
+
+struct Lender {
+    shared: Arc<Shared>,
+    pace: Pace,
+    loans: Mutex<BTreeMap<(NodeId, ShardId), Loan>>,
+}
+
+struct Loan {
+    id: u64,
+    checkpoint: Arc<Checkpoint>,
+    last_read: Instant,
+}
+
+pub(super) fn serve(shared: &Arc<Shared>) {
+    let pace = Pace::new(shared.settings.copy_bytes_per_second);
+    let lender = Arc::new(Lender { shared: shared.clone(), pace, loans: Mutex::default() });
+    let this = lender.clone();
+    shared.env.net.handle(move |from, request| this.clone().lend(from, request));
+    let this = lender.clone();
+    shared.env.net.handle(move |from, request| this.clone().read(from, request));
+    shared.env.net.handle(move |from, GiveBack { shard, loan }| {
+        lender.end_if((from, shard), loan, |_| true);
+        std::future::ready(Ok(()))
+    });
+}
+
+impl Lender {
+    async fn lend(self: Arc<Self>, borrower: NodeId, Borrow { shard, at_least }: Borrow) -> Result<Lent> {
+        let (shared, key) = (&self.shared, (borrower, shard));
+        let store = shared.store_at(shard, at_least).await?;
+        let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
+        let origin =
+            replica.origin_of(&store).ok_or_else(|| shared.cannot_serve(shard, "it has just changed"))?;
+        // The newer the checkpoint, the surer it is that the log still goes on from there.
+        upkeep::flush(shared, &replica, &store).await;
+        let checkpoint = Arc::new(shared.env.tasks.blocking(move || store.checkpoint()).await);
+        if checkpoint.commit() < at_least {
+            return Err(shared.cannot_serve(shard, "it cannot flush"));
+        }
+
+        let id = shared.env.random.u64();
+        let lent = Lent { loan: id, origin, commit: checkpoint.commit(), files: checkpoint.files() };
+        let mut loans = self.loans.lock();
+        if loans.len() >= LOANS_MAX && !loans.contains_key(&key) {
+            return Err(Error::Overloaded(format!("node {} is lending all that it can", shared.env.node)));
+        }
+        loans.insert(key, Loan { id, checkpoint, last_read: Instant::now() });
+        shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
+        Ok(lent)
+    }
+
+    async fn read(self: Arc<Self>, borrower: NodeId, request: ReadChunk) -> Result<Bytes> {
+        let (ReadChunk { shard, loan: id, name, offset }, env) = (request, &self.shared.env);
+        let checkpoint = match self.loans.lock().get_mut(&(borrower, shard)) {
+            Some(loan) if loan.id == id => {
+                loan.last_read = Instant::now();
+                loan.checkpoint.clone()
+            }
+            _ => return Err(self.shared.cannot_serve(shard, "the loan has lapsed")),
+        };
+        // Once as read, and once as sent.
+        let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
+        let chunk = env.tasks.blocking(move || checkpoint.read_at(&name, offset, CHUNK_BYTES)).await?;
+        self.pace.spend(chunk.len() as u64).await;
+        Ok(chunk.into())
+    }
+
+    async fn end_when_idle(self: Arc<Self>, key: (NodeId, ShardId), id: u64) {
+        loop {
+            sleep(LOAN_IDLE_MAX).await;
+            if self.end_if(key, id, |loan| loan.last_read.elapsed() >= LOAN_IDLE_MAX) {
+                return;
+            }
+        }
+    }
+
+    /// Says whether the loan is over, for whatever reason.
+    fn end_if(&self, key: (NodeId, ShardId), id: u64, should_end: impl Fn(&Loan) -> bool) -> bool {
+        let mut loans = self.loans.lock();
+        match loans.get(&key).filter(|loan| loan.id == id) {
+            Some(loan) => should_end(loan) && loans.remove(&key).is_some(),
+            None => true,
+        }
+    }
+}

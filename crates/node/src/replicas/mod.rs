@@ -1,0 +1,185 @@
+//! The shard replicas that this node holds.
+//!
+//! A replica is a materialised view of the commit log: it follows its shard's feed (`follow`), and flushes,
+//! compacts and scrubs in the background (`upkeep`). It answers a read only once it has applied the commit
+//! that is asked for, so however old its disk is, it can be slow but never wrong.
+//!
+//! There is one remedy for everything that the feed cannot mend. A replica that is new, too far behind,
+//! corrupt, or without the files of a bulk load gets a whole checkpoint from a peer (`copy`), and follows the
+//! feed from there. The halves of a split get theirs from the whole, on the same disk (`split`).
+//!
+//! `assignment` starts and retires replicas as the placement changes.
+
+mod assignment;
+mod copy;
+mod folders;
+mod follow;
+mod lend;
+mod life;
+mod pace;
+mod replica;
+mod split;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use hexad_log::Log;
+use hexad_model::{Commit, Error, Id, Result, ShardId};
+use hexad_runtime::{Env, Task};
+use hexad_store::{Cache, ShardStore, Snapshot};
+use parking_lot::RwLock;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+pub(crate) use self::folders::FOLDER;
+use self::replica::{Replica, Role};
+use crate::{Health, ReplicaState, ReplicaStatus, Settings};
+
+/// How long a read waits for its commit on a replica that is current, and on one that is catching up.
+const CURRENT_WAIT_MAX: Duration = Duration::from_secs(2);
+const CATCHING_UP_WAIT_MAX: Duration = Duration::from_millis(100);
+/// What a writer is asked to wait while a replica is behind with its flushes or compactions.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(100);
+/// How many of a node's replicas may take a step of compaction at once, and how many may be built.
+const COMPACTIONS_MAX: usize = 2;
+const BUILDS_MAX: usize = 2;
+
+#[derive(Clone)]
+pub struct Replicas(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    log: Log,
+    health: Health,
+    settings: Settings,
+    zone: String,
+    cache: Cache,
+    held: RwLock<BTreeMap<ShardId, Held>>,
+    next_generation: AtomicU64,
+    compactions: Semaphore,
+    builds: Semaphore,
+    scrub_pace: pace::Pace,
+}
+
+struct Held {
+    replica: Arc<Replica>,
+    _life: Task<()>,
+}
+
+impl Replicas {
+    /// Opens what is on disk, and from then on holds whatever the placement assigns to this node.
+    pub(crate) async fn start(
+        env: &Env,
+        zone: &str,
+        settings: &Settings,
+        log: &Log,
+        health: &Health,
+    ) -> Result<Self> {
+        let disk = env.disk.clone();
+        let found = env.tasks.blocking(move || folders::recover(&disk)).await?;
+        let generation = found.iter().map(|folder| folder.generation + 1).max().unwrap_or_default();
+        let shared = Arc::new(Shared {
+            env: env.clone(),
+            log: log.clone(),
+            health: health.clone(),
+            settings: settings.clone(),
+            zone: zone.to_owned(),
+            cache: Cache::new(&env.memory),
+            held: RwLock::default(),
+            next_generation: AtomicU64::new(generation),
+            compactions: Semaphore::new(COMPACTIONS_MAX),
+            builds: Semaphore::new(BUILDS_MAX),
+            scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
+        });
+        for folder in found {
+            shared.hold(folder.shard, Role::Unconfirmed, Some(folder));
+        }
+        lend::serve(&shared);
+        env.tasks.spawn(assignment::follow_placement(shared.clone())).detach();
+        Ok(Self(shared))
+    }
+
+    /// The shard as it was at `at`. It fails with [`Error::Unreachable`] if this node cannot soon serve that.
+    pub async fn snapshot(&self, shard: ShardId, at: Commit) -> Result<Snapshot> {
+        let store = self.0.store_at(shard, at).await?;
+        store.snapshot(at).map_err(|error| self.0.cannot_serve(shard, error))
+    }
+
+    /// The newest snapshot of the shard that this node has, which is no older than `at_least`.
+    pub async fn latest_snapshot(&self, shard: ShardId, at_least: Commit) -> Result<Snapshot> {
+        let store = self.0.store_at(shard, at_least).await?;
+        store.snapshot(store.applied()).map_err(|error| self.0.cannot_serve(shard, error))
+    }
+
+    pub fn applied(&self, shard: ShardId) -> Option<Commit> {
+        Some(self.0.replica(shard)?.store()?.applied())
+    }
+
+    /// The objects with at least `entries_min(the shard's number of quads)` entries in the shard.
+    pub(crate) async fn heavy_objects(
+        &self,
+        shard: ShardId,
+        entries_min: impl FnOnce(u64) -> u64,
+    ) -> Result<Vec<Id>> {
+        let store = self.0.store_at(shard, 0).await?;
+        let heavy = store.heavy_objects(entries_min(store.stats().entries));
+        Ok(heavy.into_iter().map(|(object, _)| object).collect())
+    }
+
+    /// Takes a replica out of service and has it rebuilt, if `error` says that it is corrupt.
+    pub fn report_corrupt(&self, shard: ShardId, error: &Error) {
+        if let (Error::Corrupt(_), Some(replica)) = (error, self.0.replica(shard)) {
+            replica.condemn(error);
+        }
+    }
+
+    /// How long a writer should wait for this shard's sake. An error if it cannot take writes at all.
+    pub(crate) fn writers_pause(&self, shard: ShardId) -> Result<Duration> {
+        let Some(replica) = self.0.replica(shard) else { return Ok(Duration::ZERO) };
+        if let Some(problem) = replica.problem() {
+            return Err(self.0.cannot_serve(shard, problem));
+        }
+        let is_backlogged = replica.store().is_some_and(|store| store.is_backlogged());
+        Ok(if is_backlogged { BACKLOG_PAUSE } else { Duration::ZERO })
+    }
+
+    /// Every replica on this node, including halves of splits and those that it has given up but still keeps.
+    pub(crate) fn statuses(&self) -> Vec<ReplicaStatus> {
+        self.0.held.read().values().map(|held| held.replica.status()).collect()
+    }
+}
+
+impl Shared {
+    async fn store_at(&self, shard: ShardId, at: Commit) -> Result<Arc<ShardStore>> {
+        let cannot = |reason: &str| self.cannot_serve(shard, reason);
+        let replica = self.replica(shard).ok_or_else(|| cannot("it is not here"))?;
+        if let Some(store) = replica.store().filter(|store| store.applied() >= at) {
+            return Ok(store);
+        }
+        self.log.expect(at);
+        let patience =
+            if replica.state() == ReplicaState::Current { CURRENT_WAIT_MAX } else { CATCHING_UP_WAIT_MAX };
+        match timeout(patience, replica.reached(at)).await {
+            Ok(Some(store)) => Ok(store),
+            Ok(None) => Err(cannot(&replica.problem().unwrap_or("it is being copied".into()))),
+            Err(_) => Err(cannot(&format!("it has not yet applied commit {at}"))),
+        }
+    }
+
+    fn replica(&self, shard: ShardId) -> Option<Arc<Replica>> {
+        self.held.read().get(&shard).map(|held| held.replica.clone())
+    }
+
+    fn hold(self: &Arc<Self>, shard: ShardId, role: Role, folder: Option<folders::Folder>) {
+        let replica = Arc::new(Replica::new(shard, role));
+        let life = self.env.tasks.spawn(life::live(self.clone(), replica.clone(), folder));
+        self.held.write().insert(shard, Held { replica, _life: life });
+    }
+
+    fn cannot_serve(&self, shard: ShardId, reason: impl std::fmt::Display) -> Error {
+        Error::Unreachable { node: self.env.node, reason: format!("cannot serve shard {shard}: {reason}") }
+    }
+}

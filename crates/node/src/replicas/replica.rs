@@ -1,0 +1,166 @@
+//! What the tasks of one replica share with each other, and with readers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Error, ShardId};
+use hexad_store::ShardStore;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use crate::{ReplicaState, ReplicaStatus};
+
+/// A replica that has been behind its feed for longer than this is no longer current.
+const LAG_MAX: Duration = Duration::from_secs(1);
+
+/// Why this node holds a replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It was on disk, and the log has not yet said whether it should be.
+    Unconfirmed,
+    /// The placement names this node for it, to serve it or to build it.
+    Assigned,
+    /// It is one half of this splitting shard.
+    HalfOf(ShardId),
+    /// The placement at this commit no longer does. It is kept for the queries that began before.
+    Retired { at: Commit, since: Instant },
+}
+
+#[derive(Clone, Default)]
+struct View {
+    /// `None` while there is nothing fit to read.
+    store: Option<Arc<ShardStore>>,
+    /// Tells this store from any other that was ever open, on any node.
+    origin: u64,
+    progress: Progress,
+    problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Progress {
+    #[default]
+    NeverCurrent,
+    Current,
+    BehindSince(Instant),
+}
+
+pub(super) struct Replica {
+    pub shard: ShardId,
+    pub role: watch::Sender<Role>,
+    /// Also sent whenever the store has applied more.
+    view: watch::Sender<View>,
+    pub flush_wanted: Notify,
+    pub compaction_wanted: Notify,
+}
+
+impl Replica {
+    pub fn new(shard: ShardId, role: Role) -> Self {
+        Self {
+            shard,
+            role: watch::Sender::new(role),
+            view: watch::Sender::default(),
+            flush_wanted: Notify::new(),
+            compaction_wanted: Notify::new(),
+        }
+    }
+
+    pub fn role(&self) -> Role {
+        *self.role.borrow()
+    }
+
+    pub async fn role_becomes(&self, is_wanted: impl Fn(Role) -> bool) -> Role {
+        *self.role.subscribe().wait_for(|&role| is_wanted(role)).await.expect("`self` holds the sender")
+    }
+
+    pub fn store(&self) -> Option<Arc<ShardStore>> {
+        self.view.borrow().store.clone()
+    }
+
+    /// The origin of `store`, if that is still the one in service.
+    pub fn origin_of(&self, store: &Arc<ShardStore>) -> Option<u64> {
+        let view = self.view.borrow();
+        view.store.as_ref().is_some_and(|served| Arc::ptr_eq(served, store)).then_some(view.origin)
+    }
+
+    /// Puts `store` into service, in place of any earlier one.
+    pub fn publish(&self, store: Arc<ShardStore>, origin: u64) {
+        self.view.send_replace(View { store: Some(store), origin, ..View::default() });
+    }
+
+    /// Takes the store out of service at once.
+    pub fn condemn(&self, error: &Error) {
+        let before = self.view.send_replace(View { problem: Some(error.to_string()), ..View::default() });
+        if before.store.is_some() || before.problem.is_none() {
+            tracing::error!(shard = %self.shard, %error, "this replica serves nothing until it has been rebuilt");
+        }
+    }
+
+    pub async fn condemned(&self) {
+        let _ = self.view.subscribe().wait_for(|view| view.store.is_none()).await;
+    }
+
+    /// The store, once it has applied `commit`; `None` as soon as there is no store.
+    pub async fn reached(&self, commit: Commit) -> Option<Arc<ShardStore>> {
+        let mut views = self.view.subscribe();
+        let view = views.wait_for(|view| view.store.as_ref().is_none_or(|store| store.applied() >= commit));
+        view.await.ok()?.store.clone()
+    }
+
+    /// Wakes the readers, and notes whether the feed had anything newer.
+    pub fn note_progress(&self, is_current: bool) {
+        self.view.send_modify(|view| match (is_current, view.progress) {
+            (true, _) => view.progress = Progress::Current,
+            (false, Progress::Current) => view.progress = Progress::BehindSince(Instant::now()),
+            (false, _) => {}
+        });
+    }
+
+    pub fn note_stranded(&self) {
+        self.view.send_modify(|view| view.progress = Progress::NeverCurrent);
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.view.borrow().problem.clone()
+    }
+
+    /// Records that a write to the disk failed, or that it works again. Reads go on either way.
+    pub fn note_disk(&self, error: Option<&Error>) {
+        self.view.send_if_modified(|view| {
+            match (&view.store, &view.problem, error) {
+                (None, ..) => return false,
+                (_, None, Some(error)) => tracing::error!(shard = %self.shard, %error, "refusing writes"),
+                (_, Some(_), None) => tracing::info!(shard = %self.shard, "taking writes again"),
+                _ => {}
+            }
+            view.problem = error.map(Error::to_string);
+            false
+        });
+    }
+
+    pub fn state(&self) -> ReplicaState {
+        let view = self.view.borrow();
+        match view.progress {
+            _ if view.store.is_none() => ReplicaState::Copying,
+            Progress::Current => ReplicaState::Current,
+            Progress::BehindSince(since) if since.elapsed() < LAG_MAX => ReplicaState::Current,
+            _ => ReplicaState::CatchingUp,
+        }
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let store = self.store();
+        let of_store = |read: fn(&ShardStore) -> u64| store.as_deref().map_or(0, read);
+        ReplicaStatus {
+            shard: self.shard,
+            state: if matches!(self.role(), Role::Retired { .. }) {
+                ReplicaState::Retired
+            } else {
+                self.state()
+            },
+            applied: of_store(ShardStore::applied),
+            durable: of_store(ShardStore::durable),
+            disk_bytes: of_store(ShardStore::disk_bytes),
+            problem: self.problem(),
+        }
+    }
+}

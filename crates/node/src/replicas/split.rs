@@ -1,0 +1,34 @@
+//! Building one half of a splitting shard from the whole, on the same disk. The whole goes on serving.
+
+use hexad_model::{Error, HubState, Quad, Result, ShardId, Side};
+
+use super::Shared;
+use super::folders::Folder;
+use crate::node::confirmed_layout;
+
+/// Fills `folder`, under its unfinished name, with what the half holds at a recent commit.
+pub(super) async fn derive(shared: &Shared, whole: ShardId, folder: Folder) -> Result<()> {
+    let _turn = shared.builds.acquire().await;
+    let (point, layout) = confirmed_layout(&shared.log).await;
+    let (at, half) = (point.commit, folder.shard);
+    // While a hub spreads, nothing says which of the halves has an entry whose two ends are both in the whole.
+    let is_spreading =
+        layout.hubs.iter().any(|(object, _)| layout.hubs.state(object, at) == HubState::Spreading);
+    if is_spreading || !layout.placement.splitting.contains(&whole) {
+        return Err(Error::Unavailable(format!("shard {whole} is not splitting at commit {at}")));
+    }
+    let replica = shared.replica(whole).ok_or_else(|| shared.cannot_serve(whole, "it is not here"))?;
+    let store = shared.store_at(whole, at).await?;
+    let belongs = move |side, quad: Quad| {
+        let is_with_object = side == Side::Object && layout.hubs.state(quad.object, at) == HubState::Plain;
+        half.contains(if is_with_object { quad.object } else { quad.subject }.bucket())
+    };
+    let derived =
+        shared.env.tasks.blocking(move || store.derive(&folder.unfinished_path(), half, at, belongs)).await;
+    match &derived {
+        Ok(()) => tracing::info!(%whole, %half, commit = at, "derived a half"),
+        Err(error @ Error::Corrupt(_)) => replica.condemn(error),
+        Err(_) => {}
+    }
+    derived
+}

@@ -1,0 +1,136 @@
+//! The background work of a store in service: flushing, compacting, forgetting old versions, and scrubbing.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_store::{Scrub, ShardStore};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Replica, Role, Shared};
+
+/// How soon a disk that failed is tried again.
+pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
+/// The horizon moves in steps of this part of the longest query's time.
+const HORIZON_STEPS: u32 = 16;
+/// The rest between two scrubs of a store is the flush interval times this.
+const SCRUB_REST_FLUSHES: u32 = 2;
+
+pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    tokio::select! {
+        biased;
+        never = keep_flushing(shared, replica, store) => never,
+        never = keep_compacting(shared, replica, store) => never,
+        never = keep_moving_horizon(shared, replica, store) => never,
+        never = keep_scrubbing(shared, replica, store) => never,
+    }
+}
+
+/// False if it failed, which loses nothing: the deltas stay in memory, and the log keeps their commits.
+pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> bool {
+    let flushed = if store.applied() == store.durable() {
+        Ok(())
+    } else {
+        let store = store.clone();
+        shared.env.tasks.blocking(move || store.flush()).await
+    };
+    replica.note_disk(flushed.as_ref().err());
+    replica.compaction_wanted.notify_one();
+    report_durable(shared, replica.shard);
+    flushed.is_ok()
+}
+
+/// Tells the log how far it may trim for the sake of `shard`, and of the whole that it may be half of.
+///
+/// A splitting shard answers for its halves too. They will take over from it, and must then find in the log
+/// whatever they have not synced. A half that does not exist yet will start from a later commit anyway.
+fn report_durable(shared: &Shared, shard: ShardId) {
+    let held = shared.held.read();
+    let whole = match held.get(&shard).map(|held| held.replica.role()) {
+        Some(Role::Assigned) => shard,
+        Some(Role::HalfOf(whole)) => whole,
+        _ => return,
+    };
+    let halves = held.values().filter(|held| held.replica.role() == Role::HalfOf(whole));
+    let mut halves_durable = Commit::MAX;
+    for half in halves.filter_map(|half| half.replica.store()) {
+        shared.log.report_durable(half.shard(), half.durable());
+        halves_durable = halves_durable.min(half.durable());
+    }
+    if let Some(store) = held.get(&whole).and_then(|held| held.replica.store()) {
+        shared.log.report_durable(whole, store.durable().min(halves_durable));
+    }
+}
+
+async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    let interval = shared.settings.flush_interval;
+    loop {
+        while !flush(shared, replica, store).await {
+            sleep(DISK_RETRY_GAP).await;
+        }
+        // At random, so that the replicas on one machine do not all flush, and then compact, together.
+        let _ = timeout(shared.env.random.duration(interval / 2, interval), replica.flush_wanted.notified())
+            .await;
+    }
+}
+
+async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    loop {
+        replica.compaction_wanted.notified().await;
+        match compact(shared, store).await {
+            Ok(()) => {}
+            Err(error @ Error::Corrupt(_)) => replica.condemn(&error),
+            Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
+        }
+    }
+}
+
+async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
+    while store.needs_compaction() {
+        let (_turn, store) = (shared.compactions.acquire().await, store.clone());
+        shared.env.tasks.blocking(move || store.compact_step()).await?;
+    }
+    Ok(())
+}
+
+/// A query that starts after a commit was applied here reads that commit or a later one. So once the longest
+/// query's time has passed since, nobody can need anything older. Only this node's own clock is involved, and
+/// if that jumps, the worst outcome is a query that fails.
+async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardStore) -> Infallible {
+    let kept = shared.settings.query_time_max;
+    let mut history: VecDeque<(Instant, Commit)> = VecDeque::new();
+    loop {
+        history.push_back((Instant::now(), store.applied()));
+        sleep(kept / HORIZON_STEPS).await;
+        while let Some((_, commit)) = history.pop_front_if(|(when, _)| when.elapsed() >= kept) {
+            // A dump reads the snapshot at which it opened its load, for as long as it takes.
+            store.set_horizon(shared.log.layout().loads.iter().copied().fold(commit, Commit::min));
+            replica.compaction_wanted.notify_one();
+        }
+    }
+}
+
+async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
+    let mut scrub = Scrub::default();
+    loop {
+        let (store, mut place) = (store.clone(), std::mem::take(&mut scrub));
+        match shared
+            .env
+            .tasks
+            .blocking(move || store.scrub_step(&mut place).map(|bytes| (bytes, place)))
+            .await
+        {
+            Ok((Some(bytes), place)) => {
+                scrub = place;
+                shared.scrub_pace.spend(bytes).await;
+                continue;
+            }
+            Ok((None, _)) => {}
+            Err(error @ Error::Corrupt(_)) => replica.condemn(&error),
+            Err(error) => tracing::warn!(shard = %replica.shard, %error, "a scrub must start again"),
+        }
+        sleep(shared.settings.flush_interval * SCRUB_REST_FLUSHES).await;
+    }
+}

@@ -1,0 +1,117 @@
+//! What a node says about itself, for `hexad cluster status`, `/ready` and the metrics.
+
+use hexad_model::{Commit, Layout, NodeId, Replica, ShardId};
+use hexad_runtime::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub zone: String,
+    /// Whether the placement names it as a voter.
+    pub voter: bool,
+    /// Whether it leads the commit log.
+    pub leader: bool,
+    pub state: NodeState,
+    /// The newest commit that it has heard of.
+    pub commit: Commit,
+    pub layout_version: Commit,
+    /// What keeps its voter from working, if it is more than a passing delay.
+    pub log_problem: Option<String>,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    /// It holds all that is assigned to it, and is current.
+    Ready,
+    CatchingUp,
+    /// It runs, but has lost touch with the commit log.
+    Unreachable,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub shard: ShardId,
+    pub state: ReplicaState,
+    pub applied: Commit,
+    pub durable: Commit,
+    pub disk_bytes: u64,
+    /// The last fault that it met and has not got over: a corrupt file, a full disk.
+    pub problem: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReplicaState {
+    /// Fetching files from a peer.
+    Copying,
+    /// Replaying the commit log.
+    CatchingUp,
+    Current,
+    /// No longer assigned to this node, and soon to be deleted.
+    Retired,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskStatus;
+
+impl Message for AskStatus {
+    const NAME: &'static str = "node.status";
+    const LANE: Lane = Lane::Control;
+    type Reply = NodeStatus;
+}
+
+impl Node {
+    pub fn status(&self) -> NodeStatus {
+        let (log, layout, replicas) = (self.log().status(), self.log().layout(), self.replicas().statuses());
+        let state = if self.arrival.get().is_some() && !log.is_in_touch {
+            NodeState::Unreachable
+        } else if !log.is_abstaining && self.holds_current(&layout, &replicas, |_| true) {
+            NodeState::Ready
+        } else {
+            NodeState::CatchingUp
+        };
+        let me = &self.config().me;
+        NodeStatus {
+            id: me.id,
+            zone: me.zone.clone(),
+            voter: layout.placement.member(me.id).is_some_and(|member| member.voter),
+            leader: log.is_leader,
+            state,
+            commit: self.log().known_commit(),
+            layout_version: layout.version,
+            log_problem: log.problem,
+            replicas,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.status().state == NodeState::Ready
+    }
+
+    /// Whether reads should come here. Replicas that are still being built get none, and so do not count.
+    pub(crate) fn is_fit_to_serve(&self) -> bool {
+        let (layout, replicas) = (self.log().layout(), self.replicas().statuses());
+        self.log().status().is_in_touch && self.holds_current(&layout, &replicas, |replica| replica.serving)
+    }
+
+    /// Whether this node's replicas are current, of those that `count`.
+    fn holds_current(&self, layout: &Layout, held: &[ReplicaStatus], counts: fn(&Replica) -> bool) -> bool {
+        let Some(arrival) = self.arrival.get() else { return false };
+        let is_current = |shard: ShardId| {
+            let replica = held.iter().find(|replica| replica.shard == shard);
+            replica.is_some_and(|replica| {
+                replica.state == ReplicaState::Current && replica.applied >= arrival.commit
+            })
+        };
+        layout.placement.shards().iter().all(|shard| {
+            let is_mine =
+                shard.replicas.iter().any(|replica| replica.node == self.env().node && counts(replica));
+            !is_mine || is_current(shard.id)
+        })
+    }
+}

@@ -1,0 +1,170 @@
+//! Whole clusters of real nodes on simulated machines, for tests.
+//!
+//! ```
+//! use hexad_node::testing::TestCluster;
+//!
+//! hexad_runtime::sim::run(1, async |world| {
+//!     let cluster = TestCluster::start(&world, 3).await;
+//!     cluster.insert(1, &[["<a", "<knows", "<b"]]).await.unwrap();
+//!     world.kill(1);
+//!     cluster.insert(2, &[["<b", "<name", "\"B"]]).await.unwrap();
+//! });
+//! ```
+//!
+//! Faults come from the [`World`]. Terms are written in the encoding of [`hexad_model::Term`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Commit, Id, Layout, Member, NodeId, Quad, Result, TermRef};
+use hexad_runtime::sim::World;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{Node, NodeConfig, Settings, WriteRequest, choose_voters};
+
+/// In simulated time, which costs little.
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Clone)]
+pub struct TestConfig {
+    /// They are numbered from 1, and dealt out to the zones in turn.
+    pub nodes: u32,
+    pub zones: u32,
+    pub shards: Option<usize>,
+    pub memory_bytes: usize,
+    pub settings: Settings,
+}
+
+impl TestConfig {
+    /// Settings with which a few hundred triples make hubs and flushes, and trim the log.
+    pub fn new(nodes: u32) -> Self {
+        let settings = Settings {
+            query_time_max: Duration::from_secs(60),
+            hub_entries_min: Some(32),
+            flush_interval: Duration::from_secs(1),
+            log_retained_bytes: 16 << 10,
+            review_interval: Duration::from_millis(500),
+            ..Settings::default()
+        };
+        Self { nodes, zones: nodes.min(3), shards: None, memory_bytes: 256 << 20, settings }
+    }
+
+    pub fn member(&self, id: NodeId) -> Member {
+        Member {
+            id,
+            zone: format!("zone{}", (id - 1) % self.zones + 1),
+            peer_address: format!("node{id}:1"),
+            http: format!("http://node{id}"),
+            voter: false,
+        }
+    }
+
+    /// The configuration of a founder or, past their number, of a node that joins.
+    pub fn node(&self, id: NodeId) -> NodeConfig {
+        let mut founders: Vec<Member> = (1..=self.nodes).map(|id| self.member(id)).collect();
+        choose_voters(&mut founders);
+        NodeConfig {
+            cluster: World::CLUSTER.into(),
+            me: founders.get(id as usize - 1).cloned().unwrap_or_else(|| self.member(id)),
+            founders,
+            shards: self.shards,
+            settings: self.settings.clone(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct TestCluster {
+    pub world: World,
+    pub config: TestConfig,
+    nodes: Arc<Mutex<BTreeMap<NodeId, Arc<Node>>>>,
+}
+
+impl TestCluster {
+    pub async fn start(world: &World, nodes: u32) -> Self {
+        Self::start_with(world, TestConfig::new(nodes)).await
+    }
+
+    /// Returns once every node is ready.
+    pub async fn start_with(world: &World, config: TestConfig) -> Self {
+        let cluster = Self { world: world.clone(), config, nodes: Arc::default() };
+        for id in 1..=cluster.config.nodes {
+            cluster.restart(id).await.expect("a node starts on an empty disk");
+        }
+        cluster.wait_ready().await;
+        cluster
+    }
+
+    /// Starts a node on whatever its disk holds, after killing it if it runs. A new id joins the cluster.
+    pub async fn restart(&self, id: NodeId) -> Result<Arc<Node>> {
+        let env = self.world.start_with_memory(id, self.config.memory_bytes);
+        let node = Node::start(env, self.config.node(id)).await.inspect_err(|_| self.world.kill(id))?;
+        self.nodes.lock().insert(id, node.clone());
+        Ok(node)
+    }
+
+    /// The node's latest process, which may have been killed.
+    pub fn node(&self, id: NodeId) -> Arc<Node> {
+        self.nodes.lock()[&id].clone()
+    }
+
+    pub fn running(&self) -> Vec<Arc<Node>> {
+        self.nodes.lock().values().filter(|node| !node.env().tasks.is_shut_down()).cloned().collect()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.running().iter().map(|node| node.status()).find(|status| status.leader).map(|status| status.id)
+    }
+
+    /// The newest layout that any running node knows.
+    pub fn layout(&self) -> Arc<Layout> {
+        let layouts = self.running().into_iter().map(|node| node.log().layout());
+        layouts.max_by_key(|layout| layout.version).expect("a node is running")
+    }
+
+    pub async fn wait_ready(&self) {
+        self.wait_until("every running node is ready", || self.running().iter().all(|node| node.is_ready()))
+            .await;
+    }
+
+    /// Panics with every node's status if `holds` never does.
+    pub async fn wait_until(&self, what: &str, mut holds: impl FnMut() -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        while !holds() {
+            if Instant::now() > deadline {
+                let statuses: Vec<String> =
+                    self.running().iter().map(|node| format!("{:?}", node.status())).collect();
+                panic!(
+                    "gave up waiting until {what}:\n{}\n{:?}",
+                    statuses.join("\n"),
+                    self.layout().placement
+                );
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Inserts triples into the default graph, through node `id`.
+    pub async fn insert(&self, id: NodeId, triples: &[[impl AsRef<str>; 3]]) -> Result<Commit> {
+        self.change(id, &triples[..0], triples).await
+    }
+
+    pub async fn change<T: AsRef<str>>(
+        &self,
+        id: NodeId,
+        deletes: &[[T; 3]],
+        inserts: &[[T; 3]],
+    ) -> Result<Commit> {
+        let mut request = WriteRequest::new(Instant::now() + Duration::from_secs(30));
+        let mut quad = |triple: &[T; 3]| {
+            let ids = triple.each_ref().map(|term| request.terms.id(TermRef::from_encoded(term.as_ref())));
+            Quad { subject: ids[0], predicate: ids[1], object: ids[2], graph: Id::DEFAULT_GRAPH }
+        };
+        request.deletes = deletes.iter().map(&mut quad).collect();
+        request.inserts = inserts.iter().map(&mut quad).collect();
+        self.node(id).write(request).await
+    }
+}

@@ -1,0 +1,56 @@
+//! The ids of terms that this node has met lately. An id never changes, so nothing is ever invalidated.
+
+use hexad_model::{Id, TermRef};
+use hexad_runtime::{Memory, Pool, Reservation};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use rustc_hash::FxBuildHasher;
+
+/// The part of the cache pool that goes to terms, as its inverse. Blocks get the rest.
+pub(crate) const POOL_SHARE_INVERSE: usize = 8;
+/// Longer terms are prose, which is rarely written twice.
+const TERM_BYTES_MAX: usize = 200;
+/// What the cache and the allocator spend on an entry, beside its text.
+const ENTRY_BYTES: usize = 96;
+/// Enough locks for the writes that one node takes at once.
+const SHARDS: usize = 8;
+
+#[derive(Clone)]
+struct Bytes;
+
+impl Weighter<Box<str>, Id> for Bytes {
+    fn weight(&self, term: &Box<str>, _: &Id) -> u64 {
+        (term.len() + ENTRY_BYTES) as u64
+    }
+}
+
+pub(super) struct TermCache {
+    ids: Cache<Box<str>, Id, Bytes, FxBuildHasher>,
+    _memory: Reservation,
+}
+
+impl TermCache {
+    pub fn new(memory: &Memory) -> Self {
+        let bytes = memory.limit(Pool::Cache) / POOL_SHARE_INVERSE;
+        let mut reservation = memory.empty(Pool::Cache);
+        reservation.force_grow(bytes);
+        let options = OptionsBuilder::new()
+            .shards(SHARDS)
+            .weight_capacity(bytes as u64)
+            .estimated_items_capacity(bytes / (2 * ENTRY_BYTES))
+            .build()
+            .expect("both capacities are set");
+        let ids = Cache::with_options(options, Bytes, FxBuildHasher, DefaultLifecycle::default());
+        Self { ids, _memory: reservation }
+    }
+
+    pub fn get(&self, term: TermRef<'_>) -> Option<Id> {
+        if term.encoded().len() > TERM_BYTES_MAX { None } else { self.ids.get(term.encoded()) }
+    }
+
+    pub fn insert(&self, term: TermRef<'_>, id: Id) {
+        if term.encoded().len() <= TERM_BYTES_MAX {
+            self.ids.insert(term.encoded().into(), id);
+        }
+    }
+}

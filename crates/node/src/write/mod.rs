@@ -1,0 +1,119 @@
+//! The write path: from quads of terms to one commit.
+//!
+//! The node that takes a write looks its terms up, first in its cache and then on their shards. It appends
+//! one record of id quads, together with the terms that nobody knew, and the log numbers those. Shards learn
+//! of the write from their feeds, like any other commit; nothing here talks to them about it.
+//!
+//! The look-up is also where a writer meets the shards' brakes: a replica that is behind with its compaction
+//! asks for a pause, and one whose disk is full refuses.
+
+mod cache;
+mod dictionary;
+mod request;
+
+use hexad_log::{Outcome, Record, Write};
+use hexad_model::{Commit, Error, GraphTarget, Id, Inline, Quad, Result, TermList};
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::dictionary::Dictionary;
+use self::dictionary::{Found, Purpose};
+pub use self::request::{Placeholders, WriteRequest};
+use crate::Node;
+
+impl Node {
+    /// Commits `request`. Only after [`Error::Timeout`] may a failed write have taken effect.
+    pub async fn write(&self, request: WriteRequest) -> Result<Commit> {
+        Ok(self.commit(&request).await?.0)
+    }
+
+    /// The ids of `terms`, which are numbered if they are new.
+    pub async fn intern(&self, terms: &TermList, deadline: Instant) -> Result<Vec<Id>> {
+        let mut request = WriteRequest::new(deadline);
+        let placeholders: Vec<Id> = terms.iter().map(|term| request.terms.id(term)).collect();
+        let (_, ids) = self.commit(&request).await?;
+        if ids.len() != request.terms.terms().len() {
+            return Err(Error::Internal("the log did not say how it numbered the terms".into()));
+        }
+        Ok(placeholders.into_iter().map(|id| resolve(id, &ids)).collect())
+    }
+
+    /// The ids of `terms`; `None` for one that was in no commit up to `at`.
+    pub async fn look_up(&self, terms: &TermList, at: Commit, deadline: Instant) -> Result<Vec<Option<Id>>> {
+        let mut ids: Vec<Option<Id>> = terms.iter().map(Inline::id_of).collect();
+        let stored: TermList =
+            terms.iter().zip(&ids).filter(|(_, id)| id.is_none()).map(|(term, _)| term).collect();
+        let found = self.dictionary.look_up(&stored, at, Purpose::Read, deadline).await?;
+        ids.iter_mut().filter(|id| id.is_none()).zip(found.ids).for_each(|(id, found)| *id = found);
+        Ok(ids)
+    }
+
+    /// The commit, and the ids of the request's terms unless it had been committed before.
+    async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
+        let terms = request.terms.terms();
+        let mut at_least = 0;
+        // Each round looks up at a later commit than the one before, and the deadline bounds them.
+        loop {
+            let found =
+                self.dictionary.look_up(terms, at_least, Purpose::Write(request), request.deadline).await?;
+            if !found.pause.is_zero() {
+                sleep(found.pause).await;
+            }
+            match self.log().append(Record::Write(record(request, &found)), request.deadline).await? {
+                Outcome::Committed { commit, ids: numbered } => {
+                    return Ok((commit, self.dictionary.remember(terms, found, numbered)));
+                }
+                Outcome::Repeated { commit } => return Ok((commit, Vec::new())),
+                Outcome::StaleLookup { at_least: commit } => at_least = commit,
+                Outcome::Conflict => return Err(Error::Conflict("what the update read has changed".into())),
+                Outcome::Refused(reason) => return Err(Error::Unavailable(reason)),
+                other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),
+            }
+        }
+    }
+}
+
+/// Replaces each placeholder by its term's id, or by a slot for the log to fill.
+fn record(request: &WriteRequest, found: &Found) -> Write {
+    let mut unknown = TermList::default();
+    let id_or_slot = |(term, id): (hexad_model::TermRef<'_>, &Option<Id>)| {
+        id.unwrap_or_else(|| {
+            unknown.push(term);
+            Id::temporary(term.kind(), 0, unknown.len() as u64 - 1)
+        })
+    };
+    let ids: Vec<Id> = request.terms.terms().iter().zip(&found.ids).map(id_or_slot).collect();
+    let quads = |quads: &[Quad]| -> Vec<Quad> {
+        let resolved = quads.iter().map(|quad| Quad {
+            subject: resolve(quad.subject, &ids),
+            predicate: resolve(quad.predicate, &ids),
+            object: resolve(quad.object, &ids),
+            graph: resolve(quad.graph, &ids),
+        });
+        resolved.collect()
+    };
+    let graphs = |target: GraphTarget| match target {
+        GraphTarget::One(graph) => GraphTarget::One(resolve(graph, &ids)),
+        many => many,
+    };
+    let mut reads = request.reads.clone();
+    for pattern in reads.iter_mut().flat_map(|reads| &mut reads.patterns) {
+        for id in [&mut pattern.subject, &mut pattern.predicate, &mut pattern.object].into_iter().flatten() {
+            *id = resolve(*id, &ids);
+        }
+        pattern.graph = graphs(pattern.graph);
+    }
+    Write {
+        key: request.key.clone(),
+        looked_up_at: found.absent_at,
+        clears: request.clears.iter().copied().map(graphs).collect(),
+        deletes: quads(&request.deletes),
+        inserts: quads(&request.inserts),
+        terms: unknown,
+        reads,
+    }
+}
+
+#[inline]
+fn resolve(id: Id, ids: &[Id]) -> Id {
+    if id.is_temporary() { ids[id.counter() as usize] } else { id }
+}

@@ -1,0 +1,32 @@
+//! Replicas under faults, moves, splits and spreading hubs, on simulated machines.
+//!
+//! Every test runs under [`traffic::Traffic`]: writers that change a small graph without pause, and an auditor
+//! that reads whole snapshots straight from the replicas. Each snapshot must be exactly the writes up to its
+//! commit, with every entry on the shard where a query would look for it.
+//!
+//! `HEXAD_SEEDS=100` runs each test with that many seeds, and `HEXAD_SEED=7` replays one.
+
+mod audit;
+mod moves;
+mod repair;
+mod traffic;
+mod writes;
+
+use hexad_runtime::sim::{self, World};
+
+fn for_each_seed(test: impl AsyncFn(&World)) {
+    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
+    let seeds = setting("HEXAD_SEED").map_or(0..setting("HEXAD_SEEDS").unwrap_or(2), |seed| seed..seed + 1);
+    if std::env::var_os("RUST_LOG").is_some() {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let _ =
+            tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+    }
+    for seed in seeds {
+        println!("HEXAD_SEED={seed}");
+        sim::run(seed, async |world| {
+            test(&world).await;
+            assert_eq!(world.panics(), 0);
+        });
+    }
+}

@@ -1,0 +1,209 @@
+//! Shards that move and split, votes that change hands, and all of it amid faults.
+
+use std::time::Duration;
+
+use hexad_model::{NodeId, Placement};
+use hexad_node::PlacementOrder;
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_runtime::sim::{DiskImage, World};
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::traffic::{Failures, Traffic};
+
+async fn impatient_cluster(world: &World, nodes: u32) -> TestCluster {
+    let mut config = TestConfig::new(nodes);
+    config.settings.dead_after = Duration::from_secs(5);
+    config.settings.query_time_max = Duration::from_secs(8);
+    config.settings.copy_bytes_per_second = 100_000;
+    TestCluster::start_with(world, config).await
+}
+
+async fn order(cluster: &TestCluster, order: PlacementOrder) {
+    let node = cluster.running().into_iter().find(|node| node.is_ready()).unwrap();
+    node.order(&order, Instant::now() + Duration::from_secs(30)).await.unwrap();
+}
+
+fn is_at_rest(placement: &Placement) -> bool {
+    let mut shards = placement.shards().iter();
+    let is_whole =
+        shards.all(|shard| shard.replicas.len() == 3 && shard.replicas.iter().all(|replica| replica.serving));
+    is_whole && placement.splitting.is_empty() && placement.draining.is_empty()
+}
+
+fn voters(placement: &Placement) -> Vec<NodeId> {
+    placement.members().iter().filter(|member| member.voter).map(|member| member.id).collect()
+}
+
+/// Waits until no shard is under way, and each running node has on disk just what is assigned to it.
+async fn wait_for_rest(cluster: &TestCluster) {
+    let is_tidy = |placement: &Placement, node: NodeId| {
+        let files = cluster.world.disk(node).files();
+        let mut folders: Vec<&str> =
+            files.iter().filter_map(|path| path.strip_prefix("shards/")?.split('/').next()).collect();
+        folders.dedup();
+        folders.len() == placement.shards_of(node).count()
+    };
+    let is_done = || {
+        let placement = cluster.layout().placement.clone();
+        is_at_rest(&placement) && cluster.running().iter().all(|node| is_tidy(&placement, node.env().node))
+    };
+    cluster.wait_until("the placement is at rest and old replicas are deleted", is_done).await;
+}
+
+#[test]
+fn a_dead_voter_is_replaced_so_that_its_zone_can_carry_the_loss_of_another() {
+    for_each_seed(async |world| {
+        let cluster = impatient_cluster(world, 9).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(200).await;
+        for dead in [cluster.leader().unwrap(), 0] {
+            let dead = if dead == 0 { *voters(&cluster.layout().placement).first().unwrap() } else { dead };
+            world.kill(dead);
+            let is_replaced = || {
+                let placement = cluster.layout().placement.clone();
+                let voters = voters(&placement);
+                placement.shards_of(dead).count() == 0 && voters.len() == 3 && !voters.contains(&dead)
+            };
+            cluster.wait_until("it is replaced", is_replaced).await;
+            cluster.wait_ready().await;
+            traffic.writes(50).await;
+        }
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn every_founder_can_be_drained_onto_newcomers_without_a_failed_call() {
+    for_each_seed(async |world| {
+        let cluster = impatient_cluster(world, 3).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(200).await;
+        for founder in 1..=3 {
+            cluster.restart(founder + 3).await.unwrap();
+            cluster.wait_ready().await;
+            order(&cluster, PlacementOrder::Drain(founder)).await;
+            cluster.wait_until("it has left", || cluster.layout().placement.member(founder).is_none()).await;
+        }
+        wait_for_rest(&cluster).await;
+        assert_eq!(voters(&cluster.layout().placement), [4, 5, 6]);
+        traffic.writes(20).await;
+        assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+#[test]
+fn shards_split_and_spread_as_nodes_join_without_a_failed_call() {
+    for_each_seed(async |world| {
+        let cluster = impatient_cluster(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(200).await;
+        for node in 7..=12 {
+            cluster.restart(node).await.unwrap();
+        }
+        let is_shared = || (1..=12).all(|node| cluster.layout().placement.shards_of(node).count() > 0);
+        cluster.wait_until("every node has a shard", is_shared).await;
+        wait_for_rest(&cluster).await;
+        assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+#[test]
+fn growing_shards_split_without_a_failed_call() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.shard_bytes_max = 30_000;
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        cluster.wait_until("it has split", || cluster.layout().placement.shards().len() >= 4).await;
+        traffic.writes(50).await;
+        assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+/// Orders and faults at random and overlapping. Disks are lost in one zone at a time, as the promise allows.
+#[test]
+fn moves_and_splits_survive_any_faults() {
+    for_each_seed(async |world| {
+        let cluster = impatient_cluster(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        let mut chaos = Chaos { cluster: cluster.clone(), nodes: 6, images: Vec::new() };
+        for _ in 0..5 {
+            let doomed_zone = world.random().below(3) as NodeId;
+            for _ in 0..12 {
+                chaos.step(doomed_zone).await;
+                sleep(world.random().duration(Duration::ZERO, Duration::from_secs(2))).await;
+            }
+            chaos.mend().await;
+            traffic.writes(20).await;
+        }
+        wait_for_rest(&cluster).await;
+        traffic.check().await;
+    });
+}
+
+struct Chaos {
+    cluster: TestCluster,
+    nodes: NodeId,
+    images: Vec<(NodeId, DiskImage)>,
+}
+
+impl Chaos {
+    async fn step(&mut self, doomed_zone: NodeId) {
+        let (cluster, world) = (self.cluster.clone(), self.cluster.world.clone());
+        let (random, placement) = (world.random(), cluster.layout().placement.clone());
+        let node = random.below(self.nodes.into()) as NodeId + 1;
+        let action = random.below(14);
+        tracing::info!(action, node, "chaos");
+        match action {
+            0 | 1 if placement.shards().len() < 8 => {
+                self.try_order(PlacementOrder::Split(random.choose(placement.shards()).unwrap().id));
+            }
+            2 => self.try_order(PlacementOrder::Drain(node)),
+            3 if self.nodes < 12 => {
+                self.nodes += 1;
+                cluster.restart(self.nodes).await.unwrap();
+            }
+            4 => world.crash(node),
+            5 => world.pause(node),
+            6 => world.isolate(node),
+            7 => world.cut(node, random.below(self.nodes.into()) as NodeId + 1),
+            8 => self.images.push((node, world.disk(node).image())),
+            9 | 10 if node % 3 == doomed_zone => {
+                world.crash(node);
+                match self.images.iter().find(|(owner, _)| *owner == node) {
+                    Some((_, image)) if action == 9 => world.disk(node).restore(image),
+                    _ => world.disk(node).wipe(),
+                }
+                cluster.restart(node).await.unwrap();
+            }
+            11 => {
+                world.heal();
+                (1..=self.nodes).for_each(|node| world.resume(node));
+            }
+            _ => {
+                world.crash(node);
+                cluster.restart(node).await.unwrap();
+            }
+        }
+    }
+
+    /// In the background, since it may not get through.
+    fn try_order(&self, order: PlacementOrder) {
+        let Some(node) = self.cluster.world.random().choose(&self.cluster.running()).cloned() else { return };
+        let (tasks, deadline) = (node.env().tasks.clone(), Instant::now() + Duration::from_secs(3));
+        tasks.spawn(async move { node.order(&order, deadline).await }).detach();
+    }
+
+    async fn mend(&self) {
+        let world = &self.cluster.world;
+        world.heal();
+        for node in 1..=self.nodes {
+            world.resume(node);
+            if !world.is_running(node) {
+                self.cluster.restart(node).await.unwrap();
+            }
+        }
+        self.cluster.wait_ready().await;
+    }
+}

@@ -1,0 +1,213 @@
+//! Replicas that come back old, empty or damaged, and disks that fail.
+
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId};
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::{Node, ReplicaState};
+use hexad_runtime::sim::World;
+use tokio::time::sleep;
+
+use crate::for_each_seed;
+use crate::traffic::Traffic;
+
+fn shard_files(world: &World, node: NodeId) -> Vec<String> {
+    world.disk(node).files().into_iter().filter(|path| path.starts_with("shards/")).collect()
+}
+
+/// The folder of the node's only replica. It gets a new name when the replica is rebuilt.
+fn generation(world: &World, node: NodeId) -> String {
+    shard_files(world, node)[0].split('/').nth(1).unwrap().to_owned()
+}
+
+fn has_problem(node: &Node) -> bool {
+    node.status().replicas.iter().any(|replica| replica.problem.is_some())
+}
+
+#[test]
+fn a_node_with_an_old_disk_is_copied_once_the_log_has_moved_on() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        for node in [4, 1] {
+            traffic.writes(30).await;
+            let (image, before) = (world.disk(node).image(), generation(world, node));
+            traffic.writes(300).await;
+            world.crash(node);
+            world.disk(node).restore(&image);
+            cluster.restart(node).await.unwrap();
+            cluster.wait_ready().await;
+            assert_ne!(generation(world, node), before, "the test must outlast the log");
+        }
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn every_disk_can_be_emptied_in_turn() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        for node in 1..=6 {
+            traffic.writes(60).await;
+            world.kill(node);
+            world.disk(node).wipe();
+            cluster.restart(node).await.unwrap();
+            cluster.wait_ready().await;
+        }
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_power_cut_everywhere_loses_no_acknowledged_write() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        for _ in 0..4 {
+            traffic.writes(50).await;
+            (1..=6).for_each(|node| world.crash(node));
+            for node in 1..=6 {
+                cluster.restart(node).await.unwrap();
+            }
+        }
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_copy_that_is_cut_short_by_either_side_starts_again() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.copy_bytes_per_second = 10_000;
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(300).await;
+        world.kill(4);
+        world.disk(4).wipe();
+        for victim in [4, 5, 6, 4] {
+            cluster.restart(4).await.unwrap();
+            cluster.wait_until("a copy is under way", || generation_is_unfinished(world)).await;
+            world.crash(victim);
+            cluster.restart(victim).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert!(!generation_is_unfinished(world));
+        traffic.check().await;
+    });
+
+    fn generation_is_unfinished(world: &World) -> bool {
+        shard_files(world, 4).iter().any(|path| path.contains(".part/") && path.ends_with(".run"))
+    }
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_bit_in_any_file_and_a_peer_repairs_it() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(100).await;
+        traffic.check().await;
+        // At rest, so that no flush or compaction replaces the file first.
+        sleep(Duration::from_secs(10)).await;
+        for round in 0..6 {
+            let (files, before) = (shard_files(world, 4), generation(world, 4));
+            assert!(world.disk(4).corrupt(world.random().choose(&files).unwrap()));
+            if round % 2 == 1 {
+                cluster.restart(4).await.unwrap();
+            }
+            cluster
+                .wait_until("it is repaired", || generation(world, 4) != before && cluster.node(4).is_ready())
+                .await;
+            sleep(Duration::from_secs(3)).await;
+        }
+        assert!(!has_problem(&cluster.node(4)));
+    });
+}
+
+#[test]
+fn damage_on_two_replicas_is_not_copied_between_them() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(300).await;
+        let before = [4, 5].map(|node| generation(world, node));
+        for node in [4, 5] {
+            shard_files(world, node).iter().for_each(|file| _ = world.disk(node).corrupt(file));
+        }
+        cluster
+            .wait_until("both are repaired", || {
+                generation(world, 4) != before[0] && generation(world, 5) != before[1]
+            })
+            .await;
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_false_alarm_on_the_only_copy_passes() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 1).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(50).await;
+        let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
+        node.replicas().report_corrupt(shard, &Error::Corrupt("a passing fault".into()));
+        assert_eq!(node.status().replicas[0].state, ReplicaState::Copying);
+        assert!(
+            node.replicas()
+                .snapshot(shard, 1)
+                .await
+                .is_err_and(|error| error.to_string().contains("passing"))
+        );
+        traffic.writes(20).await;
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn full_or_failing_disks_refuse_writes_serve_reads_and_recover() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        for is_full in [true, false] {
+            let set_broken = |is_broken: bool| {
+                for disk in (4..=6).map(|node| world.disk(node)) {
+                    disk.set_capacity((is_broken && is_full).then_some(0));
+                    disk.fail_syncs(is_broken && !is_full);
+                }
+            };
+            traffic.writes(50).await;
+            set_broken(true);
+            cluster
+                .wait_until("it is noticed", || (4..=6).all(|node| has_problem(&cluster.node(node))))
+                .await;
+            let triples: Vec<_> =
+                (0..20).map(|number| [format!("<x{number}"), "<p".into(), "<o".into()]).collect();
+            assert!(matches!(cluster.insert(1, &triples).await, Err(Error::Unavailable(_))));
+            let (_, reads) = traffic.progress();
+            cluster.wait_until("reads go on", || traffic.progress().1 > reads + 5).await;
+
+            set_broken(false);
+            traffic.writes(50).await;
+            // What was written while syncs failed must have been written again.
+            for node in 4..=6 {
+                world.crash(node);
+            }
+            for node in 4..=6 {
+                cluster.restart(node).await.unwrap();
+            }
+        }
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_folder_is_refused_to_another_node() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        world.kill(2);
+        world.disk(2).restore(&world.disk(1).image());
+        let refusal = cluster.restart(2).await.err().unwrap();
+        assert_eq!(refusal, Error::Invalid("this folder belongs to node 1, not 2".into()));
+    });
+}

@@ -1,0 +1,126 @@
+//! The write path, and hubs that arise from it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Error, HubState, Term, TermList, TermRef};
+use hexad_node::testing::{TestCluster, TestConfig};
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::traffic::{Failures, Traffic};
+
+fn soon() -> Instant {
+    Instant::now() + Duration::from_secs(10)
+}
+
+#[test]
+fn clusters_of_every_shape_keep_what_is_written() {
+    for_each_seed(async |world| {
+        for (nodes, zones, shards) in
+            [(1, 1, Some(3)), (2, 2, None), (5, 2, None), (7, 3, None), (3, 3, Some(5))]
+        {
+            let cluster =
+                TestCluster::start_with(world, TestConfig { zones, shards, ..TestConfig::new(nodes) }).await;
+            let traffic = Traffic::start(&cluster);
+            traffic.writes(60).await;
+            assert_eq!(traffic.check().await, Failures::default());
+            (1..=nodes).for_each(|node| world.kill(node));
+            (1..=nodes).for_each(|node| world.disk(node).wipe());
+        }
+    });
+}
+
+#[test]
+fn racing_writers_agree_on_the_ids_of_new_terms() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let mut terms: Vec<Term> = (0..50).map(|number| Term::iri(&format!("term{number}"))).collect();
+        terms.push(Term::typed("7", "http://www.w3.org/2001/XMLSchema#integer"));
+        let terms: TermList = terms.iter().map(Term::as_ref).collect();
+        let unknown = cluster.node(1).look_up(&terms, 0, soon()).await.unwrap();
+        assert_eq!(unknown.iter().flatten().count(), 1, "only the inline term has an id");
+
+        let nodes = cluster.running();
+        let ids = join_all(nodes[1..].iter().map(|node| node.intern(&terms, soon()))).await;
+        let at = nodes[0].log().read_commit().await.unwrap().commit;
+        let known: Vec<_> =
+            nodes[0].look_up(&terms, at, soon()).await.unwrap().into_iter().flatten().collect();
+        assert_eq!(known.len(), terms.len());
+        assert!(ids.iter().all(|ids| ids.as_ref() == Ok(&known)));
+    });
+}
+
+#[test]
+fn writes_go_round_a_paused_replica() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        // Node 4 has no vote, and is the nearest replica of its shard for node 1.
+        world.pause(4);
+        let triples: Vec<_> =
+            (0..20).map(|number| [format!("<s{number}"), "<p".into(), "<o".into()]).collect();
+        cluster.insert(1, &triples).await.unwrap();
+        assert!(cluster.node(1).health().is_suspect(4));
+
+        world.resume(4);
+        cluster.wait_until("it is trusted again", || !cluster.node(1).health().is_suspect(4)).await;
+    });
+}
+
+#[test]
+fn a_write_to_a_shard_with_no_replica_left_names_it_and_changes_nothing() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        (4..=6).for_each(|node| world.kill(node));
+        let in_shard = |wanted| {
+            let mut terms = (0..).map(|number| format!("<t{number}"));
+            terms.find(|term| {
+                cluster.layout().placement.index_of(TermRef::from_encoded(term).bucket()) == wanted
+            })
+        };
+        let (near, lost) = (in_shard(0).unwrap(), in_shard(1).unwrap());
+        let refusal = cluster.insert(1, &[[&near, &near, &lost]]).await.unwrap_err();
+        assert!(matches!(&refusal, Error::Unavailable(reason) if reason.contains("2048-4096")), "{refusal}");
+
+        let at = cluster.node(1).log().read_commit().await.unwrap().commit;
+        let terms = [TermRef::from_encoded(&near)].into_iter().collect();
+        assert_eq!(cluster.node(1).look_up(&terms, at, soon()).await.unwrap(), [None]);
+        cluster.insert(1, &[[&near, &near, &near]]).await.unwrap();
+    });
+}
+
+#[test]
+fn popular_objects_become_hubs_while_their_entries_are_written_and_deleted() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 9).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(400).await;
+        let spread = || {
+            let layout = cluster.layout();
+            layout
+                .hubs
+                .iter()
+                .filter(|&(hub, _)| layout.hubs.state(hub, layout.version) == HubState::Spread)
+                .count()
+        };
+        cluster.wait_until("hubs are spread", || spread() >= 5).await;
+        assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+#[test]
+fn old_versions_are_kept_for_as_long_as_a_query_may_run_and_no_longer() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 1).await;
+        let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
+        let old = cluster.insert(1, &[["<a", "<p", "<b"]]).await.unwrap();
+        cluster.change(1, &[["<a", "<p", "<b"]], &[]).await.unwrap();
+
+        let kept = node.settings().query_time_max;
+        sleep(kept - Duration::from_secs(1)).await;
+        let snapshot = node.replicas().snapshot(shard, old).await.unwrap();
+        assert_eq!(crate::audit::read_graph(&cluster.layout(), old, &[snapshot]).unwrap().len(), 1);
+        sleep(kept / 2).await;
+        assert!(node.replicas().snapshot(shard, old).await.is_err());
+    });
+}
