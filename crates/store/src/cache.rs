@@ -14,6 +14,8 @@ use hexad_model::Result;
 use hexad_runtime::{Memory, Pool, Reservation};
 use parking_lot::Mutex;
 
+use crate::prefetch::prefetch;
+
 /// A page's reference counts, its place in the queue, and the allocator's headers.
 const PAGE_OVERHEAD_BYTES: usize = 96;
 /// The queue is not swept for the slots of dropped shelves while it is shorter than this.
@@ -68,6 +70,19 @@ impl<T> Shelf<T> {
 
     pub fn new(len: usize) -> Arc<Self> {
         Arc::new(Self((0..len).map(|_| Slot { page: Mutex::new(None), was_used: false.into() }).collect()))
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, index: usize) {
+        prefetch(&self.0[index], 1);
+    }
+
+    /// The page's reference count, just before it, is fetched too.
+    #[inline]
+    pub fn prefetch_page(&self, index: usize) {
+        if let Some(page) = &*self.0[index].page.lock() {
+            prefetch(Arc::as_ptr(page).wrapping_byte_sub(16), 16 + size_of::<Page<T>>());
+        }
     }
 
     #[inline]

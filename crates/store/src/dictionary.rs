@@ -7,77 +7,77 @@
 
 use hexad_model::{Error, Id, Result, TermList, TermRef};
 
-use crate::codec::{Found, IndexBlock, Place, TermBlock};
-use crate::entry::Entry;
-use crate::file::{Cursor, hash_key, id_of_hash_entry, term_key};
+use crate::codec::{Found, Place};
+use crate::file::{Sweep, hash_key, id_of_hash_entry, id_of_term_key, term_key};
 use crate::run::DictionaryRun;
 use crate::snapshot::View;
 
-/// `cursor` has not passed `key`.
-#[inline]
-fn read_term<'a>(
+/// A term key or a hash key, and the position in the caller's list that it stands for.
+type Wanted = (u64, usize);
+
+fn key_of(wanted: &Wanted) -> [u64; 3] {
+    [wanted.0, 0, 0]
+}
+
+/// Calls `found` with the index and the text of each of the sorted term keys that `run` holds.
+fn read_terms(
     run: &DictionaryRun,
-    cursor: &mut Cursor<TermBlock>,
-    key: u64,
-    scratch: &'a mut Vec<u8>,
-) -> Result<Option<TermRef<'a>>> {
-    cursor.seek(&run.terms, &[key, 0, 0])?;
-    let Some((block, symbols)) = cursor.block_and_shared() else { return Ok(None) };
-    block
-        .position(key)
-        .map(|index| Ok(TermRef::from_encoded(block.read(index, symbols, scratch)?)))
-        .transpose()
+    wanted: &[Wanted],
+    mut found: impl FnMut(usize, TermRef<'_>),
+) -> Result<()> {
+    let (mut sweep, mut visits, mut hits, mut scratch) = (Sweep::new(), Vec::new(), Vec::new(), Vec::new());
+    while sweep.next_group(&run.terms, wanted, key_of, None, &mut visits)? {
+        visits.iter().for_each(|visit| visit.block.prefetch_header());
+        for (visit_index, visit) in visits.iter().enumerate() {
+            for index in visit.keys.clone() {
+                if let Some(position) = visit.block.position(wanted[index].0) {
+                    hits.push((visit_index, index, visit.block.locate(position)));
+                }
+            }
+        }
+        for (visit_index, index, codes) in hits.drain(..) {
+            let visit = &visits[visit_index];
+            found(index, TermRef::from_encoded(visit.block.read(codes, visit.shared(), &mut scratch)?));
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn terms_of(view: &View, ids: &[Id], out: &mut TermList) -> Result<()> {
-    let mut missing: Vec<(u64, usize)> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
+    let mut missing: Vec<Wanted> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
     missing.sort_unstable_by_key(|(key, _)| *key);
     // `places[i]` is where the term of `ids[i]` is in `found`.
-    let (mut found, mut places) = (TermList::default(), vec![0; ids.len()]);
-    let mut note = |position: usize, term: TermRef<'_>| {
-        places[position] = found.len();
-        found.push(term);
-    };
-    let mut scratch = Vec::new();
+    let (mut found, mut places) = (TermList::default(), vec![None; ids.len()]);
     for run in &view.runs().dictionaries {
-        let (mut cursor, mut kept) = (Cursor::new(), 0);
-        for index in 0..missing.len() {
-            let (key, position) = missing[index];
-            if let Some(term) = read_term(run, &mut cursor, key, &mut scratch)? {
-                note(position, term);
-            } else {
-                missing[kept] = (key, position);
-                kept += 1;
-            }
-        }
-        missing.truncate(kept);
+        read_terms(run, &missing, |index, term| {
+            places[missing[index].1] = Some(found.len() as u32);
+            found.push(term);
+        })?;
+        missing.retain(|(_, position)| places[*position].is_none());
     }
-    for (key, position) in missing {
-        let unknown = || Error::Internal(format!("shard {} has no term {:?}", view.shard, ids[position]));
-        note(position, view.deltas().find_map(|delta| delta.terms.term(key)).ok_or_else(unknown)?);
+    for (id, place) in ids.iter().zip(places) {
+        let in_deltas = || view.deltas().find_map(|delta| delta.terms.term(term_key(*id)));
+        let term = place.map(|place| found.get(place as usize)).or_else(in_deltas);
+        out.push(term.ok_or_else(|| Error::Internal(format!("shard {} has no term {id:?}", view.shard)))?);
     }
-    places.into_iter().for_each(|place| out.push(found.get(place)));
     Ok(())
 }
 
 pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
-    let mut missing: Vec<(u64, usize)> =
-        terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
+    let mut missing: Vec<Wanted> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
     missing.sort_unstable();
     let mut ids = vec![None; terms.len()];
-    let (mut candidates, mut scratch) = (Vec::new(), Vec::new());
     for run in &view.runs().dictionaries {
-        let mut cursor = Cursor::new();
-        for same_hash in missing.chunk_by(|a, b| a.0 == b.0) {
-            read_candidates(run, &mut cursor, same_hash[0].0, &mut candidates)?;
-            for id in candidates.iter().map(|entry| id_of_hash_entry(&entry.key())) {
-                let term = read_term(run, &mut Cursor::new(), term_key(id), &mut scratch)?;
-                for &(_, position) in
-                    same_hash.iter().filter(|(_, position)| Some(terms.get(*position)) == term)
-                {
-                    ids[position].get_or_insert(id);
-                }
-            }
+        let candidates = read_candidates(run, &missing)?;
+        let mut by_id: Vec<Wanted> = candidates.iter().map(|(key, _)| *key).zip(0..).collect();
+        by_id.sort_unstable();
+        let mut is_right = vec![false; candidates.len()];
+        read_terms(run, &by_id, |index, term| {
+            let candidate = by_id[index].1;
+            is_right[candidate] = term == terms.get(candidates[candidate].1);
+        })?;
+        for ((key, position), _) in candidates.into_iter().zip(is_right).filter(|(_, is_right)| *is_right) {
+            ids[position].get_or_insert(id_of_term_key(key));
         }
         missing.retain(|(_, position)| ids[*position].is_none());
     }
@@ -87,24 +87,26 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
     Ok(ids)
 }
 
-/// The entries for one hash, oldest first.
-fn read_candidates(
-    run: &DictionaryRun,
-    cursor: &mut Cursor<IndexBlock>,
-    hash: u64,
-    candidates: &mut Vec<Entry>,
-) -> Result<()> {
-    let key = [hash, 0, 0];
-    candidates.clear();
-    cursor.seek(&run.hashes, &key)?;
-    while let Some(block) = cursor.block() {
-        let mut place = Place::default();
-        let Found::Range(range) = block.find(1, &key, &mut place) else { break };
-        block.read(1, &key, range.clone(), &place, Some(0), candidates);
-        if range.end < block.len() {
-            break;
+/// The term keys that `run` lists under each of the sorted hash keys, oldest first.
+fn read_candidates(run: &DictionaryRun, wanted: &[Wanted]) -> Result<Vec<Wanted>> {
+    let same_hashes: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
+    let (mut sweep, mut visits, mut entries, mut candidates) =
+        (Sweep::new(), Vec::new(), Vec::new(), Vec::new());
+    while sweep.next_group(&run.hashes, &same_hashes, |same| key_of(&same[0]), Some(1), &mut visits)? {
+        visits
+            .iter()
+            .for_each(|visit| visit.block.prefetch_search(1, &key_of(&same_hashes[visit.keys.start][0])));
+        for visit in &visits {
+            let mut place = Place::default();
+            for same in &same_hashes[visit.keys.clone()] {
+                let key = key_of(&same[0]);
+                let Found::Span(span) = visit.block.find(1, &key, &mut place) else { continue };
+                visit.block.read(1, &key, span, Some(0), &mut entries);
+                for id in entries.drain(..).map(|entry| id_of_hash_entry(&entry.key())) {
+                    candidates.extend(same.iter().map(|(_, position)| (term_key(id), *position)));
+                }
+            }
         }
-        cursor.advance(&run.hashes)?;
     }
-    Ok(())
+    Ok(candidates)
 }

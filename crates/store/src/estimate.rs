@@ -7,7 +7,7 @@ use hexad_model::{Id, Order, Result};
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Entry, Key};
-use crate::file::Cursor;
+use crate::file::Rank;
 use crate::run::IndexRun;
 use crate::snapshot::View;
 use crate::store::Layers;
@@ -51,15 +51,12 @@ fn in_run(run: &IndexRun, prefix_len: usize, bounds: [Key; 2]) -> Result<Estimat
     if prefix_len == 0 {
         return Ok(Estimate { entries: run.summary.entries, distinct_next: run.summary.distinct_firsts });
     }
-    let mut cursor = Cursor::new();
-    let mut ranks = [run.table.end(); 2];
-    for (rank, key) in ranks.iter_mut().zip(&bounds) {
-        cursor.seek(&run.table, key)?;
-        if let Some((block, start)) = cursor.block().zip(cursor.rank()) {
-            let (pairs, entries) = block.rank(key);
-            (rank.pairs, rank.entries) = (start.pairs + pairs as u64, start.entries + entries as u64);
-        }
-    }
+    let rank = |key: &Key| -> Result<Rank> {
+        let Some((block, start)) = run.table.block_at(key)? else { return Ok(run.table.end()) };
+        let (pairs, entries) = block.rank(key);
+        Ok(Rank { pairs: start.pairs + pairs as u64, entries: start.entries + entries as u64 })
+    };
+    let ranks = [rank(&bounds[0])?, rank(&bounds[1])?];
     let entries = ranks[1].entries - ranks[0].entries;
     Ok(Estimate {
         entries,

@@ -28,6 +28,7 @@ mod entry;
 mod estimate;
 mod file;
 mod manifest;
+mod prefetch;
 mod run;
 mod scan;
 mod scrub;

@@ -17,6 +17,7 @@ use std::ops::Range;
 use hexad_model::Result;
 
 use super::{Reader, malformed, put_varint};
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 /// A wider code could straddle nine bytes. Such columns are stored as whole words.
 const PACKED_BITS_MAX: u32 = 57;
@@ -84,9 +85,25 @@ impl Column {
         base.wrapping_add(code & mask(self.low_bits))
     }
 
+    /// Asks for the first few cache lines of `range`.
+    #[inline(always)]
+    pub fn prefetch(&self, bytes: &[u8], range: Range<usize>) {
+        if self.bits == 0 {
+            return;
+        }
+        let [start, len] = [range.start, range.len()].map(|count| count * usize::from(self.bits) / 8);
+        prefetch(
+            bytes.as_ptr().wrapping_add(self.codes_offset as usize + start),
+            len.min(4 * CACHE_LINE_BYTES) + 8,
+        );
+        if self.low_bits < self.bits {
+            prefetch(bytes.as_ptr().wrapping_add(self.base as usize), 1);
+        }
+    }
+
     /// The part of `range` that can hold the first value at or above `target`, going by the line alone.
     #[inline(always)]
-    fn window(&self, range: Range<usize>, target: u64) -> Range<usize> {
+    pub fn window(&self, range: Range<usize>, target: u64) -> Range<usize> {
         if self.slope == 0 {
             return range;
         }

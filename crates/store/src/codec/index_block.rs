@@ -46,8 +46,23 @@ pub(crate) struct Place {
     entry: usize,
 }
 
+/// The entries of one block that share a prefix.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    first: u16,
+    start: u16,
+    end: u16,
+}
+
+impl Span {
+    #[inline]
+    pub fn entries(self) -> Range<usize> {
+        self.start.into()..self.end.into()
+    }
+}
+
 pub(crate) enum Found {
-    Range(Range<usize>),
+    Span(Span),
     /// Nothing has the prefix, and nothing lies between it and this key.
     NothingBefore(Key),
 }
@@ -108,11 +123,42 @@ impl IndexBlock {
         (index, (index < range.end).then(|| column.get(&self.bytes, index)))
     }
 
+    pub fn whole(&self) -> Span {
+        Span { first: 0, start: 0, end: self.entry_count }
+    }
+
+    /// Asks for what [`IndexBlock::find`] will read, as far as the header can tell.
+    #[inline]
+    pub fn prefetch_search(&self, prefix_len: usize, key: &Key) {
+        let window = |column: &Column, count: u16, target| {
+            let window = column.window(0..count.into(), target);
+            column.prefetch(&self.bytes, window.clone());
+            window
+        };
+        if self.first_count > 1 {
+            self.first_starts.prefetch(&self.bytes, window(&self.firsts, self.first_count, key[0]));
+        } else if self.second_count > 1 {
+            self.second_starts.prefetch(&self.bytes, window(&self.seconds, self.second_count, key[1]));
+        } else if prefix_len == 3 {
+            window(&self.thirds, self.entry_count, key[2]);
+        }
+    }
+
+    /// Asks for what [`IndexBlock::read`] will start with.
+    #[inline]
+    pub fn prefetch_entries(&self, span: Span) {
+        self.thirds.prefetch(&self.bytes, span.entries());
+        self.stamps.prefetch(&self.bytes, span.entries());
+    }
+
     /// The entries that start with the first `prefix_len` columns of `key`.
     #[inline]
     pub fn find(&self, prefix_len: usize, key: &Key, place: &mut Place) -> Found {
+        let found = |first: usize, start: usize, end: usize| {
+            Found::Span(Span { first: first as u16, start: start as u16, end: end as u16 })
+        };
         if prefix_len == 0 {
-            return Found::Range(0..self.len());
+            return Found::Span(self.whole());
         }
         if place.first_value != Some(key[0]) {
             let (first, value) = self.seek(&self.firsts, place.first..self.first_count.into(), key[0]);
@@ -124,7 +170,7 @@ impl IndexBlock {
             }
         }
         if prefix_len == 1 {
-            return Found::Range(self.second_start(place.second)..self.second_start(place.seconds_end));
+            return found(place.first, self.second_start(place.second), self.second_start(place.seconds_end));
         }
         let (second, value) = self.seek(&self.seconds, place.second..place.seconds_end, key[1]);
         place.second = second;
@@ -133,7 +179,7 @@ impl IndexBlock {
         }
         let (start, end) = (self.second_start(second), self.second_start(second + 1));
         if prefix_len == 2 {
-            return Found::Range(start..end);
+            return found(place.first, start, end);
         }
         let (entry, value) = self.seek(&self.thirds, start.max(place.entry)..end, key[2]);
         place.entry = entry;
@@ -145,22 +191,14 @@ impl IndexBlock {
         while self.uniform().is_none() && last + 1 < end && self.thirds.get(&self.bytes, last + 1) == key[2] {
             last += 1;
         }
-        Found::Range(entry..last + 1)
+        found(place.first, entry, last + 1)
     }
 
-    /// Appends a range that [`IndexBlock::find`] just returned. `stamp` stands in for the stored ones.
+    /// Appends what [`IndexBlock::find`] returned for `key`. `stamp` stands in for the stored ones.
     #[inline]
-    pub fn read(
-        &self,
-        prefix_len: usize,
-        key: &Key,
-        range: Range<usize>,
-        place: &Place,
-        stamp: Option<u64>,
-        out: &mut Vec<Entry>,
-    ) {
+    pub fn read(&self, prefix_len: usize, key: &Key, span: Span, stamp: Option<u64>, out: &mut Vec<Entry>) {
         let bytes = &*self.bytes;
-        let start = out.len();
+        let (start, range, first) = (out.len(), span.entries(), usize::from(span.first));
         let (thirds, graph) = (self.thirds, self.graphs.constant());
         let template = (graph.unwrap_or(0), stamp.unwrap_or(0));
         let mut append = |first: u64, second: u64, entries: Range<usize>| {
@@ -172,8 +210,7 @@ impl IndexBlock {
         if prefix_len >= 2 {
             append(key[0], key[1], range.clone());
         } else {
-            let firsts =
-                if prefix_len == 0 { 0..self.first_count.into() } else { place.first..place.first + 1 };
+            let firsts = if prefix_len == 0 { 0..self.first_count.into() } else { first..first + 1 };
             let (mut second, mut entry) = (self.first_start(firsts.start), range.start);
             for first in firsts {
                 let (first_value, seconds_end) = (self.firsts.get(bytes, first), self.first_start(first + 1));

@@ -12,7 +12,7 @@ mod term_block;
 
 use hexad_model::{Error, Result};
 
-pub(crate) use index_block::{BLOCK_ENTRIES_MAX, Found, IndexBlock, IndexEncoder, Place};
+pub(crate) use index_block::{BLOCK_ENTRIES_MAX, Found, IndexBlock, IndexEncoder, Place, Span};
 pub(crate) use term_block::{TermBlock, TermEncoder};
 
 /// A kind of block that a table can hold.
@@ -77,13 +77,13 @@ impl Reader<'_> {
 pub fn exercise_decoders(bytes: &[u8]) {
     if let Ok(block) = IndexBlock::decode(bytes.to_vec()) {
         let mut entries = Vec::new();
-        block.read(0, &[0; 3], 0..block.len(), &Place::default(), None, &mut entries);
+        block.read(0, &[0; 3], block.whole(), None, &mut entries);
         for prefix_len in 0..=3 {
             let mut place = Place::default();
             for entry in entries.iter().step_by(entries.len() / 8 + 1) {
                 block.rank(&entry.key());
-                if let Found::Range(range) = block.find(prefix_len, &entry.key(), &mut place) {
-                    block.read(prefix_len, &entry.key(), range, &place, None, &mut Vec::new());
+                if let Found::Span(span) = block.find(prefix_len, &entry.key(), &mut place) {
+                    block.read(prefix_len, &entry.key(), span, None, &mut Vec::new());
                 }
             }
         }
@@ -92,7 +92,7 @@ pub fn exercise_decoders(bytes: &[u8]) {
         let mut text = Vec::new();
         for index in 0..block.len() {
             block.position(block.key(index));
-            block.read(index, &symbols, &mut text).ok();
+            block.read(block.locate(index), &symbols, &mut text).ok();
         }
     }
 }

@@ -4,11 +4,14 @@
 //! and Leis, 2020): each byte of output stands for up to eight bytes of text, from a table of 255 symbols
 //! that a chapter's blocks share.
 
+use std::ops::Range;
+
 use fsst::{Compressor, ESCAPE_CODE};
 use hexad_model::Result;
 
 use super::column::{Column, ColumnEncoder};
 use super::{Block, PADDING, Reader, malformed, put_varint};
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 const BLOCK_TERMS_MAX: usize = 256;
 /// Before compression. A block is cut once it has this much, so one long term makes a long block.
@@ -72,12 +75,30 @@ impl TermBlock {
         (index < self.len() && self.key(index) == key).then_some(index)
     }
 
+    /// Asks for the columns and the prefix.
+    #[inline]
+    pub fn prefetch_header(&self) {
+        prefetch(self.bytes.as_ptr(), (self.text_offset as usize).min(8 * CACHE_LINE_BYTES));
+    }
+
+    /// Where a term's codes are. It also asks for them.
+    #[inline]
+    pub fn locate(&self, index: usize) -> Range<usize> {
+        let [start, end] = [index, index + 1].map(|index| self.starts.get(&self.bytes, index) as usize);
+        prefetch(self.bytes.as_ptr().wrapping_add(self.text_offset as usize).wrapping_add(start), 32);
+        start..end
+    }
+
     /// Decodes a term into `scratch`, which only ever grows.
     #[inline]
-    pub fn read<'a>(&self, index: usize, symbols: &Symbols, scratch: &'a mut Vec<u8>) -> Result<&'a str> {
+    pub fn read<'a>(
+        &self,
+        codes: Range<usize>,
+        symbols: &Symbols,
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<&'a str> {
         let prefix = &self.bytes[self.prefix_offset as usize..self.text_offset as usize];
-        let [start, end] = [index, index + 1].map(|index| self.starts.get(&self.bytes, index) as usize);
-        let codes = self.bytes[self.text_offset as usize..].get(start..end).ok_or_else(malformed)?;
+        let codes = self.bytes[self.text_offset as usize..].get(codes).ok_or_else(malformed)?;
         let capacity = prefix.len() + 8 * codes.len();
         if scratch.len() < capacity {
             scratch.resize(capacity, 0);

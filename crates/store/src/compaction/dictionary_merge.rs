@@ -7,12 +7,12 @@ use hexad_model::{Result, ShardId};
 use super::index_merge::EntryReader;
 use crate::codec::TermBlock;
 use crate::entry::Key;
-use crate::file::{Cursor, DictionaryWriter, Sink, bucket_of_hash_key, bucket_of_term_key};
+use crate::file::{DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key};
 use crate::run::DictionaryRun;
 
 struct Input {
     run: Arc<DictionaryRun>,
-    terms: Cursor<TermBlock>,
+    terms: Stream<TermBlock>,
     /// The position of the next term in its block, and its key.
     index: usize,
     key: Option<u64>,
@@ -22,11 +22,11 @@ struct Input {
 impl Input {
     fn move_to(&mut self, index: usize) -> Result<()> {
         self.index = index;
-        if self.terms.block().is_none_or(|block| index >= block.len()) {
+        if self.terms.block().is_none_or(|(block, _)| index >= block.len()) {
             self.terms.advance(&self.run.terms)?;
             self.index = 0;
         }
-        self.key = self.terms.block().map(|block| block.key(self.index));
+        self.key = self.terms.block().map(|(block, _)| block.key(self.index));
         Ok(())
     }
 }
@@ -46,7 +46,7 @@ impl DictionaryMerge {
         let open = |run: &Arc<DictionaryRun>| {
             let mut input = Input {
                 run: run.clone(),
-                terms: Cursor::uncached(),
+                terms: Stream::new(),
                 index: 0,
                 key: None,
                 hashes: EntryReader::new(),
@@ -78,9 +78,10 @@ impl DictionaryMerge {
         let mut is_wanted = self.shard.contains(bucket_of_term_key(key));
         for input in self.inputs.iter_mut().filter(|input| input.key == Some(key)) {
             if std::mem::take(&mut is_wanted)
-                && let Some((block, symbols)) = input.terms.block_and_shared()
+                && let Some((block, symbols)) = input.terms.block()
             {
-                self.writer.push_term(key, block.read(input.index, symbols, &mut self.scratch)?)?;
+                self.writer
+                    .push_term(key, block.read(block.locate(input.index), symbols, &mut self.scratch)?)?;
             }
             input.move_to(input.index + 1)?;
         }

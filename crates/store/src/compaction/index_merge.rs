@@ -5,9 +5,9 @@ use std::sync::Arc;
 use hexad_model::{Commit, Result};
 
 use crate::clears::Clears;
-use crate::codec::{IndexBlock, Place};
+use crate::codec::IndexBlock;
 use crate::entry::Entry;
-use crate::file::{Cursor, RunWriter, Sink, Table};
+use crate::file::{RunWriter, Sink, Stream, Table};
 use crate::run::IndexRun;
 
 /// Entries in index order, a piece at a time.
@@ -67,14 +67,14 @@ pub(crate) fn merge_into(
 
 /// Reads a table from end to end.
 pub(super) struct EntryReader {
-    cursor: Cursor<IndexBlock>,
+    blocks: Stream<IndexBlock>,
     entries: Vec<Entry>,
     pub taken: usize,
 }
 
 impl EntryReader {
     pub fn new() -> Self {
-        Self { cursor: Cursor::uncached(), entries: Vec::new(), taken: 0 }
+        Self { blocks: Stream::new(), entries: Vec::new(), taken: 0 }
     }
 
     #[inline]
@@ -82,9 +82,9 @@ impl EntryReader {
         if self.taken == self.entries.len() {
             self.entries.clear();
             self.taken = 0;
-            self.cursor.advance(table)?;
-            if let Some(block) = self.cursor.block() {
-                block.read(0, &[0; 3], 0..block.len(), &Place::default(), stamp, &mut self.entries);
+            self.blocks.advance(table)?;
+            if let Some((block, ())) = self.blocks.block() {
+                block.read(0, &[0; 3], block.whole(), stamp, &mut self.entries);
             }
         }
         Ok(&self.entries[self.taken..])

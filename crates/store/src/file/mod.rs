@@ -13,6 +13,7 @@
 mod dictionary_writer;
 mod run_writer;
 mod sink;
+mod sweep;
 mod table;
 mod table_writer;
 
@@ -26,7 +27,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use dictionary_writer::DictionaryWriter;
 pub use run_writer::RunWriter;
 pub(crate) use sink::Sink;
-pub(crate) use table::{Cursor, Directory, Table};
+pub(crate) use sweep::{Sweep, Visit};
+pub(crate) use table::{Directory, Rank, Stream, Table};
 
 use crate::entry::Key;
 
@@ -146,6 +148,11 @@ pub fn verify_file(disk: &Disk, path: impl AsRef<Path>) -> Result<()> {
 #[inline]
 pub(crate) fn term_key(id: Id) -> u64 {
     id.0.rotate_right(BUCKET_BITS)
+}
+
+#[inline]
+pub(crate) fn id_of_term_key(key: u64) -> Id {
+    Id(key.rotate_left(BUCKET_BITS))
 }
 
 const BUCKET_BITS: u32 = hexad_model::BUCKETS.ilog2();

@@ -69,10 +69,18 @@ impl Directory {
     }
 }
 
-struct Chapter<B: Block> {
+#[repr(C)]
+pub(super) struct Chapter<B: Block> {
     blocks: Directory,
-    shelf: Arc<Shelf<B>>,
-    shared: B::Shared,
+    pub shelf: Arc<Shelf<B>>,
+    pub shared: B::Shared,
+}
+
+impl<B: Block> Chapter<B> {
+    #[inline]
+    pub fn last(&self, block: usize) -> &Key {
+        &self.blocks.lasts[block]
+    }
 }
 
 pub(crate) struct Table<B: Block> {
@@ -97,123 +105,126 @@ impl<B: Block> Table<B> {
         self.chapters.end
     }
 
-    fn read_chapter(&self, index: usize) -> Result<(Chapter<B>, usize)> {
-        let (blocks, shared) = self.chapters.read_chapter(&self.file, index)?;
-        let heap_bytes = blocks.size_bytes() + blocks.len() * Shelf::<B>::SLOT_BYTES;
-        Ok((
-            Chapter { shelf: Shelf::new(blocks.len()), blocks, shared: B::decode_shared(&shared)? },
-            heap_bytes,
-        ))
-    }
-
-    fn read_block(&self, chapter: &Chapter<B>, index: usize) -> Result<(B, usize)> {
-        let extent = chapter.blocks.pages[index].0;
-        Ok((B::decode(extent.read(&self.file)?)?, extent.len as usize))
-    }
-}
-
-/// Moves forward through the blocks of one table, which every call must name.
-pub(crate) struct Cursor<B: Block> {
-    uses_cache: bool,
-    chapter_index: usize,
-    block_index: usize,
-    chapter: Option<Arc<Page<Chapter<B>>>>,
-    block: Option<Arc<Page<B>>>,
-    /// The last key of `block`.
-    last: Key,
-}
-
-impl<B: Block> Cursor<B> {
-    pub fn new() -> Self {
-        Self { uses_cache: true, chapter_index: 0, block_index: 0, chapter: None, block: None, last: [0; 3] }
-    }
-
-    /// For reading a table once from end to end, which would push everything useful out of the cache.
-    pub fn uncached() -> Self {
-        Self { uses_cache: false, ..Self::new() }
-    }
-
-    /// `None` before the first move and after the last block.
     #[inline]
-    pub fn block(&self) -> Option<&B> {
-        self.block.as_deref().map(|page| &**page)
+    fn chapter(&self, index: usize, uses_cache: bool) -> Result<Arc<Page<Chapter<B>>>> {
+        self.page(&self.shelf, index, uses_cache, || {
+            let (blocks, shared) = self.chapters.read_chapter(&self.file, index)?;
+            let heap_bytes = blocks.size_bytes() + blocks.len() * Shelf::<B>::SLOT_BYTES;
+            Ok((
+                Chapter { shelf: Shelf::new(blocks.len()), blocks, shared: B::decode_shared(&shared)? },
+                heap_bytes,
+            ))
+        })
     }
 
     #[inline]
-    pub fn block_and_shared(&self) -> Option<(&B, &B::Shared)> {
-        Some((self.block()?, &self.chapter.as_ref()?.shared))
-    }
-
-    /// The rank of the block's first entry.
-    pub fn rank(&self) -> Option<Rank> {
-        Some(self.chapter.as_ref()?.blocks.pages[self.block_index].1)
-    }
-
-    /// Moves to the first block that ends at or after `key`, unless it is there or further already. Says
-    /// whether it moved.
-    #[inline]
-    pub fn seek(&mut self, table: &Table<B>, key: &Key) -> Result<bool> {
-        if self.block.is_some() && *key <= self.last {
-            return Ok(false);
-        }
-        self.seek_block(table, key)?;
-        Ok(true)
-    }
-
-    fn seek_block(&mut self, table: &Table<B>, key: &Key) -> Result<()> {
-        let is_before = |last: &Key| last < key;
-        if let Some(chapter) = &self.chapter
-            && !is_before(&table.chapters.lasts[self.chapter_index])
-        {
-            self.block_index += gallop(&chapter.blocks.lasts[self.block_index..], is_before);
-        } else {
-            let skipped = table.chapters.lasts[self.chapter_index..].partition_point(is_before);
-            self.open_chapter(table, self.chapter_index + skipped)?;
-            self.block_index = self.chapter.as_ref().map_or(0, |c| c.blocks.lasts.partition_point(is_before));
-        }
-        self.open_block(table)
-    }
-
-    /// Moves to the first block, or to the next one.
-    pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
-        match &self.chapter {
-            None => self.open_chapter(table, self.chapter_index)?,
-            Some(chapter) if self.block_index + 1 < chapter.blocks.len() => self.block_index += 1,
-            Some(_) => self.open_chapter(table, self.chapter_index + 1)?,
-        }
-        self.open_block(table)
-    }
-
-    fn open_chapter(&mut self, table: &Table<B>, index: usize) -> Result<()> {
-        (self.chapter_index, self.block_index, self.chapter) = (index, 0, None);
-        if index < table.chapters.len() {
-            let read = || table.read_chapter(index);
-            self.chapter = Some(self.page(table, &table.shelf, index, read)?);
-        }
-        Ok(())
-    }
-
-    fn open_block(&mut self, table: &Table<B>) -> Result<()> {
-        self.block = None;
-        if let Some(chapter) = &self.chapter {
-            let read = || table.read_block(chapter, self.block_index);
-            self.block = Some(self.page(table, &chapter.shelf, self.block_index, read)?);
-            self.last = chapter.blocks.lasts[self.block_index];
-        }
-        Ok(())
+    pub(super) fn block(&self, chapter: &Chapter<B>, index: usize, uses_cache: bool) -> Result<Arc<Page<B>>> {
+        self.page(&chapter.shelf, index, uses_cache, || {
+            let extent = chapter.blocks.pages[index].0;
+            Ok((B::decode(extent.read(&self.file)?)?, extent.len as usize))
+        })
     }
 
     #[inline]
     fn page<T: Send + Sync + 'static>(
         &self,
-        table: &Table<B>,
         shelf: &Arc<Shelf<T>>,
         index: usize,
+        uses_cache: bool,
         read: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<Page<T>>> {
-        if !self.uses_cache {
+        if !uses_cache {
             return Ok(Page::uncached(read()?.0));
         }
-        shelf.get(index).map_or_else(|| table.cache.load(shelf, index, read), Ok)
+        shelf.get(index).map_or_else(|| self.cache.load(shelf, index, read), Ok)
+    }
+
+    /// The first block that ends at or after `key`, and the rank of its first entry.
+    pub fn block_at(&self, key: &Key) -> Result<Option<(Arc<Page<B>>, Rank)>> {
+        let mut position = Position::new(true);
+        position.seek(self, key)?;
+        let Some((chapter, index)) = position.get() else { return Ok(None) };
+        Ok(Some((self.block(chapter, index, true)?, chapter.blocks.pages[index].1)))
+    }
+}
+
+/// Moves forward through the directory of one table, which every call must name. It reads no block.
+pub(super) struct Position<B: Block> {
+    uses_cache: bool,
+    chapter_index: usize,
+    block_index: usize,
+    chapter: Option<Arc<Page<Chapter<B>>>>,
+}
+
+impl<B: Block> Position<B> {
+    pub fn new(uses_cache: bool) -> Self {
+        Self { uses_cache, chapter_index: 0, block_index: 0, chapter: None }
+    }
+
+    /// `None` before the first move and after the last block.
+    #[inline]
+    pub fn get(&self) -> Option<(&Arc<Page<Chapter<B>>>, usize)> {
+        Some((self.chapter.as_ref()?, self.block_index))
+    }
+
+    /// Moves to the first block that ends at or after `key`, unless it is further already.
+    #[inline]
+    pub fn seek(&mut self, table: &Table<B>, key: &Key) -> Result<()> {
+        let is_before = |last: &Key| last < key;
+        let chapters = &table.chapters.lasts[self.chapter_index..];
+        match &self.chapter {
+            Some(chapter) if !is_before(&chapters[0]) => {
+                self.block_index += gallop(&chapter.blocks.lasts[self.block_index..], is_before);
+                return Ok(());
+            }
+            Some(_) => self.open(table, self.chapter_index + gallop(chapters, is_before))?,
+            None => self.open(table, self.chapter_index + chapters.partition_point(is_before))?,
+        }
+        self.block_index = self.chapter.as_ref().map_or(0, |c| c.blocks.lasts.partition_point(is_before));
+        Ok(())
+    }
+
+    /// Moves to the first block, or to the next one.
+    pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
+        match &self.chapter {
+            None => self.open(table, self.chapter_index)?,
+            Some(chapter) if self.block_index + 1 < chapter.blocks.len() => self.block_index += 1,
+            Some(_) => self.open(table, self.chapter_index + 1)?,
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, table: &Table<B>, index: usize) -> Result<()> {
+        (self.chapter_index, self.block_index, self.chapter) = (index, 0, None);
+        if index < table.chapters.len() {
+            self.chapter = Some(table.chapter(index, self.uses_cache)?);
+        }
+        Ok(())
+    }
+}
+
+/// Reads a table once from end to end. It passes the cache by, which it would otherwise empty of everything
+/// useful.
+pub(crate) struct Stream<B: Block> {
+    position: Position<B>,
+    block: Option<Arc<Page<B>>>,
+}
+
+impl<B: Block> Stream<B> {
+    pub fn new() -> Self {
+        Self { position: Position::new(false), block: None }
+    }
+
+    /// `None` before the first move and after the last block.
+    #[inline]
+    pub fn block(&self) -> Option<(&B, &B::Shared)> {
+        Some((self.block.as_ref()?, &self.position.chapter.as_ref()?.shared))
+    }
+
+    pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
+        self.position.advance(table)?;
+        self.block =
+            self.position.get().map(|(chapter, index)| table.block(chapter, index, false)).transpose()?;
+        Ok(())
     }
 }

@@ -2,10 +2,9 @@
 
 use hexad_model::{Commit, Id, Order, Result};
 
+use super::seeker::Seeker;
 use crate::clears::Clears;
-use crate::codec::{Found, IndexBlock, Place};
 use crate::entry::{Entry, Key, gallop, key_of, share_prefix};
-use crate::file::Cursor;
 use crate::run::IndexRun;
 use crate::snapshot::View;
 
@@ -26,7 +25,7 @@ pub(super) struct Join<'a> {
 }
 
 enum Source {
-    Run { index: usize, cursor: Cursor<IndexBlock>, place: Place },
+    Run { index: usize, seeker: Seeker },
     Delta { index: usize, position: usize },
 }
 
@@ -53,7 +52,7 @@ impl Layer {
         let mut layers = Vec::with_capacity(runs.len() + view.delta_count());
         let mut add = |source| layers.push(Self { source, batch: Batch::default(), taken: 0 });
         for index in (0..runs.len()).filter(|index| runs[*index].summary.first_commit <= view.at) {
-            add(Source::Run { index, cursor: Cursor::new(), place: Place::default() });
+            add(Source::Run { index, seeker: Seeker::new() });
         }
         for index in 0..view.delta_count() {
             let (delta, at) = view.delta(index);
@@ -87,13 +86,9 @@ impl Layer {
             return Ok(());
         }
         match &mut self.source {
-            Source::Run { index, cursor, place } => self.batch.join_run(
-                join,
-                &join.view.runs().index(join.order)[*index],
-                cursor,
-                place,
-                min_rows,
-            ),
+            Source::Run { index, seeker } => {
+                self.batch.join_run(join, &join.view.runs().index(join.order)[*index], seeker, min_rows)
+            }
             Source::Delta { index, position } => {
                 let (delta, at) = join.view.delta(*index);
                 self.batch.join_delta(join, &delta.indexes[join.order as usize], at, position, min_rows);
@@ -108,51 +103,37 @@ impl Batch {
         &mut self,
         join: &Join<'_>,
         run: &IndexRun,
-        cursor: &mut Cursor<IndexBlock>,
-        place: &mut Place,
+        seeker: &mut Seeker,
         min_rows: usize,
     ) -> Result<()> {
         let (at, clears) = (join.view.at, &join.view.clears);
-        while self.key < join.keys.len() && self.rows.len() < min_rows {
-            let key = key_of(&join.keys[self.key]);
-            if cursor.seek(&run.table, &key)? {
-                *place = Place::default();
-            }
-            let Some(block) = cursor.block() else {
+        while self.rows.len() < min_rows {
+            let Some((block, position, span)) = seeker.next(join, run)? else {
                 self.key = join.keys.len();
                 break;
             };
-            let range = match block.find(join.prefix_len, &key, place) {
-                Found::Range(range) => range,
-                Found::NothingBefore(next) => {
-                    self.skip_keys_before(join, &next);
-                    continue;
-                }
-            };
-            let may_continue = range.end == block.len();
-            let start = self.rows.len();
-            if let Some((graph, stamp)) = block.uniform() {
-                // One decision for the whole block, and no quad is in it twice.
-                let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
-                if sample.commit() <= at && !clears.hide(&sample) {
-                    let stamp = self.row_stamp(&sample);
-                    block.read(join.prefix_len, &key, range.clone(), place, Some(stamp), &mut self.rows);
-                    if range.start == 0 && self.rows.get(start).map(|row| row.columns) == self.previous {
-                        self.rows.remove(start);
-                    }
-                    if may_continue && let Some(last) = self.rows.last() {
-                        self.previous = Some(last.columns);
-                    }
-                }
-            } else {
-                block.read(join.prefix_len, &key, range, place, run.adopted_stamp(), &mut self.rows);
+            self.key = position;
+            let (key, start) = (key_of(&join.keys[position]), self.rows.len());
+            let Some((graph, stamp)) = block.uniform() else {
+                block.read(join.prefix_len, &key, span, run.adopted_stamp(), &mut self.rows);
                 self.keep_visible(start, at, clears);
-            }
-            if may_continue {
-                cursor.advance(&run.table)?;
-                *place = Place::default();
-            } else {
-                self.key += 1;
+                continue;
+            };
+            // One decision for the whole block, and no quad is in it twice.
+            let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
+            if sample.commit() <= at && !clears.hide(&sample) {
+                let stamp = self.row_stamp(&sample);
+                block.read(join.prefix_len, &key, span, Some(stamp), &mut self.rows);
+                if span.entries().start == 0
+                    && self.rows.get(start).is_some_and(|row| Some(row.columns) == self.previous)
+                {
+                    self.rows.remove(start);
+                }
+                if span.entries().end == block.len()
+                    && let Some(last) = self.rows.last()
+                {
+                    self.previous = Some(last.columns);
+                }
             }
         }
         Ok(())

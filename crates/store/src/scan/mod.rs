@@ -6,6 +6,7 @@
 //! in stretches: the layer with the least row hands over everything below the runner-up's.
 
 mod layer;
+mod seeker;
 
 use std::sync::Arc;
 

@@ -1,0 +1,86 @@
+//! Visiting the blocks that a sorted list of keys falls in, a group at a time.
+//!
+//! A seek is a chain of dependent reads: directory, cache slot, block header, columns. When keys are sparse
+//! each is a miss in the processor's caches, and waiting for them one by one is most of the cost. So a sweep
+//! takes one step for a whole group of blocks, asking for what the next step will read, before it takes the
+//! next. Its callers carry on in the same way inside the blocks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hexad_model::Result;
+
+use super::table::{Chapter, Position, Table};
+use crate::cache::Page;
+use crate::codec::Block;
+use crate::entry::{Key, gallop, share_prefix};
+
+/// About as many misses as a core can have in flight.
+const GROUP_BLOCKS: usize = 16;
+
+/// A block, and the keys that may have entries in it.
+pub(crate) struct Visit<B: Block> {
+    pub keys: Range<usize>,
+    pub block: Arc<Page<B>>,
+    chapter: Arc<Page<Chapter<B>>>,
+}
+
+impl<B: Block> Visit<B> {
+    #[inline]
+    pub fn shared(&self) -> &B::Shared {
+        &self.chapter.shared
+    }
+}
+
+pub(crate) struct Sweep<B: Block> {
+    position: Position<B>,
+    next_key: usize,
+    /// The next key's entries reached the end of the last block, and may go on in the next.
+    is_continuing: bool,
+}
+
+impl<B: Block> Sweep<B> {
+    pub fn new() -> Self {
+        Self { position: Position::new(true), next_key: 0, is_continuing: false }
+    }
+
+    /// Replaces `visits` with the next group. False when none was left. Every call names the same table and
+    /// keys. With `prefix_len`, the keys are distinct prefixes, each of any number of entries; without, each is
+    /// a whole key that one block holds at most.
+    pub fn next_group<K>(
+        &mut self,
+        table: &Table<B>,
+        keys: &[K],
+        key_of: impl Fn(&K) -> Key,
+        prefix_len: Option<usize>,
+        visits: &mut Vec<Visit<B>>,
+    ) -> Result<bool> {
+        visits.clear();
+        let mut located = smallvec::SmallVec::<[_; GROUP_BLOCKS]>::new();
+        while self.next_key < keys.len() && located.len() < GROUP_BLOCKS {
+            let start = self.next_key;
+            if self.is_continuing {
+                self.position.advance(table)?;
+            } else {
+                self.position.seek(table, &key_of(&keys[start]))?;
+            }
+            let Some((chapter, index)) = self.position.get() else {
+                self.next_key = keys.len();
+                break;
+            };
+            chapter.shelf.prefetch_slot(index);
+            let last = chapter.last(index);
+            let end = start + 1 + gallop(&keys[start + 1..], |key| key_of(key) <= *last);
+            self.is_continuing =
+                prefix_len.is_some_and(|len| share_prefix(&key_of(&keys[end - 1]), last, len));
+            self.next_key = end - usize::from(self.is_continuing);
+            located.push((chapter.clone(), index, start..end));
+        }
+        located.iter().for_each(|(chapter, index, _)| chapter.shelf.prefetch_page(*index));
+        visits.reserve(located.len());
+        for (chapter, index, keys) in located {
+            visits.push(Visit { keys, block: table.block(&chapter, index, true)?, chapter });
+        }
+        Ok(!visits.is_empty())
+    }
+}
