@@ -42,6 +42,9 @@ pub struct Settings {
     pub flush_interval: Duration,
     /// How much of the log is kept so that a replica that was away can replay it, rather than be copied.
     pub log_retained_bytes: u64,
+    /// How long a bulk load may be silent before it is aborted and its files are removed.
+    #[serde(with = "humantime_serde")]
+    pub load_timeout: Duration,
     /// How often the leader reviews the placement, and each node its hubs.
     #[serde(with = "humantime_serde")]
     pub review_interval: Duration,
@@ -58,6 +61,7 @@ impl Default for Settings {
             scrub_bytes_per_second: 2 << 20,
             flush_interval: Duration::from_secs(30),
             log_retained_bytes: 512 << 20,
+            load_timeout: Duration::from_secs(20),
             review_interval: Duration::from_secs(2),
         }
     }

@@ -3,6 +3,7 @@
 //! - `node` starts the parts, after `identity` has checked that the folder is this node's.
 //! - `replicas` keeps this node's shards current, and rebuilds them when they are lost or corrupt.
 //! - `write` turns quads of terms into a commit.
+//! - [`load`] keeps the files of bulk loads until the log adopts them.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
 //! - `placement` decides where shards live, and moves them as nodes come and go.
 //! - `health` remembers which peers not to wait for; `status` says how this node is doing.
@@ -13,6 +14,7 @@ mod config;
 mod health;
 mod hubs;
 mod identity;
+pub mod load;
 mod node;
 mod placement;
 mod replicas;

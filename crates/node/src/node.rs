@@ -64,6 +64,8 @@ impl Node {
         net.handle(move |_, Probe| ready(Ok(this.is_fit_to_serve())));
         tasks.spawn(node.clone().arrive()).detach();
         tasks.spawn(placement::control(node.clone())).detach();
+        tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
+        tasks.spawn(crate::load::remove_ended(node.clone())).detach();
         tasks.spawn(hubs::tend(node.clone())).detach();
         Ok(node)
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hexad_log::{ShardEvent, Tick, Trimmed};
 use hexad_model::{Commit, Error};
-use hexad_runtime::{Env, Pool};
+use hexad_runtime::Pool;
 use hexad_store::ShardStore;
 use tokio::time::sleep;
 
@@ -56,10 +56,10 @@ async fn apply_patiently(
     let has_room = || memory.used(Pool::Delta) < memory.limit(Pool::Delta) / 4 * 3;
     loop {
         let applied = if tick.events.is_empty() || is_small(&tick) && has_room() {
-            apply(&shared.env, store, &tick)
+            apply(store, &tick)
         } else {
-            let (env, store, tick) = (shared.env.clone(), store.clone(), tick.clone());
-            shared.env.tasks.blocking(move || apply(&env, &store, &tick)).await
+            let (store, tick) = (store.clone(), tick.clone());
+            shared.env.tasks.blocking(move || apply(&store, &tick)).await
         };
         let is_adoption = |at| {
             tick.events
@@ -86,17 +86,11 @@ fn is_small(tick: &Tick) -> bool {
     entries.sum::<Option<usize>>().is_some_and(|entries| entries <= INLINE_ENTRIES_MAX)
 }
 
-fn apply(env: &Env, store: &ShardStore, tick: &Tick) -> Applied {
+fn apply(store: &ShardStore, tick: &Tick) -> Applied {
     for (commit, event) in tick.events.iter().filter(|(commit, _)| *commit > store.applied()) {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
-            ShardEvent::Adopt { load, files } => {
-                let folder = format!("loads/{load}/{}", store.shard());
-                let files: Vec<String> = files.iter().map(|name| format!("{folder}/{name}")).collect();
-                store
-                    .adopt(*commit, &files)
-                    .and_then(|()| files.iter().try_for_each(|file| env.disk.remove(file)))
-            }
+            ShardEvent::Adopt { load, files } => crate::load::adopt(store, *commit, *load, files),
         };
         applied.map_err(|error| (*commit, error))?;
     }

@@ -1,0 +1,170 @@
+//! What a loading client may ask of a node. Each call can be repeated, at any node that can answer it.
+
+use std::time::Duration;
+
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, Outcome, Record};
+use hexad_model::{Commit, Error, Id, Layout, Quad, Result, ShardId, TermList};
+use hexad_store::Snapshot;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::staging;
+use crate::Node;
+
+/// An answer with terms ends early once it has this much.
+const TERMS_REPLY_BYTES: usize = 512 << 10;
+const TERMS_STEP: usize = 64;
+const PAGE_QUADS: usize = 32 << 10;
+
+/// A request that is posted to [`Call::PATH`]. It and its reply are encoded with postcard.
+pub trait Call: Serialize + DeserializeOwned + Send + 'static {
+    const PATH: &'static str;
+    /// After this long the client asks another node.
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    /// The memory that answering takes, beside the call itself.
+    const WORKING_BYTES: usize = 0;
+    type Reply: Serialize + DeserializeOwned + Send;
+
+    fn answer(self, node: &Node) -> impl Future<Output = Result<Self::Reply>> + Send;
+}
+
+impl Call for LoadRecord {
+    const PATH: &'static str = "/load/log";
+    type Reply = LoadOutcome;
+
+    async fn answer(self, node: &Node) -> Result<LoadOutcome> {
+        match node.log().append(Record::Load(self), Instant::now() + Self::TIMEOUT).await? {
+            Outcome::Load(outcome) => Ok(outcome),
+            other => Err(Error::Internal(format!("a load's record had the outcome {other:?}"))),
+        }
+    }
+}
+
+/// A layout that includes every change up to the commit `at_least`.
+#[derive(Serialize, Deserialize)]
+pub struct GetLayout {
+    pub at_least: Commit,
+}
+
+impl Call for GetLayout {
+    const PATH: &'static str = "/load/layout";
+    type Reply = Layout;
+
+    async fn answer(self, node: &Node) -> Result<Layout> {
+        if node.log().layout().version < self.at_least {
+            let now = node.log().read_commit().await?;
+            node.log().layout_at_least(now.layout_version).await?;
+        }
+        Ok(Layout::clone(&node.log().layout()))
+    }
+}
+
+/// A commit whose snapshot holds every write that was acknowledged before the call.
+#[derive(Serialize, Deserialize)]
+pub struct ReadCommit;
+
+impl Call for ReadCommit {
+    const PATH: &'static str = "/load/commit";
+    type Reply = Commit;
+
+    async fn answer(self, node: &Node) -> Result<Commit> {
+        Ok(node.log().read_commit().await?.commit)
+    }
+}
+
+/// The next quads whose subjects are in one shard, at exactly the commit `at`. There are none at the end.
+#[derive(Serialize, Deserialize)]
+pub struct QuadsAfter {
+    pub shard: ShardId,
+    pub at: Commit,
+    pub after: Option<Quad>,
+}
+
+impl Call for QuadsAfter {
+    const PATH: &'static str = "/load/quads";
+    const TIMEOUT: Duration = Duration::from_secs(15);
+    const WORKING_BYTES: usize = 2 * PAGE_QUADS * size_of::<Quad>();
+    type Reply = Vec<Quad>;
+
+    async fn answer(self, node: &Node) -> Result<Vec<Quad>> {
+        let snapshot = node.replicas().snapshot(self.shard, self.at).await?;
+        let page = node.env().tasks.blocking(move || snapshot.quads_after(self.after, PAGE_QUADS)).await;
+        page.inspect_err(|error| node.replicas().report_corrupt(self.shard, error))
+    }
+}
+
+/// The ids of terms of one shard, at the commit `at` or a later one.
+#[derive(Serialize, Deserialize)]
+pub struct IdsOf {
+    pub shard: ShardId,
+    pub at: Commit,
+    pub terms: TermList,
+}
+
+impl Call for IdsOf {
+    const PATH: &'static str = "/load/ids";
+    const TIMEOUT: Duration = Duration::from_secs(15);
+    type Reply = Vec<Option<Id>>;
+
+    async fn answer(self, node: &Node) -> Result<Self::Reply> {
+        read(node, self.shard, self.at, move |snapshot| snapshot.ids_of(&self.terms)).await
+    }
+}
+
+/// The terms of ids of one shard. If they are long, only the first of them are answered.
+#[derive(Serialize, Deserialize)]
+pub struct TermsOf {
+    pub shard: ShardId,
+    pub at: Commit,
+    pub ids: Vec<Id>,
+}
+
+impl Call for TermsOf {
+    const PATH: &'static str = "/load/terms";
+    const TIMEOUT: Duration = Duration::from_secs(15);
+    const WORKING_BYTES: usize = 3 * TERMS_REPLY_BYTES;
+    type Reply = TermList;
+
+    async fn answer(self, node: &Node) -> Result<TermList> {
+        read(node, self.shard, self.at, move |snapshot| {
+            let mut terms = TermList::default();
+            for ids in self.ids.chunks(TERMS_STEP) {
+                snapshot.terms_of(ids, &mut terms)?;
+                if terms.size_bytes() >= TERMS_REPLY_BYTES {
+                    break;
+                }
+            }
+            Ok(terms)
+        })
+        .await
+    }
+}
+
+async fn read<T: Send + 'static>(
+    node: &Node,
+    shard: ShardId,
+    at_least: Commit,
+    read: impl FnOnce(Snapshot) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let snapshot = node.replicas().latest_snapshot(shard, at_least).await?;
+    let answer = node.env().tasks.blocking(move || read(snapshot)).await;
+    answer.inspect_err(|error| node.replicas().report_corrupt(shard, error))
+}
+
+/// The names of the whole, synced files that this node holds for one shard of a load.
+#[derive(Serialize, Deserialize)]
+pub struct ListStaged {
+    pub load: LoadId,
+    pub shard: ShardId,
+}
+
+impl Call for ListStaged {
+    const PATH: &'static str = "/load/staged";
+    type Reply = Vec<String>;
+
+    async fn answer(self, node: &Node) -> Result<Vec<String>> {
+        let disk = node.env().disk.clone();
+        node.env().tasks.blocking(move || staging::list(&disk, self.load, self.shard)).await
+    }
+}

@@ -1,0 +1,77 @@
+//! Ends the loads that their clients abandoned, and removes what ended loads staged.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hexad_log::{LoadId, LoadRecord, Record};
+use hexad_model::{Commit, Layout, Result};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::staging::{FOLDER, load_folder};
+use crate::Node;
+
+/// The leader looks this many times within one timeout.
+const CHECKS_PER_TIMEOUT: u32 = 4;
+
+/// Runs on every node, and acts only on the leader.
+///
+/// The log has no clock. So the leader notes the newest commit now and then, and when a note is old enough,
+/// it has the log abort the loads that have taken no step since.
+pub(crate) async fn expire_abandoned(node: Arc<Node>) {
+    let period = node.settings().load_timeout / CHECKS_PER_TIMEOUT;
+    let mut notes = VecDeque::new();
+    loop {
+        sleep(period).await;
+        let is_needed = node.log().status().is_leader && !node.log().layout().loads.is_empty();
+        // While the log was out of reach, a client that is alive could not say so either.
+        if !is_needed || !matches!(timeout(period, check(&node, &mut notes)).await, Ok(Ok(()))) {
+            notes.clear();
+        }
+    }
+}
+
+async fn check(node: &Node, notes: &mut VecDeque<Commit>) -> Result<()> {
+    notes.push_back(node.log().read_commit().await?.commit);
+    if notes.len() > CHECKS_PER_TIMEOUT as usize
+        && let Some(idle_since) = notes.pop_front()
+    {
+        node.log()
+            .append(
+                Record::Load(LoadRecord::Expire { idle_since }),
+                Instant::now() + node.settings().load_timeout,
+            )
+            .await?;
+    }
+    Ok(())
+}
+
+/// Runs on every node. It goes by what is on the disk, so it also cleans up after a crash.
+pub(crate) async fn remove_ended(node: Arc<Node>) {
+    loop {
+        sleep(node.settings().review_interval).await;
+        if let Err(error) = sweep(&node).await {
+            tracing::warn!(%error, "staged files could not be removed");
+        }
+    }
+}
+
+async fn sweep(node: &Node) -> Result<()> {
+    let layout = node.log().layout();
+    for load in node.env().disk.list(FOLDER)?.iter().filter_map(|name| name.parse::<LoadId>().ok()) {
+        let has_ended = load <= layout.version && !layout.loads.contains(&load);
+        if has_ended && has_applied(node, &layout) {
+            let disk = node.env().disk.clone();
+            node.env().tasks.blocking(move || disk.remove_dir(load_folder(load))).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether every replica here has reached `layout`. An adoption is durable once it is applied, so none of
+/// them will ask again for a file of a load that had ended by then.
+fn has_applied(node: &Node, layout: &Layout) -> bool {
+    let shards = layout.placement.shards().iter();
+    let mut held =
+        shards.filter(|shard| shard.replicas.iter().any(|replica| replica.node == node.env().node));
+    held.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= layout.version))
+}

@@ -1,0 +1,14 @@
+//! A node's part in a bulk load, which is small on purpose.
+//!
+//! The client parses, sorts and writes finished store files on its own cores. A node passes the client's
+//! records to the log, answers questions about terms, keeps the files that it is sent, and links them into a
+//! shard when the log says so. None of that needs memory in proportion to the load, or takes much from queries.
+
+mod calls;
+mod janitor;
+mod staging;
+
+pub use calls::{Call, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf};
+pub(crate) use janitor::{expire_abandoned, remove_ended};
+pub use staging::Upload;
+pub(crate) use staging::adopt;

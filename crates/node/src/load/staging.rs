@@ -1,0 +1,155 @@
+//! Staged files wait in `loads/<load>/<shard>/`. One has its name only once it is whole, checked and synced.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hexad_log::LoadId;
+use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_runtime::{Disk, Env, File, Pool, Reservation};
+use hexad_store::ShardStore;
+
+use crate::Node;
+
+pub(super) const FOLDER: &str = "loads";
+
+const NAME_BYTES_MAX: usize = 32;
+const BUFFER_BYTES: usize = 256 << 10;
+/// What the HTTP library holds of an upload, beside our own buffer.
+const CONNECTION_BYTES: usize = 512 << 10;
+/// Syncing as it goes keeps one huge sync from holding up the commit log's.
+const SYNC_EVERY_BYTES: u64 = 16 << 20;
+/// A load leaves this much of the disk to the log and to the writes that were acknowledged already.
+const FREE_BYTES_MIN: u64 = 64 << 20;
+
+pub(super) fn load_folder(load: LoadId) -> PathBuf {
+    Path::new(FOLDER).join(load.to_string())
+}
+
+fn shard_folder(load: LoadId, shard: ShardId) -> PathBuf {
+    load_folder(load).join(shard.to_string())
+}
+
+fn is_staged_name(name: &str) -> bool {
+    (1..=NAME_BYTES_MAX).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_alphanumeric())
+}
+
+pub(super) fn list(disk: &Disk, load: LoadId, shard: ShardId) -> Result<Vec<String>> {
+    let folder = shard_folder(load, shard);
+    let mut names = disk.list(&folder)?;
+    names.retain(|name| is_staged_name(name));
+    if !names.is_empty() {
+        // An upload that was cut off may have named its file and not yet synced the name.
+        disk.sync_dir(&folder)?;
+    }
+    Ok(names)
+}
+
+/// Makes staged files part of `store` from `commit` on. It fails if this replica missed or lost any of them.
+pub(crate) fn adopt(store: &ShardStore, commit: Commit, load: LoadId, files: &[String]) -> Result<()> {
+    if let Some(name) = files.iter().find(|name| !is_staged_name(name)) {
+        return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
+    }
+    let folder = shard_folder(load, store.shard());
+    store.adopt(commit, &files.iter().map(|name| folder.join(name)).collect::<Vec<_>>())
+}
+
+/// A file on its way in. If it is dropped before [`Upload::finish`], nothing is left of it.
+pub struct Upload {
+    env: Env,
+    partial: Arc<Partial>,
+    path: PathBuf,
+    buffer: Vec<u8>,
+    unsynced_bytes: u64,
+    _memory: Reservation,
+}
+
+/// The file under a name of its own, so that a repeated upload cannot mix its bytes with a stalled one's.
+struct Partial {
+    disk: Disk,
+    file: File,
+}
+
+impl Drop for Partial {
+    fn drop(&mut self) {
+        // What cannot be removed now goes with the load's folder.
+        let _ = self.disk.remove(self.file.path());
+    }
+}
+
+impl Upload {
+    pub async fn begin(
+        node: &Node,
+        load: LoadId,
+        shard: ShardId,
+        name: &str,
+        size_bytes: u64,
+    ) -> Result<Self> {
+        if !is_staged_name(name) {
+            return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
+        }
+        let layout = node.log().layout();
+        if !layout.loads.contains(&load) {
+            // The load may have ended, or this node may not have heard of it yet.
+            return Err(Error::Unavailable(format!("this node knows of no open load {load}")));
+        }
+        let env = node.env().clone();
+        let _memory = env.memory.reserve(Pool::Client, BUFFER_BYTES + CONNECTION_BYTES).await?;
+        let folder = shard_folder(load, shard);
+        let path = folder.join(name);
+        let partial_path = folder.join(format!("{name}.{:016x}", env.random.u64()));
+        let disk = env.disk.clone();
+        let create = move || {
+            let free_bytes = disk.free_bytes()?;
+            if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
+                return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
+            }
+            disk.create_dir(&folder)?;
+            Ok(Arc::new(Partial { file: disk.create(partial_path)?, disk }))
+        };
+        let partial = env.tasks.blocking(create).await?;
+        Ok(Self { env, partial, path, buffer: Vec::with_capacity(BUFFER_BYTES), unsynced_bytes: 0, _memory })
+    }
+
+    pub async fn append(&mut self, bytes: Bytes) -> Result<()> {
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            let (now, later) = rest.split_at(rest.len().min(BUFFER_BYTES - self.buffer.len()));
+            self.buffer.extend_from_slice(now);
+            rest = later;
+            if self.buffer.len() == BUFFER_BYTES {
+                self.write_buffer().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_buffer(&mut self) -> Result<()> {
+        let (partial, mut buffer) = (self.partial.clone(), std::mem::take(&mut self.buffer));
+        self.unsynced_bytes = (self.unsynced_bytes + buffer.len() as u64) % SYNC_EVERY_BYTES;
+        let is_sync_due = self.unsynced_bytes == 0;
+        let write = move || -> Result<Vec<u8>> {
+            partial.file.append(&buffer)?;
+            if is_sync_due {
+                partial.file.sync()?;
+            }
+            buffer.clear();
+            Ok(buffer)
+        };
+        self.buffer = self.env.tasks.blocking(write).await?;
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        self.write_buffer().await?;
+        let Self { env, partial, path, .. } = self;
+        let seal = move || {
+            let Partial { disk, file } = &*partial;
+            file.sync()?;
+            hexad_store::verify_file(disk, file.path())?;
+            disk.rename(file.path(), &path)?;
+            disk.sync_dir(path.parent().expect("a staged file is in a folder"))
+        };
+        env.tasks.blocking(seal).await
+    }
+}
