@@ -1,0 +1,151 @@
+//! `hexad load`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use hexad_model::{Error, Result};
+use oxrdf::NamedNode;
+use oxrdfio::RdfFormat;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::{Cluster, Connection};
+use crate::input::source::{Source, parse_format};
+use crate::load::{Failure, Report};
+use crate::settings::Settings;
+
+const NOTHING_CHANGED: u8 = 1;
+const OUTCOME_UNKNOWN: u8 = 3;
+/// How long an interrupted load has to tell the cluster, which otherwise finds out by itself.
+const INTERRUPTED_GRACE: Duration = Duration::from_secs(10);
+
+#[derive(Debug, clap::Args)]
+pub struct LoadArgs {
+    /// N-Triples, N-Quads, Turtle, TriG or RDF/XML; plain, gzip or zstd. With `-` or none, standard input
+    #[arg(value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// The syntax: nt, nq, ttl, trig or rdf [default: from each file's name; nq, which includes nt, for pipes]
+    #[arg(long, value_parser = parse_format)]
+    format: Option<RdfFormat>,
+    /// The graph for triples that name none [default: the default graph]
+    #[arg(long, value_name = "IRI", value_parser = |iri: &str| NamedNode::new(iri))]
+    graph: Option<NamedNode>,
+    /// What relative IRIs are resolved against [default: each file's own URL]
+    #[arg(long, value_name = "IRI")]
+    base: Option<String>,
+    #[command(flatten)]
+    resources: Resources,
+}
+
+/// What a load may use of the machine that it is started on.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Resources {
+    /// Threads that parse and sort [default: one for each core]
+    #[arg(long)]
+    threads: Option<usize>,
+    /// The memory that this command may use
+    #[arg(long, default_value = "2GiB")]
+    memory: ByteSize,
+    /// Where to sort: about 80 bytes for each triple [default: the system's temporary folder]
+    #[arg(long, value_name = "FOLDER")]
+    temp_dir: Option<PathBuf>,
+    /// Show no progress and no summary
+    #[arg(long, short)]
+    quiet: bool,
+}
+
+impl Resources {
+    pub fn settings(&self) -> Settings {
+        let threads =
+            self.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let temp_dir = self.temp_dir.clone().unwrap_or_else(std::env::temp_dir);
+        Settings { quiet: self.quiet, ..Settings::new(threads, self.memory.as_u64() as usize, temp_dir) }
+    }
+}
+
+/// Exits with 0 if the load committed, 1 if nothing changed, and 3 if that is unknown.
+pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
+    if args.files.is_empty() {
+        args.files.push("-".into());
+    }
+    let settings = Settings { graph: args.graph, ..args.resources.settings() };
+    let sources = args.files.iter().map(|path| Source::from_path(path, args.format, args.base.as_deref()));
+    let sources = match args.files.iter().filter(|path| path.as_os_str() == "-").count() {
+        0 | 1 => sources.collect(),
+        _ => Err(Error::Invalid("standard input can be read only once".into())),
+    };
+    run(connection, settings, |_| sources).await
+}
+
+pub(crate) async fn run(
+    connection: Connection,
+    settings: Settings,
+    sources: impl FnOnce(&Cluster) -> Result<Vec<Source>> + Send + 'static,
+) -> ExitCode {
+    let quiet = settings.quiet;
+    let load = move |cluster: &Cluster| {
+        crate::load::load(cluster, &sources(cluster).map_err(Failure::NothingChanged)?, &settings)
+    };
+    let outcome = match Cluster::connect(connection).await {
+        Ok(cluster) => {
+            interruptibly(cluster, load).await.unwrap_or_else(|error| Err(Failure::OutcomeUnknown(error)))
+        }
+        Err(error) => Err(Failure::NothingChanged(error)),
+    };
+    match outcome {
+        Ok(report) => {
+            if !quiet {
+                print_report(&report);
+            }
+            ExitCode::SUCCESS
+        }
+        Err(Failure::NothingChanged(error)) => {
+            eprintln!("error: {error}\nNothing was loaded.");
+            ExitCode::from(NOTHING_CHANGED)
+        }
+        Err(Failure::OutcomeUnknown(error)) => {
+            eprintln!(
+                "error: {error}\nIt is not known whether the load committed: all of it did, or none of it."
+            );
+            ExitCode::from(OUTCOME_UNKNOWN)
+        }
+    }
+}
+
+/// Runs `work`, and tells it to stop on Ctrl-C or SIGTERM. It is an error if the work then does not.
+pub(crate) async fn interruptibly<T: Send + 'static>(
+    cluster: Cluster,
+    work: impl FnOnce(&Cluster) -> T + Send + 'static,
+) -> Result<T> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = cluster.stop.clone();
+    let (sender, mut outcome) = tokio::sync::oneshot::channel();
+    // Not one of tokio's threads, which would keep the process alive if it never came back from a read.
+    std::thread::spawn(move || sender.send(work(&cluster)));
+    let crashed = |_| Error::Internal("a thread crashed".into());
+    tokio::select! {
+        outcome = &mut outcome => return outcome.map_err(crashed),
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    let interrupted = Error::Invalid("interrupted".into());
+    stop.raise(interrupted.clone());
+    tokio::select! {
+        outcome = outcome => outcome.map_err(crashed),
+        _ = tokio::time::timeout(INTERRUPTED_GRACE, interrupt.recv()) => Err(interrupted),
+    }
+}
+
+fn print_report(report: &Report) {
+    let seconds: f64 = report.times.iter().map(|(_, time)| time.as_secs_f64()).sum();
+    let rate = report.quads as f64 / seconds;
+    println!(
+        "Loaded {} triples as commit {} in {seconds:.1} s ({rate:.0} triples/s).",
+        report.quads, report.commit
+    );
+    let times = report.times.iter().map(|(step, time)| format!("{step} {:.1} s", time.as_secs_f64()));
+    println!("  {}", times.collect::<Vec<_>>().join(", "));
+    let (staged, scratch) = (ByteSize(report.staged_bytes), ByteSize(report.scratch_peak_bytes));
+    println!("  {} new terms; {staged} of indexes; at most {scratch} of temporary files", report.new_terms);
+}

@@ -1,0 +1,78 @@
+//! `hexad dump`.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use hexad_model::{Error, Result};
+use parking_lot::Mutex;
+
+use super::{ExportOptions, Exported, compress, export};
+use crate::cluster::{Cluster, Connection};
+use crate::command::interruptibly;
+
+#[derive(Debug, clap::Args)]
+pub struct DumpArgs {
+    /// Where to write, compressed if the name ends in .gz or .zst [default: standard output]
+    #[arg(value_name = "FILE")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    options: ExportOptions,
+}
+
+/// Writes one snapshot of the store as N-Quads.
+pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
+    let cluster = Cluster::connect(connection).await?;
+    interruptibly(cluster, move |cluster| {
+        let Exported { commit, quads } = match args.file.filter(|path| path.as_os_str() != "-") {
+            Some(path) => dump_to_file(cluster, &args.options, &path)?,
+            None => {
+                let exported =
+                    export(cluster, &args.options, |text| Ok(io::stdout().write_all(text.as_bytes())?))?;
+                io::stdout().flush()?;
+                exported
+            }
+        };
+        if !args.options.quiet {
+            eprintln!("Dumped {quads} quads, as of commit {commit}.");
+        }
+        Ok(())
+    })
+    .await?
+}
+
+/// The file gets its name only when it is whole. A cut-off dump would be valid N-Quads.
+fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Result<Exported> {
+    let failed = |error: io::Error| Error::Disk(format!("{}: {error}", path.display()));
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        return Err(Error::Invalid(format!(
+            "{} is not a plain file; redirect standard output",
+            path.display()
+        )));
+    }
+    let encode = match path.extension().and_then(|extension| extension.to_str()) {
+        Some("zst") => compress,
+        Some("gz") => gzip,
+        _ => |text: &str| Ok(text.as_bytes().to_vec()),
+    };
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let create = |path: &Path| std::fs::File::create_new(path);
+    let file =
+        Mutex::new(tempfile::Builder::new().suffix(".partial").make_in(folder, create).map_err(failed)?);
+    let append = |text: &str| {
+        let bytes = encode(text)?;
+        file.lock().write_all(&bytes).map_err(failed)
+    };
+    let exported = export(cluster, options, append)?;
+    // No bytes at all would not be a valid compressed file.
+    append("")?;
+    let file = file.into_inner();
+    file.as_file().sync_all().map_err(failed)?;
+    file.persist(path).map_err(|error| failed(error.error))?;
+    Ok(exported)
+}
+
+fn gzip(text: &str) -> Result<Vec<u8>> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    encoder.write_all(text.as_bytes())?;
+    Ok(encoder.finish()?)
+}

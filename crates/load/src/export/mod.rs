@@ -1,0 +1,162 @@
+//! Reads one snapshot of the whole store as N-Quads, for a dump or a backup.
+//!
+//! An export opens a load that it never commits. The commit that opened it is the snapshot. While it is open,
+//! no shard splits and no replica forgets that snapshot, and if the client vanishes it expires like any load.
+//!
+//! Each shard is read a page at a time, and a page names the quad that it follows. So nodes keep no cursors,
+//! and when a replica fails the next page simply comes from another.
+
+pub(crate) mod backup;
+pub(crate) mod dump;
+
+use std::fmt::Write;
+
+use hexad_log::LoadStep;
+use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermRef};
+use hexad_node::load::QuadsAfter;
+use indicatif::ProgressBar;
+use rustc_hash::FxHashMap;
+
+use crate::cluster::Cluster;
+use crate::progress::{Amount, progress_bar};
+use crate::session::Session;
+use crate::{lookup, parallel};
+
+/// Text is handed on in pieces of about this size.
+const PIECE_BYTES: usize = 4 << 20;
+/// How many shards one thread asks for terms at once.
+const LOOKUPS_AT_ONCE: usize = 8;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ExportOptions {
+    /// How many pages are read at once. More is faster, and takes more from queries
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+    /// Show no progress and no summary
+    #[arg(long, short)]
+    quiet: bool,
+}
+
+pub(crate) struct Exported {
+    pub commit: Commit,
+    pub quads: u64,
+}
+
+/// Gives `sink` whole lines, from several threads and in no order.
+pub(crate) fn export(
+    cluster: &Cluster,
+    options: &ExportOptions,
+    sink: impl Fn(&str) -> Result<()> + Sync,
+) -> Result<Exported> {
+    let progress = progress_bar("export", Amount::Quads, options.quiet);
+    let session = Session::open(cluster, &progress)?;
+    session.while_alive(|| {
+        let exported = export_at(cluster, session.load, options.threads.max(1), &progress, &sink);
+        // If this is lost, the load expires.
+        let _ = session.try_step(LoadStep::Abort);
+        exported
+    })
+}
+
+fn export_at(
+    cluster: &Cluster,
+    at: Commit,
+    threads: usize,
+    progress: &ProgressBar,
+    sink: &(impl Fn(&str) -> Result<()> + Sync),
+) -> Result<Exported> {
+    let placement = cluster.fetch_layout(at)?.placement.clone();
+    let (sender, pages) = crossbeam_channel::bounded::<Vec<Quad>>(threads);
+    let read_shard = move |shard: ShardId| {
+        let (mut after, mut quads) = (None, 0);
+        loop {
+            let page = cluster.ask_shard(shard, &QuadsAfter { shard, at, after })?;
+            let Some(&last) = page.last() else { return Ok(quads) };
+            (after, quads) = (Some(last), quads + page.len() as u64);
+            sender.send(page).map_err(|_| Error::Internal("the export's writers have stopped".into()))?;
+        }
+    };
+    let counts = std::thread::scope(|scope| {
+        for pages in vec![pages; threads] {
+            let placement = &placement;
+            scope.spawn(move || {
+                for page in pages {
+                    match write_page(cluster, placement, at, &page, sink) {
+                        Ok(()) => progress.inc(page.len() as u64),
+                        Err(error) => return cluster.stop.raise(error),
+                    }
+                }
+            });
+        }
+        parallel::map(placement.shards().iter().map(|shard| shard.id), threads, read_shard)
+    });
+    cluster.stop.check()?;
+    Ok(Exported { commit: at, quads: counts?.into_iter().sum() })
+}
+
+fn write_page(
+    cluster: &Cluster,
+    placement: &Placement,
+    at: Commit,
+    page: &[Quad],
+    sink: &impl Fn(&str) -> Result<()>,
+) -> Result<()> {
+    let columns = |quad: &Quad| {
+        [quad.subject, quad.predicate, quad.object, quad.graph]
+            .into_iter()
+            .filter(|&id| id != Id::DEFAULT_GRAPH)
+    };
+    let mut ids: Vec<Id> = page.iter().flat_map(columns).collect();
+    ids.sort_unstable();
+    ids.dedup();
+
+    let mut inline = Spellings::default();
+    let mut stored = vec![Vec::new(); placement.shards().len()];
+    for &id in &ids {
+        match Inline::from_id(id) {
+            Some(value) => inline.push(id, value.to_term().as_ref()),
+            None => stored[placement.index_of(id.bucket())].push(id),
+        }
+    }
+    let stored = parallel::map(placement.shards().iter().zip(stored), LOOKUPS_AT_ONCE, |(shard, ids)| {
+        let mut spellings = Spellings::default();
+        lookup::terms_of(cluster, shard.id, at, &ids, |id, term| spellings.push(id, term))?;
+        Ok(spellings)
+    })?;
+    let spelling: FxHashMap<Id, &str> = stored.iter().chain([&inline]).flat_map(Spellings::iter).collect();
+
+    let mut text = String::new();
+    for quad in page {
+        columns(quad).for_each(|id| text.push_str(spelling[&id]));
+        text.push_str(".\n");
+        if text.len() >= PIECE_BYTES {
+            sink(&text)?;
+            text.clear();
+        }
+    }
+    if text.is_empty() { Ok(()) } else { sink(&text) }
+}
+
+/// Terms as N-Quads spells them, each followed by a space.
+#[derive(Default)]
+struct Spellings {
+    text: String,
+    ranges: Vec<(Id, std::ops::Range<usize>)>,
+}
+
+impl Spellings {
+    fn push(&mut self, id: Id, term: TermRef<'_>) {
+        let start = self.text.len();
+        write!(self.text, "{} ", term.to_rdf()).expect("a string takes any text");
+        self.ranges.push((id, start..self.text.len()));
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Id, &str)> {
+        self.ranges.iter().map(|(id, range)| (*id, &self.text[range.clone()]))
+    }
+}
+
+/// One zstd frame. Frames can be joined end to end, so each thread compresses its own pieces.
+fn compress(text: &str) -> Result<Vec<u8>> {
+    Ok(zstd::bulk::compress(text.as_bytes(), zstd::DEFAULT_COMPRESSION_LEVEL)?)
+}

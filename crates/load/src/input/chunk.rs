@@ -1,0 +1,150 @@
+//! A chunk is as much of the input as one thread can hold: its distinct terms, and its quads as numbers into
+//! them. When it is full it goes to scratch files, with its terms cut by partition.
+
+use std::sync::Arc;
+
+use hexad_model::{Id, Inline, Result, TermRef};
+use parking_lot::Mutex;
+
+use crate::hubs::HubCounts;
+use crate::partitions::Partitions;
+use crate::scratch::{Extent, Scratch, ScratchSpace};
+use crate::term_table::TermTable;
+
+/// Subject, predicate, object and graph.
+pub(crate) type LocalQuad = [u32; 4];
+
+/// What a quad costs at the peak, which is when its chunk is sorted.
+const QUAD_BYTES: usize = 2 * size_of::<LocalQuad>();
+/// Stands for the default graph in the table. No real term is empty.
+pub(crate) const DEFAULT_GRAPH: &str = "";
+
+/// A chunk's quads on disk. Their numbers count through the terms of each partition in turn, and then
+/// through `known_ids`.
+pub(crate) struct Chunk {
+    pub quads: Extent,
+    /// The ids that need no dictionary: inline values, and the default graph.
+    pub known_ids: Extent,
+}
+
+/// The whole input, parsed.
+pub(crate) struct Parsed {
+    pub quad_count: u64,
+    pub chunks: Vec<Chunk>,
+    /// For each partition, its terms in each chunk, for [`segment_terms`].
+    pub segments: Vec<Vec<Extent>>,
+    pub hub_counts: HubCounts,
+}
+
+impl Parsed {
+    pub fn new(partitions: &Partitions) -> Self {
+        let segments = vec![Vec::new(); partitions.count()];
+        Self { quad_count: 0, chunks: Vec::new(), segments, hub_counts: HubCounts::default() }
+    }
+}
+
+/// Ends each term of a segment. UTF-8 never holds this byte.
+const TERM_END: u8 = 0xFF;
+
+pub(crate) fn push_segment_term(segment: &mut Vec<u8>, term: TermRef<'_>) {
+    segment.extend_from_slice(term.encoded().as_bytes());
+    segment.push(TERM_END);
+}
+
+pub(crate) fn segment_terms(segment: &[u8]) -> impl Iterator<Item = TermRef<'_>> {
+    let mut start = 0;
+    memchr::memchr_iter(TERM_END, segment).map(move |end| {
+        let text = str::from_utf8(&segment[start..end]).expect("a segment reads back as it was written");
+        start = end + 1;
+        TermRef::from_encoded(text)
+    })
+}
+
+pub(crate) struct ChunkBuilder<'a> {
+    table: TermTable,
+    quads: Vec<LocalQuad>,
+    budget_bytes: usize,
+    partitions: &'a Partitions,
+    /// Two files, because the terms are done with long before the quads.
+    term_scratch: Scratch,
+    quad_scratch: Scratch,
+    parsed: &'a Mutex<Parsed>,
+}
+
+impl<'a> ChunkBuilder<'a> {
+    pub fn new(
+        budget_bytes: usize,
+        partitions: &'a Partitions,
+        space: &Arc<ScratchSpace>,
+        parsed: &'a Mutex<Parsed>,
+    ) -> Result<Self> {
+        let (term_scratch, quad_scratch) = (space.create()?, space.create()?);
+        let (table, quads) = Default::default();
+        Ok(Self { table, quads, budget_bytes, partitions, term_scratch, quad_scratch, parsed })
+    }
+
+    /// The number holds until the next [`ChunkBuilder::push`].
+    #[inline]
+    pub fn number(&mut self, term: TermRef<'_>) -> u32 {
+        self.table.number(term)
+    }
+
+    #[inline]
+    pub fn push(&mut self, quad: LocalQuad) -> Result<()> {
+        self.quads.push(quad);
+        if self.table.size_bytes() + self.quads.len() * QUAD_BYTES >= self.budget_bytes {
+            self.spill()?;
+        }
+        Ok(())
+    }
+
+    pub fn spill(&mut self) -> Result<()> {
+        if self.quads.is_empty() {
+            return Ok(());
+        }
+        let terms = self.table.terms();
+        let mut by_partition = vec![Vec::new(); self.partitions.count()];
+        let (mut known, mut known_ids) = (Vec::new(), Vec::new());
+        for (number, term) in (0u32..).zip(terms.iter()) {
+            let is_default_graph = term.encoded() == DEFAULT_GRAPH;
+            match if is_default_graph { Some(Id::DEFAULT_GRAPH) } else { Inline::id_of(term) } {
+                Some(id) => {
+                    known.push(number);
+                    known_ids.push(id.0);
+                }
+                None => by_partition[self.partitions.of(term.bucket())].push(number),
+            }
+        }
+        let mut segment = Vec::new();
+        let mut segments = Vec::with_capacity(by_partition.len());
+        for numbers in &by_partition {
+            segment.clear();
+            numbers.iter().for_each(|&number| push_segment_term(&mut segment, terms.get(number as usize)));
+            segments.push(self.term_scratch.put_compressed(&segment)?);
+        }
+
+        let mut renumbered = vec![0; terms.len()];
+        for (position, &number) in (0u32..).zip(by_partition.iter().flatten().chain(&known)) {
+            renumbered[number as usize] = position;
+        }
+        let mut object_counts = vec![0u32; terms.len()];
+        for quad in &mut self.quads {
+            object_counts[quad[2] as usize] += 1;
+            *quad = quad.map(|number| renumbered[number as usize]);
+        }
+        let chunk = Chunk {
+            quads: self.quad_scratch.put(bytemuck::cast_slice(&self.quads))?,
+            known_ids: self.quad_scratch.put(bytemuck::cast_slice(&known_ids))?,
+        };
+
+        let mut parsed = self.parsed.lock();
+        parsed.quad_count += self.quads.len() as u64;
+        parsed.chunks.push(chunk);
+        parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
+        parsed.hub_counts.add(self.quads.len() as u64, terms.iter().zip(object_counts));
+        drop(parsed);
+        self.table.clear();
+        self.quads.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! The client's side of a bulk load.
+//!
+//! The data never passes through the commit log, and the nodes do no sorting. This process turns its input
+//! into finished store files, sends them to the replicas, and has the log make them visible in one commit.
+//!
+//! ```text
+//! input   parse in parallel into chunks: distinct terms, and quads of small numbers
+//! terms   shard by shard: find the new terms, reserve ids, stage a dictionary, have it adopted
+//! hubs    declare the objects that the load's own counts show to be hubs
+//! runs    sort each chunk six ways, merge into one run for each shard and order, stage them
+//! load    commit, once two zones hold every shard's runs
+//! ```
+//!
+//! Between steps everything waits in nameless scratch files, so memory does not grow with the input. A load
+//! that ends early may leave terms in the dictionary, where no query can see them.
+//!
+//! `export` goes the other way, for dumps and backups. A restore is a load.
+
+mod cluster;
+mod command;
+mod export;
+mod hubs;
+mod input;
+mod load;
+mod lookup;
+mod parallel;
+mod partitions;
+mod progress;
+mod runs;
+mod scratch;
+mod session;
+mod settings;
+mod staging;
+mod term_table;
+mod terms;
+
+pub use cluster::Connection;
+pub use command::{LoadArgs, load};
+pub use export::backup::{BackupArgs, RestoreArgs, backup, restore};
+pub use export::dump::{DumpArgs, dump};

@@ -1,0 +1,70 @@
+//! What a long job shows while it runs, and how it is told to stop.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use hexad_model::{Error, Result};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// The first reason why the job cannot go on. Threads check it between pieces of work.
+#[derive(Default)]
+pub(crate) struct Stop(OnceLock<Error>);
+
+impl Stop {
+    pub fn raise(&self, reason: Error) {
+        let _ = self.0.set(reason);
+    }
+
+    #[inline]
+    pub fn check(&self) -> Result<()> {
+        self.0.get().map_or(Ok(()), |reason| Err(reason.clone()))
+    }
+}
+
+pub(crate) enum Amount {
+    Bytes(Option<u64>),
+    Pieces(usize),
+    Quads,
+}
+
+/// Shows one step at a time on standard error, if that is a terminal, and times each.
+pub(crate) struct Steps {
+    quiet: bool,
+    pub times: Vec<(&'static str, Duration)>,
+}
+
+impl Steps {
+    pub fn new(quiet: bool) -> Self {
+        Self { quiet, times: Vec::new() }
+    }
+
+    pub fn run<T>(&mut self, name: &'static str, amount: Amount, step: impl FnOnce(&ProgressBar) -> T) -> T {
+        let bar = progress_bar(name, amount, self.quiet);
+        let started = Instant::now();
+        let result = step(&bar);
+        self.times.push((name, started.elapsed()));
+        result
+    }
+}
+
+pub(crate) fn progress_bar(name: &'static str, amount: Amount, quiet: bool) -> ProgressBar {
+    if quiet {
+        return ProgressBar::hidden();
+    }
+    let (bar, template) = match amount {
+        Amount::Bytes(Some(total)) => {
+            (ProgressBar::new(total), "{prefix:>10} {bar:40} {bytes}/{total_bytes}, {eta} left")
+        }
+        Amount::Bytes(None) => (ProgressBar::no_length(), "{prefix:>10} {spinner} {bytes}, {bytes_per_sec}"),
+        Amount::Quads => {
+            (ProgressBar::no_length(), "{prefix:>10} {spinner} {human_pos} quads {elapsed} {msg}")
+        }
+        Amount::Pieces(total) => {
+            (ProgressBar::new(total as u64), "{prefix:>10} {bar:40} {percent}% {elapsed} {msg}")
+        }
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    let bar = bar.with_style(style).with_prefix(name).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar
+}

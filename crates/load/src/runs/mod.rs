@@ -1,0 +1,149 @@
+//! Steps 3 and 4: sorts each chunk in all six orders, and merges the pieces into one run for each shard and
+//! order, in the store's own format.
+
+mod merge;
+mod sorted;
+
+use std::io::BufWriter;
+
+use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, Side};
+use hexad_store::RunWriter;
+use indicatif::ProgressBar;
+
+use self::sorted::SortedWriter;
+use crate::input::chunk::{Chunk, LocalQuad};
+use crate::load::Job;
+use crate::parallel;
+use crate::scratch::{Extent, Scratch, WRITE_BYTES};
+use crate::staging::{self, BuiltFile};
+use crate::terms::Numbered;
+
+/// The sorted pieces of one run.
+pub(crate) struct Pieces {
+    /// A position in the placement.
+    shard: usize,
+    order: Order,
+    extents: Vec<Extent>,
+}
+
+pub(crate) fn sort(
+    job: &Job<'_>,
+    chunks: Vec<Chunk>,
+    numbered: Numbered,
+    hubs: &Hubs,
+    progress: &ProgressBar,
+) -> Result<Vec<Pieces>> {
+    let shard_of: Vec<u16> =
+        (0..BUCKETS as Bucket).map(|bucket| job.placement.index_of(bucket) as u16).collect();
+    // A file for each order, so that the space comes back as the runs are finished.
+    let new_scratches = || Order::ALL.iter().map(|_| Ok(job.space.create()?)).collect::<Result<Vec<_>>>();
+    let chunks = chunks.into_iter().enumerate();
+    let sorted =
+        parallel::map_with(chunks, job.settings.threads, new_scratches, |scratches, (index, chunk)| {
+            job.session.cluster.stop.check()?;
+            let mut ids = numbered.ids_of_chunk(index)?;
+            ids.extend(bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read()?).into_iter().map(Id));
+            let mut quads: Vec<LocalQuad> = bytemuck::pod_collect_to_vec(&chunk.quads.read()?);
+            let ids = rank(ids, &mut quads);
+            sort_chunk(&quads, &ids, &shard_of, hubs, scratches).inspect(|_| progress.inc(1))
+        })?;
+
+    let shards = job.placement.shards().len();
+    let runs = Order::ALL.into_iter().flat_map(|order| (0..shards).map(move |shard| (order, shard)));
+    let mut runs: Vec<_> = runs.map(|(order, shard)| Pieces { shard, order, extents: Vec::new() }).collect();
+    for (order, shard, extent) in sorted.into_iter().flatten() {
+        runs[order as usize * shards + usize::from(shard)].extents.push(extent);
+    }
+    runs.retain(|run| !run.extents.is_empty());
+    Ok(runs)
+}
+
+/// Sorts a chunk's ids, and renumbers its quads to match. A quad then sorts as one 128-bit number, which is
+/// several times faster than as four ids.
+fn rank(ids: Vec<Id>, quads: &mut [LocalQuad]) -> Vec<Id> {
+    let mut sorted: Vec<(Id, u32)> = ids.into_iter().zip(0..).collect();
+    sorted.sort_unstable_by_key(|(id, _)| *id);
+    let mut ranks = vec![0; sorted.len()];
+    (0..).zip(&sorted).for_each(|(rank, (_, number))| ranks[*number as usize] = rank);
+    quads.as_flattened_mut().iter_mut().for_each(|number| *number = ranks[*number as usize]);
+    sorted.into_iter().map(|(id, _)| id).collect()
+}
+
+fn sort_chunk(
+    quads: &[LocalQuad],
+    ids: &[Id],
+    shard_of_bucket: &[u16],
+    hubs: &Hubs,
+    scratches: &mut [Scratch],
+) -> Result<Vec<(Order, u16, Extent)>> {
+    /// In place of a hub's shard: its entries go with their subjects.
+    const HUB: u16 = u16::MAX;
+    let as_subject: Vec<u16> = ids.iter().map(|id| shard_of_bucket[usize::from(id.bucket())]).collect();
+    let as_object: Vec<u16> = ids
+        .iter()
+        .zip(&as_subject)
+        .map(|(&id, &shard)| if hubs.get(id).is_some() { HUB } else { shard })
+        .collect();
+
+    let mut pieces = Vec::new();
+    let mut keys = vec![0u128; quads.len()];
+    for side in Side::BOTH {
+        let shard_of = |&[subject, _, object, _]: &LocalQuad| match (side, as_object[object as usize]) {
+            (Side::Subject, _) | (Side::Object, HUB) => as_subject[subject as usize],
+            (Side::Object, shard) => shard,
+        };
+        let shards: Vec<u16> = quads.iter().map(shard_of).collect();
+        let mut starts = vec![0; BUCKETS + 1];
+        shards.iter().for_each(|&shard| starts[usize::from(shard) + 1] += 1);
+        (0..BUCKETS).for_each(|shard| starts[shard + 1] += starts[shard]);
+
+        for order in side.orders() {
+            let [a, b, c] = order.positions();
+            let mut next = starts.clone();
+            for (quad, &shard) in quads.iter().zip(&shards) {
+                let columns = [quad[a], quad[b], quad[c], quad[3]];
+                keys[next[usize::from(shard)]] =
+                    columns.into_iter().fold(0, |key, rank| key << 32 | u128::from(rank));
+                next[usize::from(shard)] += 1;
+            }
+            for (shard, bounds) in (0..).zip(starts.windows(2)).filter(|(_, bounds)| bounds[0] < bounds[1]) {
+                let keys = &mut keys[bounds[0]..bounds[1]];
+                keys.sort_unstable();
+                let mut writer = SortedWriter::new(&mut scratches[order as usize]);
+                for key in keys {
+                    writer.push([96, 64, 32, 0].map(|shift| ids[(*key >> shift) as u32 as usize].0))?;
+                }
+                pieces.push((order, shard, writer.finish()?));
+            }
+        }
+    }
+    Ok(pieces)
+}
+
+/// Builds the runs and sends them ahead. Returns the files of each of the placement's shards.
+pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) -> Result<Vec<Vec<BuiltFile>>> {
+    const CHECK_EVERY_ENTRIES: u64 = 1 << 20;
+    let shards = job.placement.shards();
+    let new_scratch = || Ok(job.space.create()?);
+    let built = parallel::map_with(runs, job.settings.threads, new_scratch, |scratch, run| {
+        let start = scratch.len();
+        let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
+        let mut entries = 0;
+        merge::merge(run.extents, job.settings.chunk_bytes(), job.space, |entry| {
+            if entries % CHECK_EVERY_ENTRIES == 0 {
+                job.session.cluster.stop.check()?;
+            }
+            entries += 1;
+            writer.push(entry.map(Id))
+        })?;
+        writer.finish()?;
+        let name = format!("{:?}", run.order).to_lowercase();
+        let file = BuiltFile { name, bytes: scratch.since(start) };
+        staging::send_ahead(job.session, shards[run.shard].id, &file);
+        progress.inc(1);
+        Ok((run.shard, file))
+    })?;
+    let mut files: Vec<Vec<BuiltFile>> = shards.iter().map(|_| Vec::new()).collect();
+    built.into_iter().for_each(|(shard, file)| files[shard].push(file));
+    Ok(files)
+}

@@ -1,0 +1,128 @@
+//! Temporary files that cannot be left behind.
+//!
+//! A scratch file has no name, so the system reclaims it however the process ends. It is only appended to,
+//! and it disappears with the last [`Extent`] that points into it.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A good size for the buffer of a stream.
+pub(crate) const WRITE_BYTES: usize = 256 << 10;
+
+/// Where scratch files go, and how much they hold.
+pub(crate) struct ScratchSpace {
+    folder: PathBuf,
+    used_bytes: AtomicU64,
+    peak_bytes: AtomicU64,
+}
+
+impl ScratchSpace {
+    pub fn new(folder: PathBuf) -> Arc<Self> {
+        Arc::new(Self { folder, used_bytes: 0.into(), peak_bytes: 0.into() })
+    }
+
+    pub fn create(self: &Arc<Self>) -> io::Result<Scratch> {
+        let file = tempfile::tempfile_in(&self.folder).map_err(|error| self.explain(error))?;
+        Ok(Scratch(Arc::new(ScratchFile { file, len: 0.into(), space: self.clone() })))
+    }
+
+    pub fn peak_bytes(&self) -> u64 {
+        self.peak_bytes.load(Relaxed)
+    }
+
+    fn explain(&self, error: io::Error) -> io::Error {
+        let folder = self.folder.display();
+        io::Error::new(error.kind(), format!("temporary files in {folder} (see --temp-dir): {error}"))
+    }
+}
+
+struct ScratchFile {
+    file: File,
+    len: AtomicU64,
+    space: Arc<ScratchSpace>,
+}
+
+impl Drop for ScratchFile {
+    fn drop(&mut self) {
+        self.space.used_bytes.fetch_sub(*self.len.get_mut(), Relaxed);
+    }
+}
+
+/// A scratch file. Threads may share it to put whole extents, but a stream needs it to itself.
+pub(crate) struct Scratch(Arc<ScratchFile>);
+
+impl Scratch {
+    pub fn put(&self, bytes: &[u8]) -> io::Result<Extent> {
+        let ScratchFile { file, space, .. } = &*self.0;
+        let len = bytes.len() as u64;
+        let start = self.0.len.fetch_add(len, Relaxed);
+        space.peak_bytes.fetch_max(space.used_bytes.fetch_add(len, Relaxed) + len, Relaxed);
+        file.write_all_at(bytes, start).map_err(|error| space.explain(error))?;
+        Ok(Extent { file: self.0.clone(), start, len })
+    }
+
+    /// For [`Extent::read_compressed`].
+    pub fn put_compressed(&self, bytes: &[u8]) -> io::Result<Extent> {
+        self.put(&lz4_flex::block::compress_prepend_size(bytes))
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.len.load(Relaxed)
+    }
+
+    /// Everything that was written from `start` on.
+    pub fn since(&self, start: u64) -> Extent {
+        Extent { file: self.0.clone(), start, len: self.len() - start }
+    }
+}
+
+impl Write for Scratch {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.put(bytes)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Some bytes in a scratch file.
+#[derive(Clone)]
+pub(crate) struct Extent {
+    file: Arc<ScratchFile>,
+    start: u64,
+    len: u64,
+}
+
+impl Extent {
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn read(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.clone().take_front(usize::MAX, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    pub fn read_compressed(&self) -> io::Result<Vec<u8>> {
+        lz4_flex::block::decompress_size_prepended(&self.read()?).map_err(io::Error::other)
+    }
+
+    /// Moves up to `max_bytes` from the front of the extent to the end of `out`.
+    pub fn take_front(&mut self, max_bytes: usize, out: &mut Vec<u8>) -> io::Result<()> {
+        let taken = self.len.min(max_bytes as u64);
+        let old_len = out.len();
+        out.resize(old_len + taken as usize, 0);
+        let read = self.file.file.read_exact_at(&mut out[old_len..], self.start);
+        read.map_err(|error| self.file.space.explain(error))?;
+        self.start += taken;
+        self.len -= taken;
+        Ok(())
+    }
+}

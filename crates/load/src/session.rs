@@ -1,0 +1,105 @@
+//! An open load: its steps in the commit log, and the heartbeat that keeps it from expiring.
+
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::RecvTimeoutError;
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters};
+use hexad_model::{Commit, Error, Result};
+use indicatif::ProgressBar;
+
+use crate::cluster::Cluster;
+
+const HEARTBEAT: Duration = Duration::from_millis(500);
+const WAIT_FIRST: Duration = Duration::from_millis(20);
+const WAIT_LONGEST: Duration = Duration::from_secs(1);
+/// The longest wait for a split, a spreading hub or another loader.
+const WAIT_TOTAL_MAX: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Session<'a> {
+    pub cluster: &'a Cluster,
+    pub load: LoadId,
+}
+
+impl<'a> Session<'a> {
+    pub fn open(cluster: &'a Cluster, progress: &ProgressBar) -> Result<Self> {
+        let record = LoadRecord::Open { token: rand::random() };
+        match until_allowed(cluster, progress, || cluster.ask_anyone(&record))? {
+            LoadOutcome::Done(load) => Ok(Self { cluster, load }),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    pub fn try_step(&self, step: LoadStep) -> Result<LoadOutcome> {
+        self.cluster.ask_anyone(&LoadRecord::Step(self.load, step))
+    }
+
+    /// Takes a step, as soon as the log allows it. `step` is made anew for each try.
+    pub fn step(
+        &self,
+        progress: &ProgressBar,
+        mut step: impl FnMut() -> Result<LoadStep>,
+    ) -> Result<LoadOutcome> {
+        until_allowed(self.cluster, progress, || self.try_step(step()?))
+    }
+
+    /// As [`Session::step`], for those that answer with counters.
+    pub fn count(
+        &self,
+        progress: &ProgressBar,
+        step: impl FnMut() -> Result<LoadStep>,
+    ) -> Result<(Commit, ShardCounters)> {
+        match self.step(progress, step)? {
+            LoadOutcome::Counters(commit, counters) => Ok((commit, counters)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Keeps the load from expiring during `work`. If it expires all the same, the work is told to stop.
+    pub fn while_alive<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (alive, until) = crossbeam_channel::bounded::<()>(0);
+        std::thread::scope(|scope| {
+            let _alive = alive;
+            scope.spawn(|| {
+                while until.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
+                    if let Ok(outcome @ LoadOutcome::Aborted) = self.try_step(LoadStep::KeepAlive) {
+                        return self.cluster.stop.raise(unexpected(outcome));
+                    }
+                }
+            });
+            work()
+        })
+    }
+}
+
+fn until_allowed(
+    cluster: &Cluster,
+    progress: &ProgressBar,
+    mut ask: impl FnMut() -> Result<LoadOutcome>,
+) -> Result<LoadOutcome> {
+    let started = Instant::now();
+    let mut pause = WAIT_FIRST;
+    loop {
+        cluster.stop.check()?;
+        match ask()? {
+            LoadOutcome::Wait(reason) if started.elapsed() < WAIT_TOTAL_MAX => progress.set_message(reason),
+            outcome => {
+                progress.set_message("");
+                return Ok(outcome);
+            }
+        }
+        std::thread::sleep(pause);
+        pause = WAIT_LONGEST.min(pause * 3 / 2);
+        // The wait may be for files that were staged on nodes that no longer hold their shard.
+        cluster.fetch_layout(0)?;
+    }
+}
+
+pub(crate) fn unexpected(outcome: LoadOutcome) -> Error {
+    match outcome {
+        LoadOutcome::Aborted => {
+            Error::Timeout("the cluster heard nothing from this load, and aborted it".into())
+        }
+        LoadOutcome::Wait(reason) => Error::Timeout(reason),
+        other => Error::Internal(format!("the log answered a step of the load with {other:?}")),
+    }
+}

@@ -1,0 +1,45 @@
+//! How one load is carried out.
+
+use std::path::PathBuf;
+
+use oxrdf::NamedNode;
+
+/// As long as a line may be. A node with little memory may refuse less.
+pub(crate) const TERM_BYTES_MAX: usize = 64 << 20;
+
+/// Below this, chunks repeat so many terms that fewer threads are faster.
+const THREAD_BYTES_MIN: usize = 32 << 20;
+/// Larger chunks gain little, and their tables miss the processor's caches more.
+const CHUNK_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// Each document's blank nodes are new, and distinct from every other document's.
+    Documents,
+    /// Every term was in a store before, and is taken exactly as it is.
+    Backup,
+}
+
+pub(crate) struct Settings {
+    pub threads: usize,
+    pub memory_bytes: usize,
+    pub quiet: bool,
+    pub temp_dir: PathBuf,
+    /// Where triples without a graph go.
+    pub graph: Option<NamedNode>,
+    pub origin: Origin,
+}
+
+impl Settings {
+    /// Uses fewer threads if the memory would not feed them all.
+    pub fn new(threads: usize, memory_bytes: usize, temp_dir: PathBuf) -> Self {
+        let threads = threads.min(memory_bytes / THREAD_BYTES_MIN).max(1);
+        Self { threads, memory_bytes, quiet: false, temp_dir, graph: None, origin: Origin::Documents }
+    }
+
+    /// The most that one thread holds of the data. The rest of its share is for buffers, and for arrays
+    /// that have just doubled.
+    pub fn chunk_bytes(&self) -> usize {
+        (self.memory_bytes / self.threads / 2).min(CHUNK_BYTES_MAX)
+    }
+}

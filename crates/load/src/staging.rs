@@ -1,0 +1,109 @@
+//! Sends finished files to a shard's replicas.
+//!
+//! Files are kept here until they are adopted. So when one replica dies early in a load and another late,
+//! the first can still be given all that it missed.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use hexad_log::Staged;
+use hexad_model::{Error, NodeId, Result, ShardId};
+use hexad_node::load::ListStaged;
+use parking_lot::Mutex;
+
+use crate::cluster::{self, PATIENCE, RETRY_PAUSE};
+use crate::scratch::Extent;
+use crate::session::Session;
+
+const PIECE_BYTES: usize = 256 << 10;
+/// An upload is given up when the node has taken nothing for this long.
+const STALL_MAX: Duration = Duration::from_secs(15);
+/// After the last byte the node reads the file back, at no less than this pace.
+const VERIFY_BYTES_PER_SECOND: u64 = 50 << 20;
+
+pub(crate) struct BuiltFile {
+    pub name: String,
+    pub bytes: Extent,
+}
+
+/// Sends what is missing to every replica that answers. It fails unless two zones then hold all the files.
+pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) -> Result<Staged> {
+    let cluster = session.cluster;
+    let mut short_since = None;
+    loop {
+        cluster.stop.check()?;
+        let (staged, failures) = offer(session, shard, files, short_since.is_some());
+        if files.is_empty() || staged.is_durable(&cluster.layout().placement) {
+            return Ok(staged);
+        }
+        let is_refused = failures.iter().any(|failure| !matches!(failure, Error::Unavailable(_)));
+        if is_refused || short_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            let failures: Vec<String> = failures.iter().map(Error::to_string).collect();
+            let reason = format!("shard {shard} cannot be stored in two zones ({})", failures.join("; "));
+            return Err(Error::Unavailable(reason));
+        }
+        std::thread::sleep(RETRY_PAUSE);
+        cluster.fetch_layout(0)?;
+    }
+}
+
+/// Sends a file ahead, while others are still being built. [`stage`] makes up for whatever fails here.
+pub(crate) fn send_ahead(session: &Session<'_>, shard: ShardId, file: &BuiltFile) {
+    offer(session, shard, std::slice::from_ref(file), false);
+}
+
+fn offer(
+    session: &Session<'_>,
+    shard: ShardId,
+    files: &[BuiltFile],
+    to_suspects: bool,
+) -> (Staged, Vec<Error>) {
+    let cluster = session.cluster;
+    let layout = cluster.layout();
+    let replicas = layout.placement.shard(shard).into_iter().flat_map(|shard| &shard.replicas);
+    let nodes = replicas.map(|replica| replica.node).filter(|&node| to_suspects || !cluster.is_suspect(node));
+    let offers = nodes.filter(|_| !files.is_empty()).map(|node| async move {
+        let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
+        for file in files.iter().filter(|file| !held.contains(&file.name)) {
+            upload(session, node, shard, file).await.inspect_err(|_| cluster.report_failure(node))?;
+        }
+        Ok(node)
+    });
+    let names = files.iter().map(|file| file.name.clone()).collect();
+    let (mut staged, mut failures) = (Staged { shard, files: names, holders: Vec::new() }, Vec::new());
+    for outcome in cluster.runtime.block_on(join_all(offers)) {
+        match outcome {
+            Ok(node) => staged.holders.push(node),
+            Err(error) => failures.push(error),
+        }
+    }
+    (staged, failures)
+}
+
+async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &BuiltFile) -> Result<()> {
+    let base = session.cluster.url_of(node)?;
+    let due = Arc::new(Mutex::new(Instant::now() + STALL_MAX));
+    let verify_time = Duration::from_secs(file.bytes.len() / VERIFY_BYTES_PER_SECOND);
+    let pieces =
+        futures::stream::try_unfold((file.bytes.clone(), due.clone()), move |(mut rest, due)| async move {
+            let mut piece = Vec::new();
+            rest.take_front(PIECE_BYTES, &mut piece)?;
+            *due.lock() =
+                Instant::now() + STALL_MAX + if rest.len() == 0 { verify_time } else { Duration::ZERO };
+            std::io::Result::Ok((!piece.is_empty()).then_some((piece, (rest, due))))
+        });
+    let url = format!("{base}/load/files/{}/{}/{}/{}", session.load, shard.start, shard.end, file.name);
+    let request = session.cluster.connection.http.put(url).header("content-length", file.bytes.len());
+    let watchdog = async {
+        while Instant::now() < *due.lock() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            session.cluster.stop.check()?;
+        }
+        Err(Error::Unavailable(format!("{base} stopped taking {}", file.name)))
+    };
+    tokio::select! {
+        sent = cluster::send(&base, request.body(reqwest::Body::wrap_stream(pieces))) => sent.map(drop),
+        stalled = watchdog => stalled,
+    }
+}
