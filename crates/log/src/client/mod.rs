@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::Env;
+use hexad_runtime::{Env, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ use self::read::Reader;
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
 use crate::record::{Outcome, ReadPoint, Record};
-use crate::voter::messages::{News, ReportDurable};
+use crate::voter::messages::{News, Pin, ReportDurable};
 use crate::voter::{self, Handle};
 
 /// A node that has had no sign of a working log for this long is out of touch.
@@ -141,6 +141,19 @@ impl Log {
     /// Says that this node's replica has synced every commit up to `commit`, so the log need not keep them.
     pub fn report_durable(&self, shard: ShardId, commit: Commit) {
         self.0.durable.lock().insert(shard, commit);
+    }
+
+    /// Asks that the events after `after` be kept for as long as the task is, if the log has room for them.
+    pub fn pin(&self, shard: ShardId, after: Commit) -> Task<()> {
+        let shared = self.0.clone();
+        self.0.env.tasks.spawn(async move {
+            loop {
+                if let Some((leader, _)) = shared.leader() {
+                    shared.env.net.send(leader, Pin { shard, after });
+                }
+                tokio::time::sleep(POLL_INTERVAL / 2).await;
+            }
+        })
     }
 
     pub fn status(&self) -> LogStatus {

@@ -13,7 +13,9 @@ use protobuf::Message as _;
 use tokio::sync::{mpsc, oneshot};
 
 use super::leader::Request;
-use super::messages::{Append, AppendReply, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey};
+use super::messages::{
+    Append, AppendReply, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey,
+};
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
 use crate::client::Shared;
 use crate::state::{FOUNDING_COMMIT, State};
@@ -123,6 +125,8 @@ fn serve(shared: &Arc<Shared>) {
     });
     let node = shared.clone();
     net.handle(move |_, data: RaftData| std::future::ready(pass_to_raft(&node, &data.0, None)));
+    let node = shared.clone();
+    net.handle(move |from, pin: Pin| std::future::ready(pass(&node, Input::Pin(from, pin))));
     let node = shared.clone();
     net.handle(move |from, report: ReportDurable| {
         let is_leader = node.voter().is_ok_and(|voter| voter.view.borrow().leads.is_some());

@@ -98,6 +98,19 @@ impl Message for ReportDurable {
     type Reply = ();
 }
 
+/// Asks the leader to keep, for the next few seconds, the entries that a replica being built will need.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pin {
+    pub shard: ShardId,
+    pub after: Commit,
+}
+
+impl Message for Pin {
+    const NAME: &'static str = "log.pin";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
 /// From a voter that has restarted.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Survey {

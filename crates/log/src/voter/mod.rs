@@ -81,6 +81,7 @@ enum Input {
         can_write: Option<bool>,
     },
     Append(Request),
+    Pin(NodeId, messages::Pin),
     Durable(NodeId, Vec<(ShardId, Commit)>),
     Survey {
         fence: bool,
@@ -193,6 +194,7 @@ impl Voter {
         match input {
             Input::Raft { message, can_write } => self.step(*message, can_write),
             Input::Append(request) => self.append(request),
+            Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
             Input::Survey { fence, reply } => drop(reply.send(self.answer_survey(fence))),
             Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),

@@ -2,22 +2,37 @@
 //!
 //! Replicas tell the leader how far they have synced. The leader writes its conclusion into the log, and each
 //! voter then trims its own files. An entry may go once its shard is synced in two zones. While the log is
-//! small it is kept for the slowest replica too, which would otherwise have to be copied whole.
+//! small it is kept for the slowest replica too, which would otherwise have to be copied whole. A replica that
+//! *is* being copied pins the log at its checkpoint, or a long copy would be out of date when it arrived.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hexad_model::{Commit, NodeId, Placement, Result, Shard, ShardId};
+use tokio::time::Instant;
 
+use super::messages::Pin;
 use super::{Input, Voter};
 use crate::storage::Job;
 
-/// The latest report of each node.
+/// A pin that is not renewed lapses, so a node that dies in mid-copy holds nothing back.
+const PIN_LIFETIME: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
-pub(super) struct Durability(BTreeMap<NodeId, Vec<(ShardId, Commit)>>);
+pub(super) struct Durability {
+    /// The latest of each node.
+    reports: BTreeMap<NodeId, Vec<(ShardId, Commit)>>,
+    pins: BTreeMap<(NodeId, ShardId), (Commit, Instant)>,
+}
 
 impl Durability {
+    fn pinned(&mut self) -> Commit {
+        self.pins.retain(|_, (_, renewed)| renewed.elapsed() < PIN_LIFETIME);
+        self.pins.values().map(|&(after, _)| after).min().unwrap_or(Commit::MAX)
+    }
+
     fn of(&self, node: NodeId, shard: ShardId) -> Option<Commit> {
-        self.0.get(&node)?.iter().find(|(id, _)| *id == shard).map(|&(_, commit)| commit)
+        self.reports.get(&node)?.iter().find(|(id, _)| *id == shard).map(|&(_, commit)| commit)
     }
 
     /// How far the shard is synced in two zones, or in the only one that there is.
@@ -45,7 +60,13 @@ impl Durability {
 impl Voter {
     pub(super) fn note_durable(&mut self, node: NodeId, shards: Vec<(ShardId, Commit)>) {
         if let Some(leader) = &mut self.leader {
-            leader.durability.0.insert(node, shards);
+            leader.durability.reports.insert(node, shards);
+        }
+    }
+
+    pub(super) fn note_pin(&mut self, node: NodeId, pin: &Pin) {
+        if let Some(leader) = &mut self.leader {
+            leader.durability.pins.insert((node, pin.shard), (pin.after, Instant::now()));
         }
     }
 
@@ -54,6 +75,7 @@ impl Voter {
             return;
         }
         let Some(leader) = &mut self.leader else { return };
+        let pinned = leader.durability.pinned();
         let (state, durability) = (leader.sequencer.state(), &leader.durability);
         let placement = &state.layout.placement;
         let is_one_zone = placement.members().windows(2).all(|pair| pair[0].zone == pair[1].zone);
@@ -62,9 +84,14 @@ impl Voter {
             shards().map(|shard| durability.in_two_zones(shard, placement, is_one_zone)).min().unwrap_or(0);
         let unwanted = shards().map(|shard| durability.everywhere(shard, placement)).min().unwrap_or(0);
 
-        let retained_bytes = if self.is_short_of_room { 0 } else { self.shared.config.retained_bytes };
+        let config = &self.shared.config;
+        // A pin gives way well before it would cost the writers anything.
+        let (retained_bytes, pinned_bytes) =
+            if self.is_short_of_room { (0, 0) } else { (config.retained_bytes, config.full_bytes / 2) };
+        let limits =
+            [(unwanted.min(safe).min(pinned), 0), (safe.min(pinned), retained_bytes), (safe, pinned_bytes)];
         let through =
-            self.store.trim_point(unwanted.min(safe), 0).max(self.store.trim_point(safe, retained_bytes));
+            limits.into_iter().filter_map(|(commit, kept)| self.store.trim_point(commit, kept)).max();
         if let Some(through) = through.filter(|&through| through > state.trimmable) {
             let proposal = leader.sequencer.allow_trimming(through, leader.time_ms());
             self.propose(proposal);

@@ -1,10 +1,8 @@
 //! Building a replica from a peer's checkpoint.
 //!
-//! A large copy takes minutes, and by then the log may have been trimmed past the checkpoint. So the copy goes
-//! in rounds: each borrows a newer checkpoint and fetches only the files that are new, until a round is short.
+//! A large copy takes minutes, so it pins the log at the checkpoint, and afterwards replays what it missed.
 //! Every file is checked before it counts, so that damage on one replica does not spread to the next.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,23 +11,21 @@ use hexad_runtime::Message;
 use hexad_store::{MANIFEST_FILE, ShardStore, verify_file};
 use tokio::time::{Instant, timeout};
 
-use super::Shared;
 use super::folders::Folder;
 use super::lend::{Borrow, GiveBack, Lent, ReadChunk};
+use super::{Replica, Shared};
 
-const ROUNDS_MAX: usize = 8;
-const SHORT_ROUND: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Syncing as it goes keeps the commit log's own syncs from queueing behind gigabytes.
 const UNSYNCED_BYTES_MAX: u64 = 16 << 20;
 
 /// Fills `folder`, under its unfinished name, from the first peer that can lend `at_least`.
-pub(super) async fn copy(shared: &Shared, folder: Folder, at_least: Commit) -> Result<()> {
+pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_least: Commit) -> Result<()> {
     let _turn = shared.builds.acquire().await;
     let mut failures = Vec::new();
     for lender in lenders(shared, folder.shard) {
         let started = Instant::now();
-        match copy_from(shared, lender, folder, at_least).await {
+        match copy_from(shared, replica, lender, folder, at_least).await {
             Ok(commit) => {
                 tracing::info!(shard = %folder.shard, lender, commit, took = ?started.elapsed(), "copied a replica");
                 return Ok(());
@@ -53,53 +49,39 @@ fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     lenders
 }
 
-async fn copy_from(shared: &Shared, lender: NodeId, folder: Folder, at_least: Commit) -> Result<Commit> {
-    let (shard, mut origin, mut commit) = (folder.shard, None, 0);
-    for _ in 0..ROUNDS_MAX {
-        let started = Instant::now();
-        let lent = call(shared, lender, Borrow { shard, at_least }).await?;
-        let is_same_store = origin.replace(lent.origin) == Some(lent.origin);
-        let fetched = fetch_checkpoint(shared, lender, folder, &lent, is_same_store).await;
-        shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
-        fetched?;
-        commit = lent.commit;
-        if started.elapsed() < SHORT_ROUND {
-            break;
-        }
-    }
+async fn copy_from(
+    shared: &Shared,
+    replica: &Replica,
+    lender: NodeId,
+    folder: Folder,
+    at_least: Commit,
+) -> Result<Commit> {
+    let shard = folder.shard;
+    let lent = call(shared, lender, Borrow { shard, at_least }).await?;
+    *replica.pin.lock() = Some(shared.log.pin(shard, lent.commit));
+    let fetched = fetch_checkpoint(shared, lender, folder, &lent).await;
+    shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
+    fetched?;
     // Opening checks the manifest, and that each file is the one that it lists.
     let (env, cache) = (shared.env.clone(), shared.cache.clone());
-    let open = move || ShardStore::open(&env, &folder.unfinished_path(), shard, &cache).map(|_| commit);
+    let open = move || ShardStore::open(&env, &folder.unfinished_path(), shard, &cache).map(|_| lent.commit);
     shared.env.tasks.blocking(open).await
 }
 
-async fn fetch_checkpoint(
-    shared: &Shared,
-    lender: NodeId,
-    folder: Folder,
-    lent: &Lent,
-    may_reuse: bool,
-) -> Result<()> {
-    let reusable =
-        lent.files.iter().map(|(name, _)| name.clone()).filter(|name| may_reuse && name != MANIFEST_FILE);
-    let (reusable, disk): (BTreeSet<String>, _) = (reusable.collect(), shared.env.disk.clone());
+async fn fetch_checkpoint(shared: &Shared, lender: NodeId, folder: Folder, lent: &Lent) -> Result<()> {
+    let disk = shared.env.disk.clone();
     let prepare = move || {
-        let path = folder.unfinished_path();
-        disk.create_dir(&path)?;
-        let (kept, stale): (Vec<_>, Vec<_>) =
-            disk.list(&path)?.into_iter().partition(|name| reusable.contains(name));
-        stale.iter().try_for_each(|name| disk.remove(format!("{path}/{name}")))?;
-        Ok::<_, Error>((kept, disk.free_bytes()?))
+        disk.remove_dir(folder.unfinished_path())?;
+        disk.create_dir(folder.unfinished_path())?;
+        disk.free_bytes()
     };
-    let (kept, free_bytes) = shared.env.tasks.blocking(prepare).await?;
-
-    let missing: Vec<_> = lent.files.iter().filter(|(name, _)| !kept.contains(name)).collect();
-    let bytes: u64 = missing.iter().map(|(_, len)| len).sum();
+    let free_bytes = shared.env.tasks.blocking(prepare).await?;
+    let bytes: u64 = lent.files.iter().map(|(_, len)| len).sum();
     // Filling the disk would stop the replicas that are already here.
     if bytes + bytes / 4 > free_bytes {
         return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
     }
-    for (name, len) in missing {
+    for (name, len) in &lent.files {
         fetch_file(shared, lender, folder, lent.loan, name, *len).await?;
     }
     Ok(())

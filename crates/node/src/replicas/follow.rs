@@ -40,6 +40,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
             }
         }
         replica.note_stranded();
+        replica.pin.lock().take();
         replica.flush_wanted.notify_one();
     }
 }

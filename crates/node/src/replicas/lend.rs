@@ -32,8 +32,6 @@ pub(super) struct Borrow {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Lent {
     pub loan: u64,
-    /// Two checkpoints with the same origin are of one open store, whose files never change.
-    pub origin: u64,
     pub commit: Commit,
     /// Names and lengths, with the manifest last.
     pub files: Vec<(String, u64)>,
@@ -102,8 +100,6 @@ impl Lender {
         let (shared, key) = (&self.shared, (borrower, shard));
         let store = shared.store_at(shard, at_least).await?;
         let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
-        let origin =
-            replica.origin_of(&store).ok_or_else(|| shared.cannot_serve(shard, "it has just changed"))?;
         // The newer the checkpoint, the surer it is that the log still goes on from there.
         upkeep::flush(shared, &replica, &store).await;
         let checkpoint = Arc::new(shared.env.tasks.blocking(move || store.checkpoint()).await);
@@ -112,7 +108,7 @@ impl Lender {
         }
 
         let id = shared.env.random.u64();
-        let lent = Lent { loan: id, origin, commit: checkpoint.commit(), files: checkpoint.files() };
+        let lent = Lent { loan: id, commit: checkpoint.commit(), files: checkpoint.files() };
         let mut loans = self.loans.lock();
         if loans.len() >= LOANS_MAX && !loans.contains_key(&key) {
             return Err(Error::Overloaded(format!("node {} is lending all that it can", shared.env.node)));

@@ -27,7 +27,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut folder:
     loop {
         if let Some(folder) = next.take() {
             match shared.open(folder).await {
-                Ok(store) => replica.publish(store, shared.env.random.u64()),
+                Ok(store) => replica.publish(store),
                 Err(error) => replica.condemn(&error),
             }
         }
@@ -74,10 +74,10 @@ async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result
     let role = replica.role_becomes(|role| matches!(role, Role::Assigned | Role::HalfOf(_))).await;
     let fresh = shared.new_folder(replica.shard);
     let built = match role {
-        Role::HalfOf(whole) => split::derive(shared, whole, fresh).await,
-        _ => copy::copy(shared, fresh, at_least).await,
+        Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,
+        _ => copy::copy(shared, replica, fresh, at_least).await,
     };
-    shared.finish(fresh, built).await.map(|()| fresh)
+    shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))
 }
 
 impl Shared {

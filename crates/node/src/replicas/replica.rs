@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, ShardId};
+use hexad_runtime::Task;
 use hexad_store::ShardStore;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
@@ -30,8 +32,6 @@ pub(super) enum Role {
 struct View {
     /// `None` while there is nothing fit to read.
     store: Option<Arc<ShardStore>>,
-    /// Tells this store from any other that was ever open, on any node.
-    origin: u64,
     progress: Progress,
     problem: Option<String>,
 }
@@ -49,6 +49,8 @@ pub(super) struct Replica {
     pub role: watch::Sender<Role>,
     /// Also sent whenever the store has applied more.
     view: watch::Sender<View>,
+    /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
+    pub pin: Mutex<Option<Task<()>>>,
     pub flush_wanted: Notify,
     pub compaction_wanted: Notify,
 }
@@ -59,6 +61,7 @@ impl Replica {
             shard,
             role: watch::Sender::new(role),
             view: watch::Sender::default(),
+            pin: Mutex::default(),
             flush_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
         }
@@ -76,15 +79,9 @@ impl Replica {
         self.view.borrow().store.clone()
     }
 
-    /// The origin of `store`, if that is still the one in service.
-    pub fn origin_of(&self, store: &Arc<ShardStore>) -> Option<u64> {
-        let view = self.view.borrow();
-        view.store.as_ref().is_some_and(|served| Arc::ptr_eq(served, store)).then_some(view.origin)
-    }
-
     /// Puts `store` into service, in place of any earlier one.
-    pub fn publish(&self, store: Arc<ShardStore>, origin: u64) {
-        self.view.send_replace(View { store: Some(store), origin, ..View::default() });
+    pub fn publish(&self, store: Arc<ShardStore>) {
+        self.view.send_replace(View { store: Some(store), ..View::default() });
     }
 
     /// Takes the store out of service at once.
@@ -108,6 +105,9 @@ impl Replica {
 
     /// Wakes the readers, and notes whether the feed had anything newer.
     pub fn note_progress(&self, is_current: bool) {
+        if is_current {
+            self.pin.lock().take();
+        }
         self.view.send_modify(|view| match (is_current, view.progress) {
             (true, _) => view.progress = Progress::Current,
             (false, Progress::Current) => view.progress = Progress::BehindSince(Instant::now()),

@@ -2,12 +2,12 @@
 
 use hexad_model::{Error, HubState, Quad, Result, ShardId, Side};
 
-use super::Shared;
 use super::folders::Folder;
+use super::{Replica, Shared};
 use crate::node::confirmed_layout;
 
 /// Fills `folder`, under its unfinished name, with what the half holds at a recent commit.
-pub(super) async fn derive(shared: &Shared, whole: ShardId, folder: Folder) -> Result<()> {
+pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, folder: Folder) -> Result<()> {
     let _turn = shared.builds.acquire().await;
     let (point, layout) = confirmed_layout(&shared.log).await;
     let (at, half) = (point.commit, folder.shard);
@@ -17,7 +17,8 @@ pub(super) async fn derive(shared: &Shared, whole: ShardId, folder: Folder) -> R
     if is_spreading || !layout.placement.splitting.contains(&whole) {
         return Err(Error::Unavailable(format!("shard {whole} is not splitting at commit {at}")));
     }
-    let replica = shared.replica(whole).ok_or_else(|| shared.cannot_serve(whole, "it is not here"))?;
+    *replica.pin.lock() = Some(shared.log.pin(half, at));
+    let source = shared.replica(whole).ok_or_else(|| shared.cannot_serve(whole, "it is not here"))?;
     let store = shared.store_at(whole, at).await?;
     let belongs = move |side, quad: Quad| {
         let is_with_object = side == Side::Object && layout.hubs.state(quad.object, at) == HubState::Plain;
@@ -27,7 +28,7 @@ pub(super) async fn derive(shared: &Shared, whole: ShardId, folder: Folder) -> R
         shared.env.tasks.blocking(move || store.derive(&folder.unfinished_path(), half, at, belongs)).await;
     match &derived {
         Ok(()) => tracing::info!(%whole, %half, commit = at, "derived a half"),
-        Err(error @ Error::Corrupt(_)) => replica.condemn(error),
+        Err(error @ Error::Corrupt(_)) => source.condemn(error),
         Err(_) => {}
     }
     derived
