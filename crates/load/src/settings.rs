@@ -4,9 +4,6 @@ use std::path::PathBuf;
 
 use oxrdf::NamedNode;
 
-/// As long as a line may be. A node with little memory may refuse less.
-pub(crate) const TERM_BYTES_MAX: usize = 64 << 20;
-
 /// Below this, chunks repeat so many terms that fewer threads are faster.
 const THREAD_BYTES_MIN: usize = 32 << 20;
 /// Larger chunks gain little, and their tables miss the processor's caches more.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Id, Inline, Result, TermRef};
+use hexad_model::{Id, Inline, Result, TermList, TermParts, TermRef};
 use parking_lot::Mutex;
 
 use crate::hubs::HubCounts;
@@ -16,8 +16,10 @@ pub(crate) type LocalQuad = [u32; 4];
 
 /// What a quad costs at the peak, which is when its chunk is sorted.
 const QUAD_BYTES: usize = 2 * size_of::<LocalQuad>();
+/// Terms wait until there are this many bytes of them, because the table is faster with a batch.
+const PENDING_BYTES: usize = 16 << 10;
 /// Stands for the default graph in the table. No real term is empty.
-pub(crate) const DEFAULT_GRAPH: &str = "";
+const DEFAULT_GRAPH: &str = "";
 
 /// A chunk's quads on disk. Their numbers count through the terms of each partition in turn, and then
 /// through `known_ids`.
@@ -62,7 +64,10 @@ pub(crate) fn segment_terms(segment: &[u8]) -> impl Iterator<Item = TermRef<'_>>
 
 pub(crate) struct ChunkBuilder<'a> {
     table: TermTable,
-    quads: Vec<LocalQuad>,
+    /// Four terms for each quad that is not yet in `quads`.
+    pending: TermList,
+    /// Four numbers for each quad.
+    quads: Vec<u32>,
     budget_bytes: usize,
     partitions: &'a Partitions,
     /// Two files, because the terms are done with long before the quads.
@@ -79,30 +84,39 @@ impl<'a> ChunkBuilder<'a> {
         parsed: &'a Mutex<Parsed>,
     ) -> Result<Self> {
         let (term_scratch, quad_scratch) = (space.create()?, space.create()?);
-        let (table, quads) = Default::default();
-        Ok(Self { table, quads, budget_bytes, partitions, term_scratch, quad_scratch, parsed })
+        let (table, pending, quads) = Default::default();
+        Ok(Self { table, pending, quads, budget_bytes, partitions, term_scratch, quad_scratch, parsed })
     }
 
-    /// The number holds until the next [`ChunkBuilder::push`].
+    /// Takes the subject, the predicate, the object, and the graph unless it is the default one.
     #[inline]
-    pub fn number(&mut self, term: TermRef<'_>) -> u32 {
-        self.table.number(term)
-    }
-
-    #[inline]
-    pub fn push(&mut self, quad: LocalQuad) -> Result<()> {
-        self.quads.push(quad);
-        if self.table.size_bytes() + self.quads.len() * QUAD_BYTES >= self.budget_bytes {
-            self.spill()?;
+    pub fn push(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
+        triple.into_iter().for_each(|term| self.pending.push_parts(term));
+        match graph {
+            Some(graph) => self.pending.push_parts(graph),
+            None => self.pending.push(TermRef::from_encoded(DEFAULT_GRAPH)),
+        }
+        if self.pending.size_bytes() >= PENDING_BYTES {
+            self.number_pending();
+            if self.table.size_bytes() + self.quads.len() / 4 * QUAD_BYTES >= self.budget_bytes {
+                self.spill()?;
+            }
         }
         Ok(())
     }
 
+    fn number_pending(&mut self) {
+        self.table.number(self.pending.iter(), &mut self.quads);
+        self.pending.clear();
+    }
+
     pub fn spill(&mut self) -> Result<()> {
-        if self.quads.is_empty() {
+        self.number_pending();
+        let quad_count = self.quads.len() as u64 / 4;
+        if quad_count == 0 {
             return Ok(());
         }
-        let terms = self.table.terms();
+        let terms = &self.table;
         let mut by_partition = vec![Vec::new(); self.partitions.count()];
         let (mut known, mut known_ids) = (Vec::new(), Vec::new());
         for (number, term) in (0u32..).zip(terms.iter()) {
@@ -128,7 +142,7 @@ impl<'a> ChunkBuilder<'a> {
             renumbered[number as usize] = position;
         }
         let mut object_counts = vec![0u32; terms.len()];
-        for quad in &mut self.quads {
+        for quad in self.quads.as_chunks_mut::<4>().0 {
             object_counts[quad[2] as usize] += 1;
             *quad = quad.map(|number| renumbered[number as usize]);
         }
@@ -138,10 +152,10 @@ impl<'a> ChunkBuilder<'a> {
         };
 
         let mut parsed = self.parsed.lock();
-        parsed.quad_count += self.quads.len() as u64;
+        parsed.quad_count += quad_count;
         parsed.chunks.push(chunk);
         parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
-        parsed.hub_counts.add(self.quads.len() as u64, terms.iter().zip(object_counts));
+        parsed.hub_counts.add(quad_count, terms.iter().zip(object_counts));
         drop(parsed);
         self.table.clear();
         self.quads.clear();

@@ -6,6 +6,7 @@
 pub(crate) mod chunk;
 mod lines;
 mod parser;
+mod plain;
 pub(crate) mod source;
 
 use std::sync::Arc;

@@ -57,11 +57,12 @@ pub(super) fn number(
     let mut numbers = Vec::with_capacity(segments.len());
     for segment in segments {
         let text = segment.read_compressed()?;
-        let of_chunk: Vec<u32> = segment_terms(&text).map(|term| table.number(term)).collect();
+        let mut of_chunk = Vec::new();
+        table.number(segment_terms(&text), &mut of_chunk);
         numbers.push(term_scratch.put(bytemuck::cast_slice(&of_chunk))?);
     }
 
-    let terms = table.terms();
+    let terms = &*table;
     let mut sorted: Vec<_> =
         terms.iter().zip(0u32..).map(|(it, at)| ((it.bucket(), it.kind()), it, at)).collect();
     sorted.sort_unstable();
