@@ -329,3 +329,6 @@ fn not_locked(shard: ShardId) -> LoadOutcome {
 fn not_durable(shard: ShardId) -> LoadOutcome {
     LoadOutcome::Wait(format!("the files of shard {shard} are not with its replicas in two zones"))
 }
+
+#[cfg(test)]
+mod tests;
