@@ -91,8 +91,8 @@ impl World {
 
     /// Ends the process, as `kill -9` does: its connections break, and the kernel keeps what it wrote.
     pub fn kill(&self, node: NodeId) {
-        let Some(env) = self.0.machines.lock().running.remove(&node) else { return };
         self.disk(node).unmount();
+        let Some(env) = self.0.machines.lock().running.remove(&node) else { return };
         self.0.switch.unplug(node);
         env.shutdown();
         self.0.machines.lock().panics += env.tasks.panics();
