@@ -20,6 +20,7 @@ mod placement;
 mod replicas;
 mod status;
 pub mod testing;
+mod unsupported;
 mod write;
 
 pub use config::{NodeConfig, Settings};
@@ -29,4 +30,5 @@ pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
+pub use unsupported::*;
 pub use write::{Placeholders, WriteRequest};

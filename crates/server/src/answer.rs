@@ -1,0 +1,188 @@
+//! Running a parsed query or update on the node, and making the response.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::request::Parts;
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use hexad_model::{Commit, Error};
+use hexad_node::{Explain, QueryRequest, UpdateRequest};
+use spargebra::{Query, Update};
+use tokio::sync::mpsc;
+
+use crate::body::Room;
+use crate::gzip::Gzip;
+use crate::parameters::{self, Parameters, header_text};
+use crate::patience::HangUp;
+use crate::results::{Format, Shape, invalid_line};
+use crate::running::Job;
+use crate::sink::{Destination, Sink, Streamed};
+use crate::{Problem, Server, guard};
+
+const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
+const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
+/// How far a streamed query may run ahead of its client.
+const STREAM_CHUNKS_AHEAD: usize = 4;
+
+/// A query, and how its client wants the answer.
+pub struct Question {
+    job: Job,
+    request: QueryRequest,
+    shape: Shape,
+    format: Format,
+    may_gzip: bool,
+    hang_up: HangUp,
+    _room: Option<Room>,
+}
+
+impl Question {
+    pub fn new(
+        server: &Server,
+        job: Job,
+        query: Query,
+        room: Option<Room>,
+        head: &Parts,
+        parameters: &mut Parameters,
+    ) -> Result<Self, Problem> {
+        let shape = match &query {
+            Query::Select { .. } => Shape::Solutions(
+                hexad_sparql::variables(&query).iter().map(|name| name.as_str().into()).collect(),
+            ),
+            Query::Ask { .. } => Shape::Boolean,
+            Query::Construct { .. } | Query::Describe { .. } => Shape::Triples,
+        };
+        let explain = match parameters.take("explain")?.as_deref() {
+            None => Explain::No,
+            Some("plan") => Explain::Plan,
+            Some("analyze") => Explain::Analyze,
+            Some(other) => {
+                return Err(Problem::bad_request(format!("`explain` is plan or analyze, not {other:?}")));
+            }
+        };
+        let streams = parameters.take_flag("stream")?.unwrap_or(false) && explain == Explain::No;
+        let accept = header_text(&head.headers, header::ACCEPT).filter(|_| explain == Explain::No);
+        let format =
+            Format::negotiate(&shape, accept.unwrap_or_default()).ok_or_else(|| not_acceptable(&shape))?;
+        let union = parameters.take_flag("union-default-graph")?;
+        let request = QueryRequest {
+            query: Arc::new(query),
+            union_default_graph: union.unwrap_or(server.settings.union_default_graph),
+            deadline: job.deadline,
+            explain,
+            restartable: !streams,
+            client: job.client.clone(),
+            at: None,
+            overlay: None,
+        };
+        let (may_gzip, hang_up) = (Gzip::is_accepted(&head.headers), head.extensions.get().cloned());
+        Ok(Self { job, request, shape, format, may_gzip, hang_up: hang_up.unwrap_or_default(), _room: room })
+    }
+
+    /// The response, and the number of rows in it unless it is streamed.
+    pub async fn answer(self, server: &Arc<Server>) -> (Response, Option<u64>) {
+        let job = self.job.clone();
+        let outcome = if self.request.restartable {
+            job.supervise(server, self.spooled(server)).await
+        } else {
+            self.streamed(server).await.map(|response| (response, None))
+        };
+        let (response, rows) = outcome.unwrap_or_else(|problem| (problem.into_response(), None));
+        (([(QUERY_ID, job.id_text())], response).into_response(), rows)
+    }
+
+    async fn spooled(self, server: &Server) -> Result<(Response, Option<u64>), Problem> {
+        let explains = self.request.explain != Explain::No;
+        let new_sink = || {
+            let destination = match explains {
+                true => Destination::Nowhere,
+                false => {
+                    Destination::Spool { spool: server.spools.open(), may_gzip: self.may_gzip, gzip: None }
+                }
+            };
+            Ok(Sink::new(self.format, &self.shape, destination, &server.node.env().memory))
+        };
+        let answer = server.node.query(self.request, new_sink).await?;
+        let rows = answer.sink.rows_written();
+        let Destination::Spool { spool, gzip, .. } = answer.sink.finish().await? else {
+            return Ok((([(COMMIT, answer.commit)], axum::Json(answer.explain)).into_response(), None));
+        };
+        let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
+        let response = respond(self.format, answer.commit, gzip.is_some(), spool.into_body());
+        Ok(((length, response).into_response(), Some(rows)))
+    }
+
+    /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
+    async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {
+        let read_point = tokio::time::timeout_at(self.job.deadline, server.node.log().read_commit()).await;
+        let read_point = read_point.map_err(|_| Error::Timeout("waiting for the commit log".into()))??;
+        let (format, commit, hang_up) = (self.format, read_point.commit, self.hang_up.clone());
+        let mut gzip = self.may_gzip.then(Gzip::new);
+        self.request.at = Some(read_point);
+
+        let (sender, mut receiver) = mpsc::channel(STREAM_CHUNKS_AHEAD);
+        let task = server.node.env().tasks.spawn(self.stream_to(server.clone(), sender));
+        let first = match receiver.recv().await {
+            Some(Streamed::Failed(problem)) => return Err(problem),
+            first => first.ok_or_else(Problem::panicked)?,
+        };
+        let is_gzipped = gzip.is_some();
+        // The body owns the task, so a client that hangs up cancels the query.
+        let rest = stream::unfold((receiver, task), async |(mut receiver, task)| {
+            Some((receiver.recv().await?, (receiver, task)))
+        });
+        let chunks = stream::iter([first]).chain(rest).flat_map(move |piece| {
+            let (chunk, last, failed) = match piece {
+                Streamed::Chunk(chunk) => (chunk, false, false),
+                Streamed::Last(chunk) => (chunk, true, false),
+                Streamed::Failed(problem) => (invalid_line(&problem.detail).into_bytes(), false, true),
+            };
+            let chunk = if let Some(gzip) = &mut gzip { gzip.compress(&chunk, last) } else { chunk };
+            let broken = stream::iter(failed.then(|| hang_up.clone())).then(async |hang_up| {
+                hang_up.after_flushing();
+                std::future::pending().await
+            });
+            stream::iter([Ok::<_, Infallible>(chunk)]).chain(broken)
+        });
+        Ok(respond(format, commit, is_gzipped, Body::from_stream(chunks)))
+    }
+
+    async fn stream_to(self, server: Arc<Server>, client: mpsc::Sender<Streamed>) {
+        let memory = &server.node.env().memory;
+        let new_sink =
+            || Ok(Sink::new(self.format, &self.shape, Destination::Stream(client.clone()), memory));
+        let run = async { Ok(server.node.query(self.request, new_sink).await?.sink) };
+        // Only the rows are under the deadline: the end of a whole answer may wait for its client.
+        let whole = async { Ok(self.job.supervise(&server, run).await?.finish().await.map(drop)?) };
+        if let Err(problem) = guard::or_problem(whole).await.flatten() {
+            let _ = client.send(Streamed::Failed(problem)).await;
+        }
+    }
+}
+
+fn respond(format: Format, commit: Commit, is_gzipped: bool, body: Body) -> Response {
+    let mut response = Response::new(body);
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(format.content_type()));
+    headers.insert(header::VARY, HeaderValue::from_static("Accept, Accept-Encoding"));
+    headers.insert(COMMIT, commit.into());
+    if is_gzipped {
+        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+    }
+    response
+}
+
+fn not_acceptable(shape: &Shape) -> Problem {
+    let offers: Vec<&str> = Format::offers(shape).iter().map(|format| format.media_types()[0]).collect();
+    Problem::new(StatusCode::NOT_ACCEPTABLE, format!("this answer can be had as {}", offers.join(", ")))
+}
+
+pub async fn commit(server: &Server, job: Job, update: Update, head: &Parts) -> Result<Response, Problem> {
+    let key = parameters::idempotency_key(&head.headers)?;
+    let request = UpdateRequest { update, key, client: job.client.clone(), deadline: job.deadline };
+    let committed = job.supervise(server, async { Ok(server.node.update(request).await?) }).await;
+    let response = committed.map(|commit| (StatusCode::NO_CONTENT, [(COMMIT, commit)]));
+    Ok(([(QUERY_ID, job.id_text())], response).into_response())
+}

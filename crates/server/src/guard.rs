@@ -1,0 +1,62 @@
+//! What happens around every handler: the client is identified, its role and limits are checked, and a panic
+//! becomes a 500.
+
+use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
+
+use crate::access::Client;
+use crate::{Problem, Role, Server, body};
+
+/// Leaves the [`Client`] among the request's extensions.
+pub async fn admit(
+    State((server, role)): State<(Arc<Server>, Role)>,
+    Extension(address): Extension<SocketAddr>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let admitted = Client::identify(&server, request.headers(), address.ip()).and_then(|client| {
+        client.require(role)?;
+        Ok((server.limits.admit(&client.name, &server.settings)?, client))
+    });
+    match admitted {
+        Ok((_under_way, client)) => {
+            request.extensions_mut().insert(client);
+            next.run(request).await
+        }
+        Err(problem) => {
+            let (head, unread) = request.into_parts();
+            body::discard(&head.headers, unread).await;
+            problem.into_response()
+        }
+    }
+}
+
+pub async fn survive_and_count(State(server): State<Arc<Server>>, request: Request, next: Next) -> Response {
+    let response = or_problem(next.run(request)).await.into_response();
+    server.metrics.count_response(response.status());
+    response
+}
+
+/// Runs `work`, and turns its panic into a problem. What it held is released as it unwinds.
+pub async fn or_problem<T>(work: impl Future<Output = T>) -> Result<T, Problem> {
+    AssertUnwindSafe(work).catch_unwind().await.map_err(|_| Problem::panicked())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_in_a_requests_task_is_a_500() {
+        let tasks = hexad_runtime::Tasks::new();
+        let outcome: Result<(), _> = or_problem(tasks.spawn(async { panic!("a bug") })).await;
+        assert_eq!(outcome.into_response().status(), 500);
+    }
+}

@@ -1,0 +1,91 @@
+//! Limits for each client, on this node: requests under way, and a token bucket one second deep.
+
+use std::collections::HashMap;
+
+use hexad_model::{Error, Result};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Settings;
+
+/// Beyond this many, idle clients are forgotten. Busy ones are bounded by the connections.
+const CLIENTS_REMEMBERED: usize = 4096;
+
+#[derive(Default)]
+pub struct Limits {
+    clients: Mutex<HashMap<String, Usage>>,
+}
+
+struct Usage {
+    under_way: u32,
+    /// Requests started, less those that time has paid off, as of `debt_at`.
+    debt: f64,
+    debt_at: Instant,
+}
+
+/// One request under way.
+pub struct Admitted<'a> {
+    limits: &'a Limits,
+    client: String,
+}
+
+impl Limits {
+    pub fn admit(&self, client: &str, settings: &Settings) -> Result<Admitted<'_>> {
+        let now = Instant::now();
+        let mut clients = self.clients.lock();
+        if clients.len() >= CLIENTS_REMEMBERED {
+            clients.retain(|_, usage| usage.under_way > 0);
+        }
+        let usage =
+            clients.entry(client.to_owned()).or_insert(Usage { under_way: 0, debt: 0.0, debt_at: now });
+        if let Some(most) = settings.client_requests_max.filter(|&most| usage.under_way >= most) {
+            return Err(Error::Overloaded(format!("{client} may have {most} requests under way")));
+        }
+        if let Some(rate) = settings.client_requests_per_second.map(f64::from) {
+            usage.debt = (usage.debt - (now - usage.debt_at).as_secs_f64() * rate).max(0.0);
+            usage.debt_at = now;
+            if usage.debt + 1.0 > rate {
+                return Err(Error::Overloaded(format!("{client} may start {rate} requests a second")));
+            }
+            usage.debt += 1.0;
+        }
+        usage.under_way += 1;
+        Ok(Admitted { limits: self, client: client.to_owned() })
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        if let Some(usage) = self.limits.clients.lock().get_mut(&self.client) {
+            usage.under_way -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_client_has_limits_of_its_own() {
+        let settings = Settings {
+            client_requests_max: Some(2),
+            client_requests_per_second: Some(3),
+            ..Settings::default()
+        };
+        let limits = Limits::default();
+        let admit = |client| limits.admit(client, &settings);
+
+        let under_way = [admit("a").unwrap(), admit("a").unwrap()];
+        assert!(admit("a").is_err(), "a third at once");
+        assert!(admit("b").is_ok());
+        drop(under_way);
+        assert!(admit("a").is_ok());
+        assert!(admit("a").is_err(), "a fourth in one second");
+        tokio::time::advance(Duration::from_millis(400)).await;
+        assert!(admit("a").is_ok());
+        assert!(admit("a").is_err());
+    }
+}

@@ -1,0 +1,191 @@
+//! `/metrics`, in Prometheus's text format. Requests are counted as they end; everything else is read from
+//! the node at the moment of the scrape, so an idle node spends nothing on it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use hexad_node::{NodeState, ReplicaState};
+use hexad_runtime::Pool;
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use prometheus::{GaugeVec, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts, TextEncoder};
+
+use crate::Server;
+use crate::running::Kind;
+
+const WELL_FORMED: &str = "metrics have valid names";
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A thousand idle nodes may share a machine.
+const SAMPLE_INTERVAL_WHILE_SMALL: Duration = Duration::from_secs(3);
+const DURATION_BUCKETS_SECONDS: [f64; 14] =
+    [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 15.0, 60.0];
+
+pub struct Metrics {
+    responses: IntCounterVec,
+    jobs: IntCounterVec,
+    durations: HistogramVec,
+    pub sent_bytes: IntCounter,
+    resident_peak_bytes: AtomicU64,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let counter =
+            |name, help, labels| IntCounterVec::new(Opts::new(name, help), labels).expect(WELL_FORMED);
+        let durations = HistogramOpts::new("hexad_request_duration_seconds", "From arrival to the last row.");
+        Self {
+            responses: counter("hexad_http_responses_total", "Responses on any path.", &["status"]),
+            jobs: counter("hexad_requests_total", "Queries and updates that were run.", &["kind", "status"]),
+            durations: HistogramVec::new(durations.buckets(DURATION_BUCKETS_SECONDS.into()), &["kind"])
+                .expect(WELL_FORMED),
+            sent_bytes: IntCounter::new("hexad_http_sent_bytes_total", "To clients.").expect(WELL_FORMED),
+            resident_peak_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn count_response(&self, status: StatusCode) {
+        self.responses.with_label_values(&[status.as_str()]).inc();
+    }
+
+    pub fn count_job(&self, kind: Kind, status: Option<StatusCode>, elapsed: Duration) {
+        self.jobs
+            .with_label_values(&[kind.name(), status.as_ref().map_or("abandoned", StatusCode::as_str)])
+            .inc();
+        self.durations.with_label_values(&[kind.name()]).observe(elapsed.as_secs_f64());
+    }
+}
+
+pub async fn scrape(State(server): State<Arc<Server>>) -> impl IntoResponse {
+    let Metrics { responses, jobs, durations, sent_bytes, .. } = &server.metrics;
+    let mut page =
+        Page([responses.collect(), jobs.collect(), durations.collect(), sent_bytes.collect()].concat());
+    add_node(&mut page, &server);
+    add_resources(&mut page, &server);
+    page.0.retain(|family| !family.get_metric().is_empty());
+    let text = TextEncoder::new().encode_to_string(&page.0).expect(WELL_FORMED);
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+}
+
+fn add_node(page: &mut Page, server: &Server) {
+    let status = server.node.status();
+    page.gauge(
+        "hexad_ready",
+        "1 if it is current with all it should hold.",
+        (status.state == NodeState::Ready).into(),
+    );
+    page.gauge("hexad_voter", "1 if it votes on the commit log.", status.voter.into());
+    page.gauge("hexad_leader", "1 if it leads the commit log.", status.leader.into());
+    page.gauge("hexad_commit", "The newest commit that it has heard of.", status.commit);
+    let tasks = server.node.tasks_running() as u64;
+    page.gauge("hexad_tasks_running", "Pieces of any node's queries that run here.", tasks);
+    page.gauge(
+        "hexad_requests_running",
+        "Queries and updates that entered here.",
+        server.running.count() as u64,
+    );
+
+    let mut each_replica = |name, help, value: &dyn Fn(&hexad_node::ReplicaStatus) -> u64| {
+        page.gauges(name, help, "shard", status.replicas.iter().map(|it| (it.shard.to_string(), value(it))));
+    };
+    each_replica("hexad_replica_current", "1 if it serves queries.", &|it| {
+        (it.state == ReplicaState::Current).into()
+    });
+    each_replica("hexad_replica_faulty", "1 if a file is corrupt, or the disk full.", &|it| {
+        it.problem.is_some().into()
+    });
+    each_replica("hexad_replica_lag_commits", "Not yet applied.", &|it| {
+        status.commit.saturating_sub(it.applied)
+    });
+    each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
+}
+
+fn add_resources(page: &mut Page, server: &Server) {
+    let env = server.node.env();
+    let pools = |bytes: &dyn Fn(Pool) -> usize| {
+        Pool::ALL.map(|pool| (format!("{pool:?}").to_lowercase(), bytes(pool) as u64))
+    };
+    page.gauge("hexad_memory_budget_bytes", "What the process may hold.", env.memory.budget() as u64);
+    page.gauges("hexad_memory_limit_bytes", "A pool's share.", "pool", pools(&|pool| env.memory.limit(pool)));
+    page.gauges("hexad_memory_reserved_bytes", "A pool's use.", "pool", pools(&|pool| env.memory.used(pool)));
+    if let Some(bytes) = resident_bytes() {
+        page.gauge(
+            "hexad_memory_resident_bytes",
+            "What the kernel cannot reclaim: RssAnon and RssShmem.",
+            bytes,
+        );
+        let peak = server.metrics.resident_peak_bytes.fetch_max(bytes, Relaxed).max(bytes);
+        page.gauge("hexad_memory_peak_bytes", "The most that was resident in any sample.", peak);
+    }
+    if let Ok(bytes) = env.disk.free_bytes() {
+        page.gauge("hexad_disk_free_bytes", "Room on the disk of the node's folder.", bytes);
+    }
+    page.gauge("hexad_spool_bytes", "Answers that wait on disk.", server.spools.disk_bytes());
+
+    let traffic = env.net.traffic();
+    page.counter("hexad_network_sent_messages_total", "To other nodes.", traffic.messages_sent as f64);
+    page.counter(
+        "hexad_network_received_messages_total",
+        "From other nodes.",
+        traffic.messages_received as f64,
+    );
+    page.counter("hexad_network_sent_bytes_total", "To other nodes.", traffic.bytes_sent as f64);
+    page.counter("hexad_network_received_bytes_total", "From other nodes.", traffic.bytes_received as f64);
+    page.counter("hexad_panics_total", "Tasks that met a bug.", env.tasks.panics() as f64);
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    page.counter(
+        "process_cpu_seconds_total",
+        "User and system time.",
+        cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
+    );
+}
+
+/// The kernel's own high-water mark includes files' pages, which it can reclaim; so we take samples.
+pub async fn watch_memory(server: Arc<Server>) {
+    while let Some(bytes) = resident_bytes() {
+        server.metrics.resident_peak_bytes.fetch_max(bytes, Relaxed);
+        let is_small = bytes < server.node.env().memory.budget() as u64 / 8;
+        tokio::time::sleep(if is_small { SAMPLE_INTERVAL_WHILE_SMALL } else { SAMPLE_INTERVAL }).await;
+    }
+}
+
+/// Only Linux says.
+pub fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = |name| status.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
+    Some((kibibytes("RssAnon:")? + kibibytes("RssShmem:")?) << 10)
+}
+
+struct Page(Vec<MetricFamily>);
+
+impl Page {
+    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        let gauge = prometheus::Gauge::new(name, help).expect(WELL_FORMED);
+        gauge.set(value as f64);
+        self.0.extend(gauge.collect());
+    }
+
+    fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (String, u64)>,
+    ) {
+        let gauges = GaugeVec::new(Opts::new(name, help), &[label]).expect(WELL_FORMED);
+        values
+            .into_iter()
+            .for_each(|(labelled, value)| gauges.with_label_values(&[labelled]).set(value as f64));
+        self.0.extend(gauges.collect());
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) {
+        let counter = prometheus::Counter::new(name, help).expect(WELL_FORMED);
+        counter.inc_by(value);
+        self.0.extend(counter.collect());
+    }
+}

@@ -1,0 +1,122 @@
+//! `/admin/cluster` and its neighbours: every node's health and requests as seen from any one, and an
+//! operator's orders.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{delete, get};
+use axum::{Json, Router};
+use futures::future::join_all;
+use hexad_model::{Error, Member, NodeId};
+use hexad_node::{NodeStatus, PlacementOrder};
+use hexad_runtime::{Lane, Message, Pool};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout};
+
+use crate::running::JobSummary;
+use crate::{Problem, Server, metrics, parameters};
+
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
+
+#[derive(Serialize, Deserialize)]
+struct AskReport;
+
+#[derive(Serialize, Deserialize)]
+struct Report {
+    status: NodeStatus,
+    budget_bytes: usize,
+    reserved_bytes: usize,
+    resident_bytes: Option<u64>,
+    tasks_running: usize,
+    requests: Vec<JobSummary>,
+}
+
+impl Message for AskReport {
+    const NAME: &'static str = "server.report";
+    const LANE: Lane = Lane::Query;
+    type Reply = Report;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cancel(u64);
+
+impl Message for Cancel {
+    const NAME: &'static str = "server.cancel";
+    const LANE: Lane = Lane::Control;
+    /// Whether it was running.
+    type Reply = bool;
+}
+
+pub fn answer_peers(server: &Arc<Server>) {
+    let net = &server.node.env().net;
+    let this = server.clone();
+    net.handle(move |_, AskReport| ready(Ok(report(&this))));
+    let this = server.clone();
+    net.handle(move |_, Cancel(id)| ready(Ok(this.running.cancel(id))));
+}
+
+fn report(server: &Server) -> Report {
+    let memory = &server.node.env().memory;
+    Report {
+        status: server.node.status(),
+        budget_bytes: memory.budget(),
+        reserved_bytes: Pool::ALL.map(|pool| memory.used(pool)).iter().sum(),
+        resident_bytes: metrics::resident_bytes(),
+        tasks_running: server.node.tasks_running(),
+        requests: server.running.oldest(),
+    }
+}
+
+pub fn routes() -> Router<Arc<Server>> {
+    Router::new()
+        .route("/admin/cluster", get(cluster))
+        .route("/admin/nodes/{node}", delete(retire))
+        .route("/admin/nodes/{node}/requests/{id}", delete(cancel))
+}
+
+/// A node that does not answer has a `report` of null.
+async fn cluster(State(server): State<Arc<Server>>) -> Json<Value> {
+    let (net, layout) = (&server.node.env().net, server.node.log().layout());
+    let ask = async |member: &Member| {
+        let report = timeout(ANSWER_TIME_MAX, net.call(member.id, AskReport)).await.ok().and_then(Result::ok);
+        let Member { id, zone, http, voter, .. } = member;
+        let retiring = layout.placement.draining.contains(id);
+        json!({ "id": id, "zone": zone, "http": http, "voter": voter, "retiring": retiring, "report": report })
+    };
+    let nodes = join_all(layout.placement.members().iter().map(ask)).await;
+    let (shards, hubs) = (layout.placement.shards().len(), layout.hubs.iter().count());
+    Json(json!({ "cluster": net.cluster(), "shards": shards, "hubs": hubs, "nodes": nodes }))
+}
+
+fn node_id(text: &str) -> Result<NodeId, Problem> {
+    text.parse().map_err(|_| Problem::bad_request(format!("{text:?} is not a node's number")))
+}
+
+async fn cancel(
+    State(server): State<Arc<Server>>,
+    Path((node, id)): Path<(String, String)>,
+) -> Result<StatusCode, Problem> {
+    let not_running = || Problem::new(StatusCode::NOT_FOUND, format!("node {node} is not running {id}"));
+    let cancel = Cancel(u64::from_str_radix(&id, 16).map_err(|_| not_running())?);
+    let answer = timeout(ANSWER_TIME_MAX, server.node.env().net.call(node_id(&node)?, cancel)).await;
+    let was_running = answer.map_err(|_| Error::Timeout(format!("node {node} does not answer")))??;
+    was_running.then_some(StatusCode::NO_CONTENT).ok_or_else(not_running)
+}
+
+/// 202 while the node still hands over its replicas and its vote; 204 once it is no longer a member.
+async fn retire(State(server): State<Arc<Server>>, Path(node): Path<String>) -> Result<StatusCode, Problem> {
+    let (node, log) = (node_id(&node)?, server.node.log());
+    let layout = log.layout_at_least(log.read_commit().await?.layout_version).await?;
+    if layout.placement.member(node).is_none() {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    server
+        .node
+        .order(&PlacementOrder::Drain(node), parameters::default_deadline(&server, Instant::now()))
+        .await?;
+    Ok(StatusCode::ACCEPTED)
+}

@@ -1,0 +1,147 @@
+//! A request's parameters, from its URL and its form. Those that we do not know are ignored, because clients
+//! add their own.
+
+use std::time::Duration;
+
+use axum::http::header::AsHeaderName;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, header};
+use oxrdf::NamedNode;
+use percent_encoding::percent_decode;
+use tokio::time::Instant;
+
+use crate::{Problem, Server};
+
+const PARAMETERS_MAX: usize = 10_000;
+const KEY_BYTES_MAX: usize = 255;
+
+#[derive(Default)]
+pub struct Parameters(Vec<(String, String)>);
+
+impl Parameters {
+    pub fn of_url(head: &Parts) -> Result<Self, Problem> {
+        let mut parameters = Self::default();
+        parameters.add_form(head.uri.query().unwrap_or_default().as_bytes())?;
+        Ok(parameters)
+    }
+
+    /// The usual libraries replace bad UTF-8, and would so store a literal that nobody sent.
+    pub fn add_form(&mut self, form: &[u8]) -> Result<(), Problem> {
+        let decode = |encoded: &[u8]| {
+            let spaced: Vec<u8> =
+                encoded.iter().map(|&byte| if byte == b'+' { b' ' } else { byte }).collect();
+            utf8(percent_decode(&spaced).collect())
+        };
+        for pair in form.split(|&byte| byte == b'&').filter(|pair| !pair.is_empty()) {
+            if self.0.len() == PARAMETERS_MAX {
+                return Err(Problem::bad_request(format!("there are more than {PARAMETERS_MAX} parameters")));
+            }
+            let mut halves = pair.splitn(2, |&byte| byte == b'=');
+            let mut next = || decode(halves.next().unwrap_or_default());
+            self.0.push((next()?, next()?));
+        }
+        Ok(())
+    }
+
+    pub fn add(&mut self, name: &str, value: String) {
+        self.0.push((name.to_owned(), value));
+    }
+
+    /// Removes a parameter that may be given at most once.
+    pub fn take(&mut self, name: &str) -> Result<Option<String>, Problem> {
+        let mut values = self.take_all(name);
+        if values.len() > 1 {
+            return Err(Problem::bad_request(format!("`{name}` is given more than once")));
+        }
+        Ok(values.pop())
+    }
+
+    fn take_all(&mut self, name: &str) -> Vec<String> {
+        self.0.extract_if(.., |(key, _)| key == name).map(|(_, value)| value).collect()
+    }
+
+    /// Empty values are left out: HTML forms send them for fields that were not filled in.
+    pub fn take_iris(&mut self, name: &str) -> Result<Vec<NamedNode>, Problem> {
+        self.take_all(name)
+            .into_iter()
+            .filter(|value| !value.is_empty())
+            .map(|value| iri(name, value))
+            .collect()
+    }
+
+    pub fn take_flag(&mut self, name: &str) -> Result<Option<bool>, Problem> {
+        match self.take(name)?.as_deref() {
+            None => Ok(None),
+            Some("true" | "1" | "") => Ok(Some(true)),
+            Some("false" | "0") => Ok(Some(false)),
+            Some(other) => Err(Problem::bad_request(format!("`{name}` is true or false, not {other:?}"))),
+        }
+    }
+
+    /// From `timeout=SECONDS`, if it is given. It never lies beyond the time for which old versions are kept.
+    pub fn take_deadline(&mut self, server: &Server, arrived: Instant) -> Result<Option<Instant>, Problem> {
+        let Some(text) = self.take("timeout")? else { return Ok(None) };
+        let longest = server.node.settings().query_time_max;
+        match text.parse::<f64>() {
+            Ok(seconds) if seconds > 0.0 => {
+                Ok(Some(arrived + Duration::from_secs_f64(seconds.min(longest.as_secs_f64()))))
+            }
+            _ => {
+                Err(Problem::bad_request(format!("`timeout` is a positive number of seconds, not {text:?}")))
+            }
+        }
+    }
+}
+
+pub fn default_deadline(server: &Server, arrived: Instant) -> Instant {
+    arrived + server.settings.timeout.min(server.node.settings().query_time_max)
+}
+
+pub fn iri(name: &str, value: String) -> Result<NamedNode, Problem> {
+    NamedNode::new(value)
+        .map_err(|error| Problem::bad_request(format!("`{name}` is not an absolute IRI: {error}")))
+}
+
+pub fn utf8(bytes: Vec<u8>) -> Result<String, Problem> {
+    String::from_utf8(bytes).map_err(|error| {
+        let valid = String::from_utf8_lossy(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
+        let line = valid.split('\n').count() as u64;
+        let column = valid.rsplit('\n').next().unwrap_or_default().chars().count() as u64 + 1;
+        hexad_model::Error::Syntax { message: "this is not UTF-8".into(), line, column }.into()
+    })
+}
+
+pub fn header_text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
+    headers.get(name)?.to_str().ok()
+}
+
+/// The body's media type, in lower case and without parameters.
+pub fn media_type(headers: &HeaderMap) -> Result<String, Problem> {
+    let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
+    let mut parts = content_type.split(';').map(str::trim);
+    let name = parts.next().unwrap_or_default();
+    match parts.find_map(|part| part.strip_prefix("charset=")).map(|charset| charset.trim_matches('"')) {
+        None | Some("utf-8" | "utf8" | "us-ascii") => Ok(name.to_owned()),
+        // Percent-encoding is ASCII in any case, and some Java clients label it ISO-8859-1.
+        Some(_) if name == "application/x-www-form-urlencoded" => Ok(name.to_owned()),
+        Some(other) => {
+            Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("send UTF-8, not {other}")))
+        }
+    }
+}
+
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+    let Some(key) = headers.get("idempotency-key") else { return Ok(None) };
+    match key.to_str() {
+        Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Ok(Some(key.to_owned())),
+        _ => {
+            Err(Problem::bad_request(format!("an Idempotency-Key is 1 to {KEY_BYTES_MAX} ASCII characters")))
+        }
+    }
+}
+
+/// The URL of `path` as the client knows this node; the base of relative IRIs.
+pub fn own_url(server: &Server, headers: &HeaderMap, path: &str) -> Result<NamedNode, Problem> {
+    let host = header_text(headers, header::HOST).unwrap_or("localhost");
+    iri("the request's URL", format!("{}://{host}{path}", server.scheme))
+}

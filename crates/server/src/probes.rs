@@ -1,0 +1,54 @@
+//! `/health` and `/ready`, for supervisors, load balancers and `hexad cluster status`. They need no token, and
+//! say nothing about the data.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use hexad_model::{Commit, NodeId};
+use hexad_node::NodeState;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::Server;
+
+/// The body of `/ready`, whether it says yes or no.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Readiness {
+    pub cluster: String,
+    pub id: NodeId,
+    pub state: NodeState,
+    pub voter: bool,
+    pub leader: bool,
+    pub commit: Commit,
+}
+
+pub fn routes() -> Router<Arc<Server>> {
+    Router::new().route("/health", get(async || "alive\n")).route("/ready", get(ready))
+}
+
+async fn ready(State(server): State<Arc<Server>>) -> Response {
+    let status = server.node.status();
+    let readiness = Readiness {
+        cluster: server.node.env().net.cluster().to_owned(),
+        id: status.id,
+        state: status.state,
+        voter: status.voter,
+        leader: status.leader,
+        commit: status.commit,
+    };
+    let detail = match status.state {
+        NodeState::Ready => return Json(readiness).into_response(),
+        NodeState::CatchingUp => "this node is catching up",
+        NodeState::Unreachable => "this node cannot reach the commit log",
+    };
+    let mut problem = json!(readiness);
+    problem["title"] = "Service Unavailable".into();
+    problem["status"] = 503.into();
+    problem["detail"] = detail.into();
+    let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
+    (StatusCode::SERVICE_UNAVAILABLE, content_type, problem.to_string()).into_response()
+}

@@ -1,0 +1,84 @@
+//! Failures as [problem details](https://www.rfc-editor.org/rfc/rfc9457), with the status that tells a client
+//! whether anything changed and whether to try again.
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use hexad_model::Error;
+use serde_json::json;
+
+/// A parser's complaint can quote a whole request.
+const DETAIL_BYTES_MAX: usize = 4096;
+
+#[derive(Debug, Clone)]
+pub struct Problem {
+    pub status: StatusCode,
+    pub detail: String,
+    /// The line and column of a syntax error.
+    position: Option<(u64, u64)>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
+        let mut detail = detail.into();
+        detail.truncate(detail.floor_char_boundary(DETAIL_BYTES_MAX));
+        Self { status, detail, position: None }
+    }
+
+    pub fn bad_request(detail: impl Into<String>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, detail)
+    }
+
+    pub fn panicked() -> Self {
+        Self::new(
+            StatusCode::INTERNAL_SERVER_ERROR,
+            "the request met a bug in hexad; the node's log has the place",
+        )
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let status = match &error {
+            Error::Syntax { .. } | Error::Invalid(_) => StatusCode::BAD_REQUEST,
+            Error::Conflict(_) => StatusCode::CONFLICT,
+            Error::OverBudget(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+            Error::Unreachable { .. } | Error::Unavailable(_) | Error::Corrupt(_) | Error::Disk(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            Error::Timeout(_) => StatusCode::GATEWAY_TIMEOUT,
+            Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        let position =
+            if let Error::Syntax { line, column, .. } = error { Some((line, column)) } else { None };
+        Self { position, ..Self::new(status, error.to_string()) }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        if self.status == StatusCode::INTERNAL_SERVER_ERROR {
+            tracing::error!(detail = self.detail, "a request met a bug");
+        }
+        let mut body = json!({
+            "type": "about:blank",
+            "title": self.status.canonical_reason(),
+            "status": self.status.as_u16(),
+            "detail": self.detail,
+        });
+        if let Some((line, column)) = self.position {
+            body["line"] = line.into();
+            body["column"] = column.into();
+        }
+        let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
+        let mut response = (self.status, content_type, format!("{body}\n")).into_response();
+        let (name, value) = match self.status {
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
+            // Basic, because older clients send nothing until they are challenged with it.
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Basic realm=\"hexad\""),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}

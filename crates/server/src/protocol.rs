@@ -1,0 +1,141 @@
+//! `/sparql`: the [SPARQL 1.1 Protocol](https://www.w3.org/TR/sparql11-protocol/), queries and updates both.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Extension, Router};
+use hexad_sparql::{parse_query_within, parse_update_within};
+use spargebra::algebra::QueryDataset;
+use spargebra::{GraphUpdateOperation, Query, Update};
+use tokio::time::Instant;
+
+use crate::access::Client;
+use crate::answer::{self, Question};
+use crate::body::{self, Room};
+use crate::parameters::{self, Parameters};
+use crate::running::{Job, Kind};
+use crate::{Problem, Role, Server, description};
+
+pub fn routes() -> Router<Arc<Server>> {
+    Router::new().route("/sparql", get(handle).post(handle)).route("/sparql/", get(handle).post(handle))
+}
+
+async fn handle(
+    State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let arrived = Instant::now();
+    let (head, body) = request.into_parts();
+    let mut parameters = Parameters::of_url(&head)?;
+    let deadline = parameters.take_deadline(&server, arrived)?;
+    let deadline = deadline.unwrap_or_else(|| parameters::default_deadline(&server, arrived));
+    let room = read_body(&server, &head, body, &mut parameters, deadline).await?;
+    let deadline = parameters.take_deadline(&server, arrived)?.unwrap_or(deadline);
+    let base = parameters::own_url(&server, &head.headers, "/sparql")?;
+    let job = |kind, text: &str| Job::new(&server, kind, &client.name, text, arrived, deadline);
+
+    match (parameters.take("query")?, parameters.take("update")?) {
+        (Some(text), None) => {
+            let job = job(Kind::Query, &text);
+            let parse = move |room: &mut Room| {
+                Ok(parse_query_within(&text, Some(base.as_str()), &mut |bytes| {
+                    room.cover(text.len() + bytes)
+                })?)
+            };
+            let (mut query, room) = body::parse(&server, room, parse).await?;
+            set_query_dataset(&mut query, &mut parameters)?;
+            Ok(Question::new(&server, job, query, Some(room), &head, &mut parameters)?
+                .answer(&server)
+                .await
+                .0)
+        }
+        (None, Some(text)) if head.method == Method::POST => {
+            client.require(Role::Write)?;
+            if parameters.take("explain")?.is_some() {
+                return Err(Problem::bad_request("only queries can be explained; the update was not run"));
+            }
+            let job = job(Kind::Update, &text);
+            let parse = move |room: &mut Room| {
+                Ok(parse_update_within(&text, Some(base.as_str()), &mut |bytes| {
+                    room.cover(text.len() + bytes)
+                })?)
+            };
+            let (mut update, _room) = body::parse(&server, room, parse).await?;
+            set_update_dataset(&mut update, &mut parameters)?;
+            answer::commit(&server, job, update, &head).await
+        }
+        (None, Some(_)) => Err(Problem::bad_request("an update must be sent by POST")),
+        (Some(_), Some(_)) => Err(Problem::bad_request("a request holds a query or an update, not both")),
+        (None, None) if head.method == Method::POST => {
+            Err(Problem::bad_request("there is no query or update"))
+        }
+        (None, None) => description::service(&server, &head.headers),
+    }
+}
+
+/// Whichever way a query or update is posted, it ends among the `parameters`.
+async fn read_body(
+    server: &Server,
+    head: &Parts,
+    body: Body,
+    parameters: &mut Parameters,
+    deadline: Instant,
+) -> Result<Room, Problem> {
+    if head.method != Method::POST {
+        return server.bodies.reserve(head.uri.query().map_or(0, str::len), deadline).await;
+    }
+    let (bytes, room) = body::read(server, &head.headers, body, deadline).await?;
+    match parameters::media_type(&head.headers)?.as_str() {
+        "application/x-www-form-urlencoded" => parameters.add_form(&bytes)?,
+        "application/sparql-query" => parameters.add("query", parameters::utf8(bytes)?),
+        "application/sparql-update" => parameters.add("update", parameters::utf8(bytes)?),
+        _ => {
+            let detail = "the Content-Type must be application/sparql-query, application/sparql-update \
+                          or application/x-www-form-urlencoded";
+            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail));
+        }
+    }
+    Ok(room)
+}
+
+fn take_dataset(
+    parameters: &mut Parameters,
+    default: &str,
+    named: &str,
+) -> Result<Option<QueryDataset>, Problem> {
+    let (default, named) = (parameters.take_iris(default)?, parameters.take_iris(named)?);
+    Ok((!default.is_empty() || !named.is_empty()).then_some(QueryDataset { default, named: Some(named) }))
+}
+
+/// The protocol's dataset [replaces](https://www.w3.org/TR/sparql11-protocol/#dataset) the query's.
+fn set_query_dataset(query: &mut Query, parameters: &mut Parameters) -> Result<(), Problem> {
+    let (Query::Select { dataset, .. }
+    | Query::Ask { dataset, .. }
+    | Query::Construct { dataset, .. }
+    | Query::Describe { dataset, .. }) = query;
+    if let Some(given) = take_dataset(parameters, "default-graph-uri", "named-graph-uri")? {
+        *dataset = Some(given);
+    }
+    Ok(())
+}
+
+/// For an update, [giving both](https://www.w3.org/TR/sparql11-protocol/#update-dataset) is an error.
+fn set_update_dataset(update: &mut Update, parameters: &mut Parameters) -> Result<(), Problem> {
+    let Some(given) = take_dataset(parameters, "using-graph-uri", "using-named-graph-uri")? else {
+        return Ok(());
+    };
+    for operation in &mut update.operations {
+        if let GraphUpdateOperation::DeleteInsert { using, .. } = operation
+            && using.replace(given.clone()).is_some()
+        {
+            return Err(Problem::bad_request("using-graph-uri cannot be combined with USING or WITH"));
+        }
+    }
+    Ok(())
+}

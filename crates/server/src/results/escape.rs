@@ -1,0 +1,147 @@
+//! One term, in each format.
+
+use std::io::Write;
+
+use hexad_model::TermParts;
+
+const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
+
+/// <https://www.w3.org/TR/sparql11-results-json/#select-encode-terms>
+pub fn json(term: TermParts<'_>, out: &mut Vec<u8>) {
+    let (kind, value, qualifier) = match term {
+        TermParts::Iri(iri) => (r#"{"type":"uri","value":""#, iri, None),
+        TermParts::Blank(label) => (r#"{"type":"bnode","value":""#, label, None),
+        TermParts::Simple(value) => (r#"{"type":"literal","value":""#, value, None),
+        TermParts::Tagged { value, language } => {
+            (r#"{"type":"literal","value":""#, value, Some((r#"","xml:lang":""#, language)))
+        }
+        TermParts::Typed { value, datatype } => {
+            (r#"{"type":"literal","value":""#, value, Some((r#"","datatype":""#, datatype)))
+        }
+    };
+    put(out, [kind]);
+    backslashed(value, out);
+    if let Some((key, text)) = qualifier {
+        put(out, [key]);
+        backslashed(text, out);
+    }
+    put(out, ["\"}"]);
+}
+
+/// <https://www.w3.org/TR/rdf-sparql-XMLres/#vb-results>, and the end of the binding around it.
+pub fn xml(term: TermParts<'_>, out: &mut Vec<u8>) {
+    let (element, value, attribute) = match term {
+        TermParts::Iri(iri) => ("uri", iri, None),
+        TermParts::Blank(label) => ("bnode", label, None),
+        TermParts::Simple(value) => ("literal", value, None),
+        TermParts::Tagged { value, language } => ("literal", value, Some((" xml:lang=\"", language))),
+        TermParts::Typed { value, datatype } => ("literal", value, Some((" datatype=\"", datatype))),
+    };
+    put(out, ["<", element]);
+    if let Some((name, text)) = attribute {
+        put(out, [name]);
+        xml_text(text, out);
+        put(out, ["\""]);
+    }
+    put(out, [">"]);
+    xml_text(value, out);
+    put(out, ["</", element, "></binding>"]);
+}
+
+/// <https://www.w3.org/TR/sparql11-results-csv-tsv/#csv-terms>
+pub fn csv(term: TermParts<'_>, out: &mut Vec<u8>) {
+    let text = match term {
+        TermParts::Blank(label) => return put(out, ["_:", label]),
+        TermParts::Iri(text) | TermParts::Simple(text) => text,
+        TermParts::Tagged { value, .. } | TermParts::Typed { value, .. } => value,
+    };
+    if !has_any(text, |byte| matches!(byte, b'"' | b',' | b'\n' | b'\r')) {
+        return put(out, [text]);
+    }
+    put(out, ["\"", &text.replace('"', "\"\""), "\""]);
+}
+
+/// <https://www.w3.org/TR/sparql11-results-csv-tsv/#tsv-terms>
+pub fn tsv(term: TermParts<'_>, out: &mut Vec<u8>) {
+    match term {
+        TermParts::Typed { value, datatype } if reads_back_bare(value, datatype) => put(out, [value]),
+        _ => n_triples(term, out),
+    }
+}
+
+/// <https://www.w3.org/TR/n-triples/#n-triples-language>
+pub fn n_triples(term: TermParts<'_>, out: &mut Vec<u8>) {
+    let (value, suffix) = match term {
+        TermParts::Iri(iri) => return put(out, ["<", iri, ">"]),
+        TermParts::Blank(label) => return put(out, ["_:", label]),
+        TermParts::Simple(value) => (value, ["\"", "", ""]),
+        TermParts::Tagged { value, language } => (value, ["\"@", language, ""]),
+        TermParts::Typed { value, datatype } => (value, ["\"^^<", datatype, ">"]),
+    };
+    put(out, ["\""]);
+    backslashed(value, out);
+    put(out, suffix);
+}
+
+/// Whether Turtle, given just `value`, would read this very literal.
+fn reads_back_bare(value: &str, datatype: &str) -> bool {
+    let digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let integer = |text: &str| digits(text.strip_prefix(['+', '-']).unwrap_or(text));
+    let decimal =
+        |text: &str| text.split_once('.').is_some_and(|(whole, part)| integer(whole) && digits(part));
+    match datatype.strip_prefix(XSD) {
+        Some("integer") => integer(value),
+        Some("decimal") => decimal(value),
+        Some("double") => (value.split_once(['e', 'E'])).is_some_and(|(mantissa, exponent)| {
+            (integer(mantissa) || decimal(mantissa)) && integer(exponent)
+        }),
+        Some("boolean") => matches!(value, "true" | "false"),
+        _ => false,
+    }
+}
+
+/// The inside of a string, in the escapes that JSON and N-Triples share.
+fn backslashed(text: &str, out: &mut Vec<u8>) {
+    if !has_any(text, |byte| (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
+        return put(out, [text]);
+    }
+    for byte in text.bytes() {
+        match byte {
+            b'"' | b'\\' => out.extend([b'\\', byte]),
+            b'\n' => put(out, ["\\n"]),
+            b'\r' => put(out, ["\\r"]),
+            b'\t' => put(out, ["\\t"]),
+            ..b' ' => write!(out, "\\u{byte:04X}").expect("writing to memory"),
+            _ => out.push(byte),
+        }
+    }
+}
+
+/// Spaces at either end are written as references, because some readers trim text. XML 1.0 cannot hold most
+/// control characters at all; they too become references, so that a reader fails rather than loses them.
+fn xml_text(text: &str, out: &mut Vec<u8>) {
+    let special = |byte| (byte < b' ') | (byte == b'<') | (byte == b'>') | (byte == b'&') | (byte == b'"');
+    if !has_any(text, special) && !text.starts_with(' ') && !text.ends_with(' ') {
+        return put(out, [text]);
+    }
+    for (at, byte) in text.bytes().enumerate() {
+        if special(byte) || (byte == b' ' && (at == 0 || at == text.len() - 1)) {
+            write!(out, "&#{byte};").expect("writing to memory");
+        } else {
+            out.push(byte);
+        }
+    }
+}
+
+/// Without an early exit, so that the compiler tests many bytes at once. Nearly every text has none.
+#[inline]
+fn has_any(text: &str, special: impl Fn(u8) -> bool) -> bool {
+    text.bytes().fold(false, |found, byte| found | special(byte))
+}
+
+#[inline]
+fn put<const N: usize>(out: &mut Vec<u8>, pieces: [&str; N]) {
+    for piece in pieces {
+        out.extend_from_slice(piece.as_bytes());
+    }
+}

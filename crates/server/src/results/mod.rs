@@ -1,0 +1,144 @@
+//! Answers as bytes: the four result formats, and the RDF syntaxes.
+//!
+//! A join repeats its terms: 100,000 paths may name only 10,000 things. The engine hands over rows as
+//! indexes into a list of distinct terms, so each term is escaped once for a batch, and writing a cell is
+//! one copy. Every line-like format is then the same loop with other [`Punctuation`]. RDF/XML and JSON-LD
+//! have more structure and are rarely asked for, so they are left to a library.
+
+mod escape;
+mod format;
+mod library;
+mod punctuation;
+#[cfg(test)]
+mod tests;
+
+use hexad_model::{AnswerRows, Result};
+
+pub use format::Format;
+pub(crate) use format::weighted;
+use library::LibraryWriter;
+use punctuation::Punctuation;
+
+/// What kind of answer a query has.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Shape {
+    /// `SELECT`, with the names of its variables.
+    Solutions(Vec<String>),
+    /// `ASK`: true if there is a row.
+    Boolean,
+    /// `CONSTRUCT` and `DESCRIBE`: three columns.
+    Triples,
+}
+
+/// Writes one answer: [`Self::begin`], then [`Self::prepare`] and [`Self::write`] for each batch, then
+/// [`Self::end`].
+pub struct ResultWriter {
+    syntax: Syntax,
+    escaped: EscapedTerms,
+    rows_written: u64,
+}
+
+enum Syntax {
+    Boolean(Format),
+    Punctuated(Punctuation),
+    Library(LibraryWriter),
+}
+
+/// The distinct terms of the current batch, as they appear in the output.
+#[derive(Default)]
+struct EscapedTerms {
+    text: Vec<u8>,
+    /// Term `i` is `text[starts[i]..starts[i + 1]]`.
+    starts: Vec<usize>,
+}
+
+impl ResultWriter {
+    /// `format` is one of [`Format::offers`] for `shape`.
+    pub fn new(format: Format, shape: &Shape) -> Self {
+        let syntax = match (shape, format.library_format()) {
+            (Shape::Boolean, _) => Syntax::Boolean(format),
+            (Shape::Solutions(variables), _) => Syntax::Punctuated(Punctuation::solutions(format, variables)),
+            (Shape::Triples, None) => Syntax::Punctuated(Punctuation::triples()),
+            (Shape::Triples, Some(format)) => Syntax::Library(LibraryWriter::new(format)),
+        };
+        Self { syntax, escaped: EscapedTerms::default(), rows_written: 0 }
+    }
+
+    pub fn begin(&self, out: &mut Vec<u8>) {
+        if let Syntax::Punctuated(punctuation) = &self.syntax {
+            out.extend_from_slice(&punctuation.head);
+        }
+    }
+
+    /// Escapes the terms of a new batch.
+    pub fn prepare(&mut self, batch: &AnswerRows) {
+        let Syntax::Punctuated(punctuation) = &self.syntax else { return };
+        let EscapedTerms { text, starts } = &mut self.escaped;
+        text.clear();
+        starts.clear();
+        starts.push(0);
+        for term in batch.terms.iter() {
+            (punctuation.escape)(term.parts(), text);
+            starts.push(text.len());
+        }
+    }
+
+    /// Writes the prepared batch from `first_row` on, until it ends or `out` holds `full_bytes`. Returns the
+    /// first row that was not written. A small batch can be a huge text, if it repeats a long literal.
+    pub fn write(
+        &mut self,
+        batch: &AnswerRows,
+        first_row: usize,
+        out: &mut Vec<u8>,
+        full_bytes: usize,
+    ) -> Result<usize> {
+        let mut row = first_row;
+        while row < batch.rows && out.len() < full_bytes {
+            match &mut self.syntax {
+                Syntax::Boolean(_) => {}
+                Syntax::Library(writer) => writer.write(batch.row(row), out)?,
+                Syntax::Punctuated(punctuation) => {
+                    let cells = &batch.cells[row * batch.width..][..batch.width];
+                    let escaped = &self.escaped;
+                    punctuation.write_row(self.rows_written == 0, cells, |cell| escaped.get(cell), out);
+                }
+            }
+            self.rows_written += 1;
+            row += 1;
+        }
+        Ok(row)
+    }
+
+    pub fn end(self, out: &mut Vec<u8>) -> Result<()> {
+        match self.syntax {
+            Syntax::Boolean(format) => {
+                out.extend(punctuation::boolean(format, self.rows_written > 0).bytes())
+            }
+            Syntax::Punctuated(punctuation) => out.extend_from_slice(punctuation.tail),
+            Syntax::Library(writer) => writer.end(out)?,
+        }
+        Ok(())
+    }
+
+    pub fn rows_written(&self) -> u64 {
+        self.rows_written
+    }
+
+    /// The memory that it holds between batches.
+    pub fn size_bytes(&self) -> usize {
+        self.escaped.text.capacity() + self.escaped.starts.capacity() * size_of::<usize>()
+    }
+}
+
+impl EscapedTerms {
+    #[inline]
+    fn get(&self, index: u32) -> &[u8] {
+        &self.text[self.starts[index as usize]..self.starts[index as usize + 1]]
+    }
+}
+
+/// The last line of a streamed answer that failed. It opens a string that it never closes, which JSON, CSV,
+/// TSV and Turtle refuse, and holds `<<`, which XML refuses.
+pub fn invalid_line(reason: &str) -> String {
+    format!("\"<< this answer is incomplete: {}\n", reason.replace(['"', '\n', '\r'], " "))
+}

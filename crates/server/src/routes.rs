@@ -1,0 +1,47 @@
+//! Every path, and the role that it needs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::from_fn_with_state;
+use axum::routing::get;
+use tower_http::cors::{AllowHeaders, Any, CorsLayer};
+
+use crate::{
+    Problem, Role, Server, description, graph_store, guard, metrics, overview, probes, protocol, workbench,
+};
+
+const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
+
+pub fn router(server: &Arc<Server>) -> Router {
+    let needing = |role, routes: Router<Arc<Server>>| {
+        routes.route_layer(from_fn_with_state((server.clone(), role), guard::admit))
+    };
+    let cors = CorsLayer::new()
+        .allow_origin(Any)
+        .allow_methods(Any)
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers(Any)
+        .max_age(PREFLIGHT_KEPT);
+    // These take updates too, and ask for the write role once they know that a request is one.
+    let protocols =
+        protocol::routes().merge(graph_store::routes()).route("/.well-known/void", get(description::void));
+    Router::new()
+        .merge(probes::routes())
+        .merge(workbench::routes())
+        .merge(needing(Role::Read, protocols).layer(cors))
+        .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
+        .merge(needing(Role::Admin, overview::routes()))
+        .fallback(async |uri: Uri| {
+            Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method| method_not_allowed(&method))
+        .layer(from_fn_with_state(server.clone(), guard::survive_and_count))
+        .with_state(server.clone())
+}
+
+pub fn method_not_allowed(method: &Method) -> Problem {
+    Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here"))
+}

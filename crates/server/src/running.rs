@@ -1,0 +1,160 @@
+//! The queries and updates under way on this node: so that they can be listed, cancelled, timed and logged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use hexad_model::Error;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+use tracing::Instrument;
+
+use crate::{Problem, Server};
+
+const TEXT_BYTES_KEPT: usize = 2048;
+const JOBS_LISTED_MAX: usize = 20;
+/// The node keeps the deadline too, and can say what it was waiting for. It gets this long to do so.
+const DEADLINE_GRACE: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Query,
+    Update,
+}
+
+impl Kind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Query => "query",
+            Self::Update => "update",
+        }
+    }
+}
+
+/// One query or update.
+#[derive(Clone)]
+pub struct Job {
+    /// Names it in the logs of every node that works on it.
+    pub id: u64,
+    pub kind: Kind,
+    pub client: String,
+    pub text: String,
+    pub arrived: Instant,
+    pub deadline: Instant,
+}
+
+impl Job {
+    pub fn new(
+        server: &Server,
+        kind: Kind,
+        client: &str,
+        text: &str,
+        arrived: Instant,
+        deadline: Instant,
+    ) -> Self {
+        let text = text[..text.floor_char_boundary(TEXT_BYTES_KEPT)].to_owned();
+        Self { id: server.node.env().random.u64(), kind, client: client.to_owned(), text, arrived, deadline }
+    }
+
+    pub fn id_text(&self) -> String {
+        format!("{:016x}", self.id)
+    }
+
+    /// Runs `work` until it ends, runs out of time or is cancelled. Dropping `work` stops it on every node.
+    pub async fn supervise<T>(
+        &self,
+        server: &Server,
+        work: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let cancel = CancellationToken::new();
+        server.running.jobs.lock().insert(self.id, (self.clone(), cancel.clone()));
+        let mut listed = Listed { server, job: self, status: None };
+        let work = work.instrument(tracing::info_span!("request", query_id = self.id_text()));
+        let outcome = match timeout_at(self.deadline + DEADLINE_GRACE, cancel.run_until_cancelled(work)).await
+        {
+            Ok(Some(outcome)) => outcome,
+            Ok(None) if self.kind == Kind::Query => {
+                Err(Problem::new(StatusCode::FORBIDDEN, "an administrator cancelled this query"))
+            }
+            Ok(None) => Err(self.timed_out("an administrator cancelled it")),
+            Err(_) => Err(self.timed_out(&format!("it took more than {:?}", self.deadline - self.arrived))),
+        };
+        listed.status = Some(outcome.as_ref().map_or_else(|problem| problem.status, |_| StatusCode::OK));
+        outcome
+    }
+
+    fn timed_out(&self, reason: &str) -> Problem {
+        let outcome =
+            if self.kind == Kind::Update { "; all of the update may yet commit, or none" } else { "" };
+        Error::Timeout(format!("{reason}{outcome}")).into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JobSummary {
+    id: String,
+    kind: Kind,
+    client: String,
+    text: String,
+    seconds: f64,
+}
+
+#[derive(Default)]
+pub struct Running {
+    jobs: Mutex<BTreeMap<u64, (Job, CancellationToken)>>,
+}
+
+impl Running {
+    pub fn count(&self) -> usize {
+        self.jobs.lock().len()
+    }
+
+    pub fn oldest(&self) -> Vec<JobSummary> {
+        let jobs = self.jobs.lock();
+        let mut oldest: Vec<&Job> = jobs.values().map(|(job, _)| job).collect();
+        oldest.sort_by_key(|job| job.arrived);
+        let summary = |job: &Job| JobSummary {
+            id: job.id_text(),
+            kind: job.kind,
+            client: job.client.clone(),
+            text: job.text.clone(),
+            seconds: job.arrived.elapsed().as_secs_f64(),
+        };
+        oldest.into_iter().take(JOBS_LISTED_MAX).map(summary).collect()
+    }
+
+    /// Whether it was running.
+    pub fn cancel(&self, id: u64) -> bool {
+        self.jobs.lock().get(&id).map(|(_, cancel)| cancel.cancel()).is_some()
+    }
+}
+
+/// Takes a job off the list however it ends, even by a hang-up or a panic, which leave no status.
+struct Listed<'a> {
+    server: &'a Server,
+    job: &'a Job,
+    status: Option<StatusCode>,
+}
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        let Self { server, job, status } = self;
+        server.running.jobs.lock().remove(&job.id);
+        let elapsed = job.arrived.elapsed();
+        server.metrics.count_job(job.kind, *status, elapsed);
+        if elapsed >= server.settings.slow_query {
+            tracing::warn!(
+                target: "slow_query",
+                query_id = job.id_text(),
+                kind = job.kind.name(),
+                client = job.client,
+                seconds = elapsed.as_secs_f64(),
+                status = status.map(|status| status.as_u16()),
+                text = job.text,
+            );
+        }
+    }
+}

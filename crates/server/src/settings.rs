@@ -1,0 +1,53 @@
+//! What an operator may tune about HTTP: the `[http]` table of a cluster's file.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Whether a query's default graph is the union of all graphs.
+    pub union_default_graph: bool,
+    /// For requests without `timeout=`.
+    #[serde(with = "humantime_serde")]
+    pub timeout: Duration,
+    /// Requests that take longer are logged with their text.
+    #[serde(with = "humantime_serde")]
+    pub slow_query: Duration,
+    /// How long a client may leave an answer unread, or a request unfinished.
+    #[serde(with = "humantime_serde")]
+    pub patience: Duration,
+    /// How long a stopping node waits for the requests under way.
+    #[serde(with = "humantime_serde")]
+    pub drain_time_max: Duration,
+    /// The disk space for answers that do not fit in memory, all together.
+    pub spool_bytes_max: u64,
+    /// The hash of the first administrator's token. With it, clients need tokens.
+    pub admin_token_sha256: Option<String>,
+    /// What clients without a token may do. By default everything, or nothing once there is an administrator.
+    pub anonymous_role: Option<Role>,
+    /// How many requests one client may have under way on one node. A client is a token, or else an address.
+    pub client_requests_max: Option<u32>,
+    /// How many requests one client may start on one node in a second.
+    pub client_requests_per_second: Option<u32>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            union_default_graph: false,
+            timeout: Duration::from_secs(60),
+            slow_query: Duration::from_secs(1),
+            patience: Duration::from_secs(30),
+            drain_time_max: Duration::from_secs(20),
+            spool_bytes_max: 8 << 30,
+            admin_token_sha256: None,
+            anonymous_role: None,
+            client_requests_max: None,
+            client_requests_per_second: None,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Takes rows from the engine, and turns them into chunks for a spool or straight for the client.
+
+use hexad_model::{AnswerRows, Error, Result};
+use hexad_node::AnswerSink;
+use hexad_runtime::{Memory, Pool, Reservation};
+use tokio::sync::mpsc;
+
+use crate::Problem;
+use crate::gzip::Gzip;
+use crate::results::{Format, ResultWriter, Shape};
+use crate::spool::Spool;
+
+/// Large enough to make system calls rare, and small enough to stay in the processor's cache.
+const CHUNK_BYTES: usize = 120 << 10;
+/// With room for the row that crosses the line, so that the chunk is not copied to grow.
+const CHUNK_CAPACITY_BYTES: usize = 128 << 10;
+/// Shorter answers fit in a packet as they are.
+const GZIP_BYTES_MIN: usize = 1024;
+
+pub struct Sink {
+    writer: ResultWriter,
+    chunk: Vec<u8>,
+    destination: Destination,
+    /// The writer's buffers and the chunk. The engine bounds the queries that run and the size of their
+    /// batches, so these are counted without waiting.
+    scratch: Reservation,
+}
+
+pub enum Destination {
+    Spool {
+        spool: Spool,
+        may_gzip: bool,
+        gzip: Option<Gzip>,
+    },
+    Stream(mpsc::Sender<Streamed>),
+    /// `explain=analyze` does all the work, and throws the answer away.
+    Nowhere,
+}
+
+pub enum Streamed {
+    Chunk(Vec<u8>),
+    Last(Vec<u8>),
+    Failed(Problem),
+}
+
+impl Sink {
+    pub fn new(format: Format, shape: &Shape, destination: Destination, memory: &Memory) -> Self {
+        let writer = ResultWriter::new(format, shape);
+        let mut chunk = Vec::with_capacity(4096);
+        writer.begin(&mut chunk);
+        Self { writer, chunk, destination, scratch: memory.empty(Pool::Client) }
+    }
+
+    pub fn rows_written(&self) -> u64 {
+        self.writer.rows_written()
+    }
+
+    pub async fn finish(mut self) -> Result<Destination> {
+        self.writer.end(&mut self.chunk)?;
+        self.destination.push(self.chunk, true).await?;
+        Ok(self.destination)
+    }
+}
+
+impl AnswerSink for Sink {
+    async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
+        self.writer.prepare(&batch);
+        let mut row = 0;
+        while row < batch.rows {
+            row = self.writer.write(&batch, row, &mut self.chunk, CHUNK_BYTES)?;
+            let held_bytes = self.writer.size_bytes() + self.chunk.capacity() + self.destination.size_bytes();
+            self.scratch.force_grow(held_bytes.saturating_sub(self.scratch.bytes()));
+            if self.chunk.len() >= CHUNK_BYTES {
+                let full = std::mem::replace(&mut self.chunk, Vec::with_capacity(CHUNK_CAPACITY_BYTES));
+                self.destination.push(full, false).await?;
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Destination {
+    async fn push(&mut self, mut chunk: Vec<u8>, last: bool) -> Result<()> {
+        match self {
+            Self::Spool { spool, may_gzip, gzip } => {
+                if *may_gzip && (gzip.is_some() || chunk.len() >= GZIP_BYTES_MIN) {
+                    chunk = gzip.get_or_insert_with(Gzip::new).compress(&chunk, last);
+                }
+                spool.push(chunk).await
+            }
+            Self::Stream(client) => {
+                let piece = if last { Streamed::Last(chunk) } else { Streamed::Chunk(chunk) };
+                client.send(piece).await.map_err(|_| Error::Invalid("the client hung up".into()))
+            }
+            Self::Nowhere => Ok(()),
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        match self {
+            Self::Spool { gzip: Some(_), .. } => Gzip::SIZE_BYTES,
+            Self::Stream(client) => (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Gzip::SIZE_BYTES,
+            _ => 0,
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The workbench at `/`: plain files from `../workbench`, built into the binary. They load nothing from
+//! elsewhere, and the policy below has the browser hold them to it. They hold no data, so they need no token.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+use crate::Server;
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 9] = [
+    ("/", "text/html; charset=utf-8", include_str!("../workbench/index.html")),
+    ("/workbench/style.css", "text/css; charset=utf-8", include_str!("../workbench/style.css")),
+    ("/workbench/main.js", SCRIPT, include_str!("../workbench/main.js")),
+    ("/workbench/page.js", SCRIPT, include_str!("../workbench/page.js")),
+    ("/workbench/editor.js", SCRIPT, include_str!("../workbench/editor.js")),
+    ("/workbench/vocabulary.js", SCRIPT, include_str!("../workbench/vocabulary.js")),
+    ("/workbench/answer.js", SCRIPT, include_str!("../workbench/answer.js")),
+    ("/workbench/plan.js", SCRIPT, include_str!("../workbench/plan.js")),
+    ("/workbench/cluster.js", SCRIPT, include_str!("../workbench/cluster.js")),
+];
+const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+
+pub fn routes() -> Router<Arc<Server>> {
+    FILES.into_iter().fold(Router::new(), |routes, (path, content_type, text)| {
+        let headers = [(header::CONTENT_TYPE, content_type), (header::CONTENT_SECURITY_POLICY, POLICY)];
+        routes.route(path, get(move || std::future::ready((headers.clone(), text))))
+    })
+}

@@ -1,0 +1,46 @@
+// What every part of the page uses: making elements, writing numbers, and asking the node.
+
+export const byId = (id) => document.getElementById(id);
+
+/** Children that are strings become text, never markup: they come from the store. */
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children.flat(Infinity).filter((child) => child != null));
+  return made;
+}
+
+export const span = (className, text) => element("span", { className }, text);
+
+export function table(className, headings, rows) {
+  const row = (tag, cells) => element("tr", {}, cells.map((cell) => element(tag, {}, cell)));
+  return element("table", { className }, row("th", headings), rows.map((cells) => row("td", cells)));
+}
+
+export function bar(part, whole) {
+  const filled = element("div", {});
+  filled.style.width = `${whole ? Math.min(100, (100 * part) / whole) : 0}%`;
+  return element("div", { className: "bar" }, filled);
+}
+
+export const count = (number) => Math.round(number).toLocaleString("en");
+
+export function bytes(number) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
+  return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+/** A refusal is thrown as an Error with the fields of its problem: `status`, `line` and `column`. */
+export async function ask(path, { headers, ...options } = {}) {
+  const token = byId("token").value.trim();
+  headers = { ...headers, ...(token && { Authorization: `Bearer ${token}` }) };
+  // Without "omit", a 401 would make the browser ask for a password itself.
+  const response = await fetch(path, { ...options, headers, credentials: "omit" });
+  if (response.ok) return response;
+  const problem = await response.json().catch(() => ({ detail: response.statusText }));
+  throw Object.assign(new Error(problem.detail), problem);
+}
+
+export function sparql(text, { kind = "query", accept = "application/json", parameters = "", signal } = {}) {
+  const headers = { "Content-Type": `application/sparql-${kind}`, Accept: accept };
+  return ask(`sparql?${parameters}`, { method: "POST", headers, body: text, signal });
+}

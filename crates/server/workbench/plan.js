@@ -1,0 +1,32 @@
+// What `explain=analyze` measured: the totals, then each stage in turn with bars for its rows, bytes and time.
+
+import { bar, bytes, count, element, span, table } from "./page.js";
+import { declaredIn, shorten } from "./vocabulary.js";
+
+export function drawPlan(analysis, query) {
+  const { totals, stages = [], time_ms } = analysis;
+  const declared = declaredIn(query);
+  const figure = (value, label) => element("div", {}, element("b", {}, value), span("faint", label));
+  const measure = (stage, field, write) =>
+    [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field])))];
+  const step = (text) => element("div", {}, element("code", {}, text.replace(/<([^<>\s]+)>/g, (_, iri) => shorten(iri, declared).short)));
+  const row = (stage, index) => [
+    [element("b", {}, index + 1), element("div", { className: "faint" }, `on ${stage.tasks}`)],
+    stage.steps.map(step),
+    [measure(stage, "actual_rows", count), span("faint", `expected ${count(stage.estimated_rows)}`)],
+    [measure(stage, "bytes_shipped", bytes), span("faint", `${count(stage.messages)} messages`)],
+    measure(stage, "time_ms", milliseconds),
+  ];
+  return element("div", {},
+    element("div", { className: "totals" },
+      figure(milliseconds(time_ms), "in the engine"),
+      figure(count(totals.nodes_touched), "nodes"),
+      figure(count(totals.messages), "messages"),
+      figure(count(totals.rows_shipped), "rows shipped"),
+      figure(bytes(totals.bytes_shipped), "shipped"),
+      figure(bytes(totals.spilled_bytes), "spilled")),
+    table("stages", ["Stage", "Each shard", "Rows", "Shipped", "Time"], stages.map(row)),
+    element("details", {}, element("summary", {}, "As JSON"), element("pre", {}, JSON.stringify(analysis, null, 2))));
+}
+
+const milliseconds = (number) => `${number.toFixed(1)} ms`;

@@ -1,0 +1,79 @@
+// The store's own classes and predicates, short names for them, and example queries made from them.
+
+import { sparql } from "./page.js";
+
+/** Counting everything would make opening the page the heaviest query of the day, so we count a sample. */
+const SAMPLE_TRIPLES = 200000;
+const TERMS_MAX = 500;
+const RDF_TYPE = "http://www.w3.org/1999/02/22-rdf-syntax-ns#type";
+
+/** From namespace to prefix. It grows as the store's own namespaces are met. */
+export const prefixes = new Map([
+  ["http://www.w3.org/1999/02/22-rdf-syntax-ns#", "rdf"],
+  ["http://www.w3.org/2000/01/rdf-schema#", "rdfs"],
+  ["http://www.w3.org/2001/XMLSchema#", "xsd"],
+  ["http://www.w3.org/2002/07/owl#", "owl"],
+  ["http://www.w3.org/2004/02/skos/core#", "skos"],
+  ["http://purl.org/dc/terms/", "dct"],
+  ["http://xmlns.com/foaf/0.1/", "foaf"],
+]);
+
+/** Each is { iri, kind }, the commonest first. */
+export const terms = [];
+
+export function declaredIn(text) {
+  return new Map([...text.matchAll(/PREFIX\s+([\w.-]*):\s*<([^>]*)>/gi)].map(([, name, iri]) => [iri, name]));
+}
+
+/** Gives { short, declaration }; the declaration is empty if `declared` makes it needless. */
+export function shorten(iri, declared) {
+  const [, namespace, local] = iri.match(/^(.*[#/:])(\w[\w-]*)$/) ?? [];
+  if (declared.has(namespace)) return { short: `${declared.get(namespace)}:${local}`, declaration: "" };
+  const name = prefixes.get(namespace);
+  if (!name || [...declared.values()].includes(name)) return { short: `<${iri}>`, declaration: "" };
+  return { short: `${name}:${local}`, declaration: `PREFIX ${name}: <${namespace}>\n` };
+}
+
+function nameNamespace(iri) {
+  const namespace = iri.match(/^(.*[#/:])\w[\w-]*$/)?.[1];
+  if (!namespace || prefixes.has(namespace)) return;
+  const word = namespace.match(/[a-z][a-z0-9]*/gi).at(-1).toLowerCase();
+  const taken = new Set(prefixes.values());
+  prefixes.set(namespace, taken.has(word) ? `${word}${prefixes.size}` : word);
+}
+
+async function commonest(pattern, kind) {
+  const sample = `SELECT ?term { { ${pattern} } UNION { GRAPH ?g { ${pattern} } } } LIMIT ${SAMPLE_TRIPLES}`;
+  const query = `SELECT ?term { { ${sample} } FILTER isIRI(?term) }
+                 GROUP BY ?term ORDER BY DESC(COUNT(*)) LIMIT ${TERMS_MAX}`;
+  const { results } = await (await sparql(query, { parameters: "timeout=10" })).json();
+  return results.bindings.map(({ term }) => ({ iri: term.value, kind }));
+}
+
+export async function learnVocabulary() {
+  const found = await Promise.all([commonest("?s ?term ?o", "predicate"), commonest("?s a ?term", "class")]);
+  terms.splice(0, terms.length, ...found.flat());
+  terms.forEach(({ iri }) => nameNamespace(iri));
+}
+
+/** Pairs of a title and a query. */
+export function examples() {
+  const about = (iri, title, write) => {
+    const { short, declaration } = shorten(iri, new Map());
+    return [title.replace("$", () => short), `${declaration}\n${write(short)}\n`.trimStart()];
+  };
+  const some = (kind) => terms.filter((term) => term.kind === kind && term.iri !== RDF_TYPE).slice(0, 3);
+  const ranked = (name, pattern) =>
+    `SELECT ${name} (COUNT(*) AS ?count) {\n  ${pattern}\n}\nGROUP BY ${name}\nORDER BY DESC(?count)\nLIMIT 100`;
+  return [
+    ["Some triples", "SELECT * {\n  ?subject ?predicate ?object\n}\nLIMIT 100\n"],
+    ["The largest classes", ranked("?class", "?thing a ?class")],
+    ["The commonest predicates", ranked("?predicate", "?subject ?predicate ?object")],
+    ["The named graphs", ranked("?graph", "GRAPH ?graph { ?subject ?predicate ?object }")],
+    ...some("class").map(({ iri }) =>
+      about(iri, "What is said of a $", (name) => ranked("?predicate", `?thing a ${name} ;\n    ?predicate ?value`))),
+    ...some("predicate").map(({ iri }) =>
+      about(iri, "The commonest objects of $", (name) => ranked("?object", `?subject ${name} ?object`))),
+    ["An update", 'INSERT DATA {\n  <http://example.org/me> <http://example.org/says> "hello"\n}\n'],
+  ];
+}
