@@ -1,0 +1,144 @@
+//! A cluster's own certificate authority, and TLS from what it issues.
+//!
+//! ```text
+//! ca.pem              for every machine and every client
+//! ca.key              for nobody: it is needed only to add machines
+//! HOST.pem, HOST.key  for that machine
+//! ```
+//!
+//! A machine shows the same certificate to clients and to peers. Peers must show one too, so only machines
+//! that this authority has named can reach the peer port.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use hexad_runtime::PeerTls;
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::config::Config;
+
+const DAY: Duration = Duration::from_secs(86_400);
+const AUTHORITY_DAYS: u32 = 7300;
+/// The longest that Apple's systems accept.
+const MACHINE_DAYS: u32 = 825;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Run it again for new machines, or after deleting a certificate that is about to expire."
+)]
+pub struct Args {
+    /// Where the certificates are kept; an authority is made there if there is none
+    #[arg(long)]
+    dir: PathBuf,
+    /// Make one for each machine in this cluster's file
+    #[arg(long, value_name = "FILE", required_unless_present = "hosts")]
+    config: Option<PathBuf>,
+    /// Make one for each of these hosts. Further names for one machine follow it after commas
+    #[arg(value_name = "HOST[,NAME…]")]
+    hosts: Vec<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut machines: Vec<Vec<String>> =
+        args.hosts.iter().map(|names| names.split(',').map(String::from).collect()).collect();
+    if let Some(path) = &args.config {
+        machines.extend(names_in(&Config::read(path)?));
+    }
+    let made = issue(&args.dir, machines)?;
+    println!("Made {made} certificates in {}, good for {MACHINE_DAYS} days.", args.dir.display());
+    println!(
+        "Give each machine ca.pem and its own two files, and each client ca.pem. Keep ca.key to yourself."
+    );
+    Ok(())
+}
+
+pub fn names_in(config: &Config) -> Vec<Vec<String>> {
+    config.machines.iter().map(|machine| vec![machine.host.clone(), machine.http_host().into()]).collect()
+}
+
+/// Makes the certificates that are missing, and says how many. Each machine's first name names its files.
+pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
+    machines.retain(|names| !folder.join(format!("{}.pem", names[0])).exists());
+    if machines.is_empty() {
+        return Ok(0);
+    }
+    let authority = authority(folder)?;
+    for names in &machines {
+        let mut params = valid_for(MACHINE_DAYS, &names[0], CertificateParams::new(names.clone())?);
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        save(folder, &names[0], &key, &params.signed_by(&key, &authority)?)?;
+    }
+    Ok(machines.len())
+}
+
+fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
+    let mut params = valid_for(AUTHORITY_DAYS, "hexad cluster authority", CertificateParams::default());
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    if folder.join("ca.pem").exists() {
+        let key = fs::read_to_string(folder.join("ca.key")).context("new certificates need ca.key")?;
+        return Ok(Issuer::new(params, KeyPair::from_pem(&key)?));
+    }
+    ensure!(!folder.join("ca.key").exists(), "{} has a ca.key but no ca.pem", folder.display());
+    fs::create_dir_all(folder)?;
+    let key = KeyPair::generate()?;
+    save(folder, "ca", &key, &params.self_signed(&key)?)?;
+    Ok(Issuer::new(params, key))
+}
+
+/// From yesterday, because clocks differ.
+fn valid_for(days: u32, name: &str, mut params: CertificateParams) -> CertificateParams {
+    let start = SystemTime::now() - DAY;
+    (params.not_before, params.not_after) = (start.into(), (start + DAY * days).into());
+    params.distinguished_name.push(DnType::CommonName, name);
+    params
+}
+
+fn save(folder: &Path, name: &str, key: &KeyPair, certificate: &rcgen::Certificate) -> Result<()> {
+    let mut private = File::options();
+    private.write(true).create(true).truncate(true).mode(0o600);
+    private.open(folder.join(format!("{name}.key")))?.write_all(key.serialize_pem().as_bytes())?;
+    Ok(fs::write(folder.join(format!("{name}.pem")), certificate.pem())?)
+}
+
+/// One machine's TLS: for clients, and for peers.
+pub fn load(folder: &Path, host: &str) -> Result<(Arc<ServerConfig>, PeerTls)> {
+    fn read<T: PemObject>(path: PathBuf) -> Result<T> {
+        T::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
+    let mut roots = RootCertStore::empty();
+    roots.add(read(folder.join("ca.pem"))?)?;
+    let chain: Vec<CertificateDer<'_>> = vec![read(folder.join(format!("{host}.pem")))?];
+    let key: PrivateKeyDer<'_> = read(folder.join(format!("{host}.key")))?;
+
+    let peers_only =
+        WebPkiClientVerifier::builder_with_provider(Arc::new(roots.clone()), cryptography()).build()?;
+    let server = ServerConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
+    let for_clients =
+        server.clone().with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+    let for_peers =
+        server.with_client_cert_verifier(peers_only).with_single_cert(chain.clone(), key.clone_key())?;
+    let client = ClientConfig::builder_with_provider(cryptography()).with_safe_default_protocol_versions()?;
+    let to_peers = client.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
+    Ok((for_clients.into(), PeerTls { server: for_peers.into(), client: to_peers.into(), name: None }))
+}
+
+/// Also makes it the process's default, which the HTTP client needs.
+pub fn cryptography() -> Arc<CryptoProvider> {
+    #[expect(deprecated, reason = "it lacks post-quantum key exchange, but needs no more than a C compiler")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    CryptoProvider::get_default().expect("one has just been installed").clone()
+}

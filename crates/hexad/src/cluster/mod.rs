@@ -1,0 +1,74 @@
+//! `hexad cluster`: the nodes that run on this machine, each a process of its own. There is no daemon; all that
+//! is remembered is in the cluster's [`Folder`].
+
+mod folder;
+mod limits;
+mod status;
+pub mod up;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+pub use folder::Folder;
+use rustix::process::{Signal, kill_process};
+
+const STOP_TIME_MAX: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start whichever nodes are not running, and wait until the cluster answers
+    Up(Box<up::Args>),
+    /// Show each node's state, within two seconds whatever is broken
+    Status {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// Print JSON in place of a table
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop all the nodes, and keep their data
+    Down {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Up(args) => up::run(*args).await,
+            Self::Status { dir, json } => status::print(&Folder::new(&dir)?, json).await,
+            Self::Down { dir } => {
+                let stopped = down(&Folder::new(&dir)?).await?;
+                eprintln!("Stopped {stopped} nodes. Their data is in {}.", dir.display());
+                Ok(())
+            }
+        }
+    }
+}
+
+/// There is nobody left to hand anything over to, so the nodes are not drained.
+pub async fn down(folder: &Folder) -> Result<usize> {
+    let config = folder.config()?;
+    let _launcher = folder.lock()?;
+    let mut running: Vec<_> = config.entries().iter().map(|entry| entry.member.id).collect();
+    running.retain(|&id| folder.pid(id).is_some());
+    let count = running.len();
+    for signal in [Signal::INT, Signal::KILL] {
+        for pid in running.iter().filter_map(|&id| folder.pid(id)) {
+            // It may have ended by itself since. If it is paused, it must wake to hear the signal.
+            let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+        }
+        let deadline = Instant::now() + STOP_TIME_MAX;
+        while !running.is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            running.retain(|&id| folder.pid(id).is_some());
+        }
+    }
+    ensure!(running.is_empty(), "nodes {running:?} do not stop");
+    Ok(count)
+}

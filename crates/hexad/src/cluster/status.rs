@@ -1,0 +1,109 @@
+//! `hexad cluster status`: asks all the nodes at once, and waits for none of them for long.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use hexad_model::{Member, NodeId};
+use hexad_node::NodeState;
+use hexad_server::Readiness;
+use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
+
+use super::Folder;
+use crate::config::{Config, Entry};
+
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(1200);
+
+#[derive(Serialize)]
+struct Row {
+    id: NodeId,
+    zone: String,
+    pid: Option<i32>,
+    address: String,
+    http: String,
+    data_dir: PathBuf,
+    voter: bool,
+    leader: bool,
+    state: &'static str,
+}
+
+pub struct Prober {
+    client: reqwest::Client,
+    cluster: String,
+}
+
+impl Prober {
+    pub fn new(config: &Config) -> Result<Self> {
+        let authority = config.certificates.as_ref().map(|folder| folder.join("ca.pem"));
+        let client = crate::client::builder("http", authority.as_deref())?
+            .no_proxy()
+            .pool_max_idle_per_host(0)
+            .build()?;
+        Ok(Self { client, cluster: config.cluster.clone() })
+    }
+
+    /// What each node says of itself. Some other cluster's node on its port counts as silence.
+    pub async fn ask<'a>(&self, members: impl Iterator<Item = &'a Member>) -> Vec<Option<Readiness>> {
+        let deadline = Instant::now() + ANSWER_TIME_MAX;
+        join_all(members.map(async |member| {
+            let ask = async { self.client.get(format!("{}/ready", member.http)).send().await?.json().await };
+            let answer: Readiness = timeout_at(deadline, ask).await.ok()?.ok()?;
+            (answer.cluster == self.cluster && answer.id == member.id).then_some(answer)
+        }))
+        .await
+    }
+}
+
+pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
+    let config = folder.config()?;
+    let entries = config.entries();
+    let answers = Prober::new(&config)?.ask(entries.iter().map(|entry| &entry.member)).await;
+    // A leader that was cut off may not know yet that it has been replaced. Its successor has committed more.
+    let leader = answers.iter().flatten().filter(|answer| answer.leader).max_by_key(|answer| answer.commit);
+    let leader = leader.map(|answer| answer.id);
+    let host = folder.host();
+    let row = |(entry, answer): (Entry<'_>, Option<Readiness>)| {
+        let Entry { member, machine, .. } = entry;
+        let pid = folder.pid(member.id).map(|pid| pid.as_raw_nonzero().get());
+        let is_here = host.as_ref().is_none_or(|host| *host == machine.host);
+        let state = match answer.as_ref().map(|answer| answer.state) {
+            Some(NodeState::Ready) => "ready",
+            Some(NodeState::CatchingUp) => "catching-up",
+            None if is_here && pid.is_none() => "down",
+            Some(NodeState::Unreachable) | None => "unreachable",
+        };
+        Row {
+            id: member.id,
+            pid,
+            address: machine.host.clone(),
+            data_dir: folder.data_dir(member.id),
+            voter: answer.map_or(member.voter, |answer| answer.voter),
+            leader: leader == Some(member.id),
+            state,
+            zone: member.zone,
+            http: member.http,
+        }
+    };
+    let rows: Vec<Row> = entries.into_iter().zip(answers).map(row).collect();
+    let text = if as_json { format!("{:#}", serde_json::json!({ "nodes": rows })) } else { table(rows) };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+fn table(rows: Vec<Row>) -> String {
+    let mut table = crate::client::table(["id", "zone", "state", "log", "pid", "http", "address"]);
+    for Row { id, zone, pid, address, http, voter, leader, state, .. } in rows {
+        let part = if leader {
+            "leader"
+        } else if voter {
+            "voter"
+        } else {
+            ""
+        };
+        let pid = pid.map(|pid| pid.to_string()).unwrap_or_default();
+        table.add_row([id.to_string(), zone, state.into(), part.into(), pid, http, address]);
+    }
+    table.to_string()
+}

@@ -1,0 +1,230 @@
+//! `hexad cluster up`: settle the cluster's file, start the nodes that are not running, and wait for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hexad_model::{Member, NodeId};
+use hexad_node::NodeState;
+
+use super::status::Prober;
+use super::{Folder, POLL_INTERVAL, limits};
+use crate::config::{Config, DEFAULT_PORT, Entry, Machine};
+use crate::node::{Overrides, resolve};
+use crate::{certificates, process};
+
+const DEFAULT_NODES: usize = 6;
+const DEFAULT_ZONES: usize = 3;
+/// A node that is silent but holds its lock may be on its way out: killed a moment ago, or draining.
+const EXIT_TIME_MAX: Duration = Duration::from_secs(5);
+/// Asking a thousand starting nodes too often would be much of their work.
+const POLL_TIME_PER_NODE: Duration = Duration::from_millis(1);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  hexad cluster up --dir /tmp/genes                       six nodes in three zones, on 127.0.0.1:7878
+  hexad cluster up --dir /tmp/genes --nodes 9             grows it
+  hexad cluster up --dir /data --config cluster.toml --host 10.0.1.1      this machine's share of a cluster")]
+pub struct Args {
+    /// The cluster's folder, which remembers these settings
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How many nodes; more than before adds some [default: 6]
+    #[arg(long, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=10_000))]
+    pub nodes: Option<usize>,
+    /// How many zones, each of which keeps a copy of the data [default: 3]
+    #[arg(long, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=26))]
+    pub zones: Option<usize>,
+    /// The port of the first node, at 127.0.0.1 [default: 7878]
+    #[arg(long)]
+    pub port: Option<u16>,
+    /// Start only these nodes, and do not wait for them to catch up
+    #[arg(long, value_name = "ID,…", value_delimiter = ',')]
+    pub only: Vec<NodeId>,
+    /// The TOML file of a cluster on several machines
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "zones", "port"])]
+    pub config: Option<PathBuf>,
+    /// Which of that file's machines this is [default: all of them]
+    #[arg(long, requires = "config")]
+    pub host: Option<String>,
+    /// How long to wait for the nodes to be ready
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    pub wait: u64,
+    #[command(flatten)]
+    pub overrides: Overrides,
+    /// The nodes stop when this process has gone
+    #[arg(long, value_name = "PID", hide = true)]
+    pub owner: Option<i32>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let folder = Folder::new(&args.dir)?;
+    let launcher = folder.lock()?;
+    let is_new = !folder.has_cluster();
+    let config = settle(&args, &folder)?;
+    let host = args.host.clone().or(folder.host());
+    let entries = config.entries();
+    let here: Vec<&Entry<'_>> =
+        entries.iter().filter(|entry| host.as_ref().is_none_or(|host| *host == entry.machine.host)).collect();
+    ensure!(!here.is_empty(), "no machine of the cluster has the host {}", host.unwrap_or_default());
+    if let Some(unknown) = args.only.iter().find(|&&id| here.iter().all(|entry| entry.member.id != id)) {
+        bail!("there is no node {unknown} on this machine");
+    }
+    let is_wanted = |member: &&Member| args.only.is_empty() || args.only.contains(&member.id);
+    let wanted: Vec<&Member> = here.iter().map(|entry| &entry.member).filter(is_wanted).collect();
+
+    let prober = Prober::new(&config)?;
+    let stuck = wait_for_the_dying(&folder, &prober, &wanted).await;
+    let mut missing: Vec<&Member> =
+        wanted.iter().copied().filter(|member| folder.pid(member.id).is_none()).collect();
+    limits::check(
+        missing.len(),
+        entries.len(),
+        config.threads.unwrap_or(process::worker_threads(here.len())),
+    )?;
+    if is_new {
+        here.iter().try_for_each(|entry| check_ports(entry))?;
+    }
+    if let Some(certificates) = config.certificates.as_ref().filter(|_| host.is_none()) {
+        certificates::issue(certificates, certificates::names_in(&config))?;
+    }
+    folder.save(&config, host.as_deref())?;
+    // Voters first: everybody else waits for them.
+    missing.sort_by_key(|member| !member.voter);
+    let start = |member: &&Member| Ok((member.id, folder.start(member.id, args.owner)?));
+    let children: Result<BTreeMap<NodeId, Child>> = missing.iter().map(start).collect();
+    drop(launcher);
+
+    let awaited = wanted.iter().copied().filter(|member| !stuck.contains(&member.id)).collect();
+    let waited = async { wait(&args, &folder, &prober, awaited, children?).await }.await;
+    if waited.is_err() && is_new {
+        super::down(&folder).await?;
+    }
+    waited?;
+    report(&args, &entries, &wanted[0].http, missing.len());
+    Ok(())
+}
+
+/// The cluster's settings: those that the folder remembers, with what the flags change.
+fn settle(args: &Args, folder: &Folder) -> Result<Config> {
+    let old = folder.has_cluster().then(|| folder.config()).transpose()?;
+    let mut config = match (&args.config, old.clone()) {
+        (Some(path), _) => Config::read(path)?,
+        (None, Some(old)) => grown(old, args)?,
+        (None, None) => {
+            ensure!(
+                args.only.is_empty() || args.nodes.is_some(),
+                "there is no cluster in {}",
+                args.dir.display()
+            );
+            let (zones, port) = (args.zones.unwrap_or(DEFAULT_ZONES), args.port.unwrap_or(DEFAULT_PORT));
+            let machine = |index| Machine::local(index, zone_name(index % zones), port);
+            let machines = (0..args.nodes.unwrap_or(DEFAULT_NODES)).map(machine).collect();
+            Config { cluster: format!("local-{:08x}", rand::random::<u32>()), machines, ..Config::default() }
+        }
+    };
+    args.overrides.apply(&mut config)?;
+    if let Some(old) = old {
+        ensure!(old.cluster == config.cluster, "{} holds the cluster {}", args.dir.display(), old.cluster);
+        ensure!(old.shards == config.shards, "the number of shards is chosen only when a cluster is founded");
+    }
+    Ok(config)
+}
+
+fn zone_name(index: usize) -> String {
+    char::from(b'a' + index as u8).into()
+}
+
+fn grown(mut config: Config, args: &Args) -> Result<Config> {
+    let zones = config.machines.iter().map(|machine| &machine.zone).collect::<BTreeSet<_>>().len();
+    let (nodes, (port, _)) = (config.entries().len(), config.machines[0].first_ports());
+    ensure!(args.port.is_none_or(|new| new == port), "this cluster's port is {port}, and cannot change");
+    ensure!(args.zones.is_none_or(|new| new.min(nodes) == zones), "this cluster has {zones} zones for good");
+    let wanted = args.nodes.unwrap_or(nodes);
+    ensure!(wanted >= nodes, "this cluster has {nodes} nodes, and `up` removes none");
+    ensure!(
+        wanted == nodes || config.machines[0].is_loopback(),
+        "add machines to the file, and pass --config"
+    );
+    let machine = |index| Machine { joins: true, ..Machine::local(index, zone_name(index % zones), port) };
+    config.machines.extend((nodes..wanted).map(machine));
+    Ok(config)
+}
+
+/// Returns the nodes that neither answer nor exit, as when they are paused.
+async fn wait_for_the_dying(folder: &Folder, prober: &Prober, members: &[&Member]) -> BTreeSet<NodeId> {
+    let deadline = Instant::now() + EXIT_TIME_MAX;
+    let mut silent = members.to_vec();
+    loop {
+        silent.retain(|member| folder.pid(member.id).is_some());
+        let mut answers = prober.ask(silent.iter().copied()).await.into_iter();
+        silent.retain(|_| answers.next().flatten().is_none());
+        if silent.is_empty() || Instant::now() > deadline {
+            return silent.iter().map(|member| member.id).filter(|&id| folder.pid(id).is_some()).collect();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn check_ports(entry: &Entry<'_>) -> Result<()> {
+    for address in
+        [resolve((entry.machine.http_host(), entry.http_port))?, resolve(&entry.member.peer_address)?]
+    {
+        TcpListener::bind(address)
+            .with_context(|| format!("cannot listen on {address}; try another --port"))?;
+    }
+    Ok(())
+}
+
+/// Until each node is ready; or with `--only`, until it listens. A node that exits is reported at once.
+async fn wait(
+    args: &Args,
+    folder: &Folder,
+    prober: &Prober,
+    mut awaited: Vec<&Member>,
+    mut children: BTreeMap<NodeId, Child>,
+) -> Result<()> {
+    let is_brief = !args.only.is_empty();
+    let deadline = Instant::now() + if is_brief { EXIT_TIME_MAX } else { Duration::from_secs(args.wait) };
+    ensure!(is_brief || !awaited.is_empty(), "the nodes are running, but none answers; are they paused?");
+    loop {
+        let mut answers = prober.ask(awaited.iter().copied()).await.into_iter();
+        awaited
+            .retain(|_| !answers.next().flatten().is_some_and(|it| is_brief || it.state == NodeState::Ready));
+        for (&id, child) in &mut children {
+            if let Some(status) = child.try_wait()? {
+                bail!("node {id} stopped ({status}). {}", folder.last_words(id));
+            }
+        }
+        let Some(first) = awaited.first() else { return Ok(()) };
+        if Instant::now() > deadline {
+            ensure!(is_brief, "{} nodes are not ready yet. {}", awaited.len(), folder.last_words(first.id));
+            return Ok(());
+        }
+        tokio::time::sleep(POLL_INTERVAL + POLL_TIME_PER_NODE * awaited.len() as u32).await;
+    }
+}
+
+fn report(args: &Args, entries: &[Entry<'_>], url: &str, started: usize) {
+    let (nodes, zones) =
+        (entries.len(), entries.iter().map(|it| &it.member.zone).collect::<BTreeSet<_>>().len());
+    if !args.only.is_empty() {
+        return println!("Started {started} of the cluster's {nodes} nodes.");
+    }
+    match (nodes, zones) {
+        (1, _) => println!("One node is ready at {url}"),
+        (_, 1) => println!("{nodes} nodes in one zone are ready at {url}"),
+        _ => println!("{nodes} nodes in {zones} zones are ready at {url}"),
+    }
+    match zones {
+        1 => eprintln!(
+            "warning: this cluster keeps a single copy of its data. If a disk is lost, so is the data."
+        ),
+        2 => eprintln!("warning: with two zones, the cluster stops while either is down. It takes three."),
+        _ => {}
+    }
+}

@@ -1,0 +1,257 @@
+//! The file that describes a cluster. It is the same on every machine:
+//!
+//! ```toml
+//! cluster = "genes"
+//! memory = "16GiB"
+//!
+//! [[machines]]
+//! zone = "a"
+//! host = "10.0.1.1"
+//! nodes = 4
+//! ```
+//!
+//! Nodes are numbered from 1 in the order of the file, so machines are only ever added at its end. A local
+//! cluster is the same thing, with a loopback address for each "machine".
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use hexad_model::{Member, NodeId};
+use serde::{Deserialize, Serialize};
+
+pub const DEFAULT_PORT: u16 = 7878;
+pub const DEFAULT_MEMORY: &str = "1GiB";
+const MEMORY_BYTES_MIN: u64 = 128 << 20;
+/// By default a machine's peer ports begin this far above its HTTP ports.
+const PEER_PORT_OFFSET: u16 = 1000;
+const ADDRESSES_PER_OCTET: usize = 250;
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// A name of its own. A folder or a peer from a cluster of another name is refused.
+    pub cluster: String,
+    /// Each node's budget.
+    pub memory: Option<String>,
+    /// The budget of the founding voters, if they are to have more.
+    pub voter_memory: Option<String>,
+    /// How many shards it is founded with. By default, one for each node of a zone.
+    pub shards: Option<usize>,
+    /// Worker threads for each node. By default they follow the cores, and the nodes that share them.
+    pub threads: Option<usize>,
+    /// The folder that `hexad certificates` made. With it, clients and peers speak TLS.
+    pub certificates: Option<PathBuf>,
+    /// Listen beyond loopback even without certificates and tokens.
+    #[serde(default)]
+    pub insecure: bool,
+    /// A [`hexad_node::Settings`]. Kept as written, so that saving the file does not freeze the defaults.
+    #[serde(default)]
+    pub settings: toml::Table,
+    /// A [`hexad_server::Settings`].
+    #[serde(default)]
+    pub http: toml::Table,
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    pub zone: String,
+    /// The name or address by which its peers reach it.
+    pub host: String,
+    /// The one by which clients reach it, if that is another.
+    pub http_host: Option<String>,
+    /// Its first node's port for clients; further nodes take the following ones.
+    pub port: Option<u16>,
+    /// The same for peers.
+    pub peer_port: Option<u16>,
+    /// How many nodes it runs, if more than one.
+    pub nodes: Option<u16>,
+    /// Whether it was added after the cluster was founded.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins: bool,
+}
+
+/// One node, as the file describes it.
+#[derive(Debug, Clone)]
+pub struct Entry<'a> {
+    pub member: Member,
+    pub machine: &'a Machine,
+    pub http_port: u16,
+}
+
+impl Config {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        if let Some(folder) = &mut config.certificates {
+            *folder = std::path::absolute(path)?.with_file_name("").join(&folder);
+        }
+        Ok(config)
+    }
+
+    /// Applies `KEY=VALUE`. A key without a dot is one of `[settings]`, unless the file has it at its top.
+    pub fn set(&mut self, assignment: &str) -> Result<()> {
+        let (key, text) = assignment.split_once('=').context("a setting is written KEY=VALUE")?;
+        let value = text.parse().unwrap_or_else(|_| toml::Value::String(text.into()));
+        match key.split_once('.').unwrap_or(("settings", key)) {
+            ("settings", "shards") => self.shards = Some(text.parse().context("shards")?),
+            ("settings", "threads") => self.threads = Some(text.parse().context("threads")?),
+            ("settings", "voter_memory") => self.voter_memory = Some(text.into()),
+            ("settings", name) => drop(self.settings.insert(name.into(), value)),
+            ("http", name) => drop(self.http.insert(name.into(), value)),
+            (table, _) => bail!("there is no table of settings called {table}"),
+        }
+        Ok(())
+    }
+
+    pub fn check(&self) -> Result<()> {
+        ensure!(!self.cluster.is_empty(), "the cluster needs a name");
+        ensure!(self.machines.iter().any(|machine| !machine.joins), "the cluster needs a founding machine");
+        ensure!(self.threads != Some(0), "a node needs a thread");
+        for machine in &self.machines {
+            let (port, peer_port) = machine.first_ports();
+            let fits =
+                port.max(peer_port).checked_add(machine.nodes.unwrap_or(1).saturating_sub(1)).is_some();
+            ensure!(fits && port > 0 && peer_port > 0, "the ports of {} are out of range", machine.host);
+        }
+        self.memory_bytes(false)?;
+        self.memory_bytes(true)?;
+        hexad_node::initial_placement(&founders(&self.entries()), self.shards)?;
+        self.node_settings()?;
+        self.http_settings().map(drop)
+    }
+
+    pub fn memory_bytes(&self, is_voter: bool) -> Result<usize> {
+        let text = self.voter_memory.as_ref().filter(|_| is_voter).or(self.memory.as_ref());
+        let text = text.map_or(DEFAULT_MEMORY, String::as_str);
+        let Ok(ByteSize(bytes)) = text.parse() else { bail!("{text:?} is not a size, such as 512MiB") };
+        ensure!(bytes >= MEMORY_BYTES_MIN, "a node needs at least 128MiB of memory, not {text}");
+        Ok(usize::try_from(bytes)?)
+    }
+
+    pub fn node_settings(&self) -> Result<hexad_node::Settings> {
+        self.settings.clone().try_into().context("in [settings]")
+    }
+
+    pub fn http_settings(&self) -> Result<hexad_server::Settings> {
+        self.http.clone().try_into().context("in [http]")
+    }
+
+    pub fn entries(&self) -> Vec<Entry<'_>> {
+        let scheme = if self.certificates.is_some() { "https" } else { "http" };
+        let mut entries = Vec::new();
+        let mut founders = Vec::new();
+        for machine in &self.machines {
+            let (port, peer_port) = machine.first_ports();
+            for index in 0..machine.nodes.unwrap_or(1) {
+                let member = Member {
+                    id: entries.len() as NodeId + 1,
+                    zone: machine.zone.clone(),
+                    peer_address: with_port(&machine.host, peer_port + index),
+                    http: format!("{scheme}://{}", with_port(machine.http_host(), port + index)),
+                    voter: false,
+                };
+                founders.extend((!machine.joins).then(|| (index, member.clone())));
+                entries.push(Entry { member, machine, http_port: port + index });
+            }
+        }
+        // Each machine's first node comes before any machine's second, so that voters do not share one.
+        founders.sort_by_key(|&(index, _)| index);
+        let mut founders: Vec<Member> = founders.into_iter().map(|(_, member)| member).collect();
+        hexad_node::choose_voters(&mut founders);
+        founders.iter().for_each(|founder| entries[founder.id as usize - 1].member.voter = founder.voter);
+        entries
+    }
+}
+
+pub fn founders(entries: &[Entry<'_>]) -> Vec<Member> {
+    entries.iter().filter(|entry| !entry.machine.joins).map(|entry| entry.member.clone()).collect()
+}
+
+impl Machine {
+    /// The `index`th node of a local cluster.
+    ///
+    /// On Linux all of 127/8 is loopback, so every listener of a cluster can have the same port, and clusters
+    /// on different ports never collide. Peers use other addresses than clients do: a firewall rule then cuts
+    /// a node off from its peers, and leaves it free to be asked what it knows. Elsewhere there is only
+    /// 127.0.0.1, and each node takes two ports.
+    pub fn local(index: usize, zone: String, port: u16) -> Self {
+        if !cfg!(target_os = "linux") {
+            let port = port.saturating_add(2 * index as u16);
+            let (port, peer_port) = (Some(port), Some(port.saturating_add(1)));
+            return Self { zone, host: Ipv4Addr::LOCALHOST.to_string(), port, peer_port, ..Self::default() };
+        }
+        let (high, low) = (index / ADDRESSES_PER_OCTET, index % ADDRESSES_PER_OCTET + 1);
+        let network = usize::from(port) % ADDRESSES_PER_OCTET + 1;
+        let (host, http_host) = (format!("127.{network}.{high}.{low}"), Some(format!("127.0.{high}.{low}")));
+        Self { zone, host, http_host, port: Some(port), peer_port: Some(port), ..Self::default() }
+    }
+
+    pub fn http_host(&self) -> &str {
+        self.http_host.as_ref().unwrap_or(&self.host)
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.host.parse::<IpAddr>().map_or(self.host == "localhost", |address| address.is_loopback())
+    }
+
+    pub fn first_ports(&self) -> (u16, u16) {
+        let port = self.port.unwrap_or(DEFAULT_PORT);
+        (port, self.peer_port.unwrap_or(port.saturating_add(PEER_PORT_OFFSET)))
+    }
+}
+
+fn with_port(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn voters_are_on_different_machines() {
+        let machine = |at: usize| {
+            let (zone, host) = (["a", "b", "c"][at / 2].into(), format!("10.0.0.{at}"));
+            Machine { zone, host, nodes: Some(25), ..Machine::default() }
+        };
+        let config =
+            Config { cluster: "c".into(), machines: (0..6).map(machine).collect(), ..Config::default() };
+        config.check().unwrap();
+        let entries = config.entries();
+        let voters = entries.iter().filter(|entry| entry.member.voter);
+        assert_eq!(voters.map(|entry| &entry.machine.host).collect::<BTreeSet<_>>().len(), 5);
+        assert_eq!(entries[26].member.http, "http://10.0.0.1:7879");
+        assert_eq!(entries[26].member.peer_address, "10.0.0.1:8879");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn local_clusters_on_neighbouring_ports_share_no_socket() {
+        let mut sockets = BTreeSet::new();
+        for port in [7878, 7879] {
+            let machines = (0..1000).map(|index| Machine::local(index, "a".into(), port)).collect();
+            for Entry { member, .. } in (Config { machines, ..Config::default() }).entries() {
+                assert!(
+                    sockets.insert(member.http) && sockets.insert(format!("http://{}", member.peer_address))
+                );
+            }
+        }
+        assert!(sockets.contains("http://127.0.0.1:7878"));
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_named() {
+        let mut config = Config::default();
+        config.set("http.slow_query=2s").unwrap();
+        assert_eq!(config.http_settings().unwrap().slow_query.as_secs(), 2);
+        config.set("hub_entires_min=5").unwrap();
+        assert!(format!("{:#}", config.node_settings().unwrap_err()).contains("hub_entires_min"));
+    }
+}

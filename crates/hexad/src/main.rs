@@ -1,0 +1,89 @@
+//! The one binary: a node, the launcher of clusters, and their clients.
+
+mod certificates;
+mod client;
+mod cluster;
+mod config;
+mod demo;
+mod node;
+mod process;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A distributed RDF store: SPARQL 1.1, exact and replicated, on a live graph
+#[derive(Parser)]
+#[command(name = "hexad", version, after_help = "Begin with `hexad demo`.")]
+enum Command {
+    /// Start a local cluster with a small graph, run two queries, and keep it until Ctrl-C
+    Demo(demo::Args),
+    /// Start, inspect and stop the nodes of a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one node in the foreground
+    Node(node::Args),
+    /// Run a SPARQL query: a table on a terminal, a standard format in a pipe
+    Query(client::QueryArgs),
+    /// Run a SPARQL update, as one commit
+    Update(client::UpdateArgs),
+    /// Write the benchmark's graph as N-Triples
+    Generate(hexad_bench::GenerateArgs),
+    /// Drive the benchmark's traffic against any SPARQL endpoint, and check the answers
+    Bench(Box<hexad_bench::BenchArgs>),
+    /// Make the certificates for TLS, to clients and between nodes
+    Certificates(certificates::Args),
+    /// Print a script that completes these commands, as in `source <(hexad completions bash)`
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    // Clap's own status would be 2. To a script around `hexad load`, "nothing changed" is 1.
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        Err(usage) => return ExitCode::from(u8::from(usage.print().is_err() || usage.use_stderr())),
+    };
+    run(command).unwrap_or_else(|error| {
+        let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
+        if error.downcast_ref().is_some_and(is_closed_pipe) {
+            return ExitCode::SUCCESS;
+        }
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    process::raise_open_files_limit();
+    certificates::cryptography();
+    match command {
+        Command::Demo(args) => block_on(demo::run(args))?,
+        Command::Cluster(command) => block_on(command.run())?,
+        Command::Node(args) => node::run(args)?,
+        Command::Query(args) => block_on(client::query(args))?,
+        Command::Update(args) => return block_on(client::update(args)),
+        Command::Generate(args) => args.run()?,
+        Command::Bench(args) => args.run()?,
+        Command::Certificates(args) => certificates::run(args)?,
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Command::command(), "hexad", &mut std::io::stdout());
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn block_on<T>(command: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Runtime::new().expect("the system has threads to spare");
+    let output = runtime.block_on(command);
+    runtime.shutdown_background();
+    output
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    Command::command().debug_assert();
+}

@@ -1,0 +1,242 @@
+//! `hexad node`: one node, in the foreground.
+//!
+//! SIGTERM drains it: it takes no new clients, answers those that it has, and hands over what it leads.
+//! SIGINT stops it at once, which is as safe as any crash.
+
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use hexad_model::NodeId;
+use hexad_node::{Node, NodeConfig};
+use hexad_runtime::{Env, EnvConfig};
+use hexad_server::{Listener, Server};
+use rustix::process::{Pid, test_kill_process};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::config::{self, Config, Entry, Machine};
+use crate::{certificates, process};
+
+const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  hexad node --dir data                                   a cluster of one, on 127.0.0.1:7878
+  hexad node --dir data --config cluster.toml --id 2      the second node in the file
+  hexad node --dir data --cluster genes --id 2 --insecure --peers a=10.0.1.1,b=10.0.2.1,c=10.0.3.1
+
+`hexad cluster up --config FILE --host HOST` starts all of one machine's nodes.")]
+pub struct Args {
+    /// The folder for this node's data
+    #[arg(long)]
+    dir: PathBuf,
+    /// The cluster's TOML file, which is the same on every machine
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Which node this is, counting from 1 in the order of the file or of --peers
+    #[arg(long, env = "HEXAD_ID")]
+    id: Option<NodeId>,
+    /// Every founding node, this one included, in the same order everywhere; peers use PORT + 1000
+    #[arg(long, value_name = "ZONE=HOST[:PORT],…", value_delimiter = ',', value_parser = parse_peer)]
+    #[arg(conflicts_with = "config", requires = "cluster")]
+    peers: Vec<Machine>,
+    /// The cluster's name
+    #[arg(long, conflicts_with = "config")]
+    cluster: Option<String>,
+    /// The address to listen on for clients, such as 0.0.0.0 [default: this node's host]
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
+    #[command(flatten)]
+    overrides: Overrides,
+    /// Stop when this process has gone
+    #[arg(long, value_name = "PID", hide = true)]
+    owner: Option<i32>,
+}
+
+/// Flags that take precedence over the cluster's file.
+#[derive(Default, clap::Args)]
+pub struct Overrides {
+    /// Each node's memory budget, 128MiB at least [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<String>,
+    /// How many shards a new cluster has [default: one for each node of a zone]
+    #[arg(long)]
+    shards: Option<usize>,
+    /// Make the default graph of queries the union of all graphs
+    #[arg(long)]
+    union_default_graph: bool,
+    /// The folder made by `hexad certificates`; turns TLS on, for clients and between nodes
+    #[arg(long, value_name = "FOLDER")]
+    certificates: Option<PathBuf>,
+    /// Listen beyond loopback without TLS and tokens: whoever can connect can read and destroy the data
+    #[arg(long)]
+    insecure: bool,
+    /// Any other setting, such as hub_entries_min=1000 or http.slow_query=2s; see docs/operations.md
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+impl Overrides {
+    pub fn apply(&self, config: &mut Config) -> Result<()> {
+        config.memory = self.memory.clone().or(config.memory.take());
+        config.shards = self.shards.or(config.shards);
+        config.insecure |= self.insecure;
+        if let Some(folder) = &self.certificates {
+            config.certificates = Some(std::path::absolute(folder)?);
+        }
+        if self.union_default_graph {
+            config.set("http.union_default_graph=true")?;
+        }
+        self.set.iter().try_for_each(|assignment| config.set(assignment))?;
+        config.check()
+    }
+}
+
+fn parse_peer(text: &str) -> Result<Machine> {
+    let (zone, address) = text.split_once('=').context("a peer is written ZONE=HOST[:PORT]")?;
+    let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
+        Some((host, port)) => (host, Some(port.parse()?)),
+        None => (address, None),
+    };
+    Ok(Machine { zone: zone.into(), host: host.trim_matches(['[', ']']).into(), port, ..Machine::default() })
+}
+
+pub fn run(args: Args) -> Result<()> {
+    process::refuse_huge_pages();
+    let plan = Plan::new(&args)?;
+    process::start_logging();
+    let runtime =
+        process::node_runtime(plan.threads).context("cannot start threads; is `ulimit -u` too low?")?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop = CancellationToken::new();
+        let drain_on_signal = async {
+            terminate.recv().await;
+            tracing::info!("draining");
+            stop.cancel();
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = plan.serve(stop.clone()) => outcome,
+            never = drain_on_signal => never,
+            _ = interrupt.recv() => Ok(()),
+            () = owner_gone(args.owner) => Ok(()),
+        }
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn owner_gone(owner: Option<i32>) {
+    let Some(owner) = owner.and_then(Pid::from_raw) else { return std::future::pending().await };
+    while test_kill_process(owner).is_ok() {
+        tokio::time::sleep(OWNER_CHECK_INTERVAL).await;
+    }
+}
+
+/// All that this node needs from the flags and the file.
+struct Plan {
+    env: EnvConfig,
+    node: NodeConfig,
+    http: hexad_server::Settings,
+    http_address: SocketAddr,
+    http_tls: Option<Arc<rustls::ServerConfig>>,
+    threads: usize,
+}
+
+impl Plan {
+    fn new(args: &Args) -> Result<Self> {
+        let mut config = match &args.config {
+            Some(path) => Config::read(path)?,
+            None => {
+                let alone = || vec![Machine::local(0, "a".into(), config::DEFAULT_PORT)];
+                let machines = if args.peers.is_empty() { alone() } else { args.peers.clone() };
+                Config {
+                    cluster: args.cluster.clone().unwrap_or("hexad".into()),
+                    machines,
+                    ..Config::default()
+                }
+            }
+        };
+        args.overrides.apply(&mut config)?;
+        let entries = config.entries();
+        let Some(id) = args.id.or((entries.len() == 1).then_some(1)) else {
+            bail!("say which of the {} nodes this is, with --id", entries.len());
+        };
+        let me = entries.iter().find(|entry| entry.member.id == id);
+        let me = me.with_context(|| format!("there is no node {id}; they are 1 to {}", entries.len()))?;
+
+        let http_address = match args.listen {
+            Some(address) => SocketAddr::new(address, me.http_port),
+            None => resolve((me.machine.http_host(), me.http_port))?,
+        };
+        check_doors(&config, http_address, resolve(&me.member.peer_address)?)?;
+        let is_here =
+            |other: &&Entry<'_>| other.machine.host == me.machine.host || other.machine.is_loopback();
+        let tls = config.certificates.as_ref().map(|folder| certificates::load(folder, &me.machine.host));
+        let (http_tls, peer_tls) = tls.transpose()?.unzip();
+        Ok(Self {
+            env: EnvConfig {
+                node: id,
+                cluster: config.cluster.clone(),
+                listen: me.member.peer_address.clone(),
+                folder: args.dir.clone(),
+                memory_bytes: config.memory_bytes(me.member.voter)?,
+                tls: peer_tls,
+            },
+            node: NodeConfig {
+                cluster: config.cluster.clone(),
+                me: me.member.clone(),
+                founders: config::founders(&entries),
+                shards: config.shards,
+                settings: config.node_settings()?,
+            },
+            http: config.http_settings()?,
+            http_address,
+            http_tls,
+            threads: config
+                .threads
+                .unwrap_or(process::worker_threads(entries.iter().filter(is_here).count())),
+        })
+    }
+
+    async fn serve(self, stop: CancellationToken) -> Result<()> {
+        let listener = Listener::bind(self.http_address, self.http_tls)
+            .with_context(|| format!("cannot listen on {}", self.http_address))?;
+        let me = self.node.me.clone();
+        if self.node.founders.iter().all(|founder| founder.zone == me.zone) {
+            tracing::warn!("there is one zone, so this cluster keeps a single copy of its data");
+        }
+        let env = Env::start(self.env).await?;
+        let Some(node) = stop.run_until_cancelled(Node::start(env, self.node)).await.transpose()? else {
+            return Ok(());
+        };
+        tracing::info!(node = me.id, zone = me.zone, http = me.http, threads = self.threads, "listening");
+        Server::run(node.clone(), self.http, listener, stop).await?;
+        Ok(())
+    }
+}
+
+pub fn resolve(address: impl ToSocketAddrs + std::fmt::Debug) -> Result<SocketAddr> {
+    let found = address.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    found.with_context(|| format!("cannot find the address of {address:?}"))
+}
+
+/// Whoever reaches the peer port can do anything, so that door matters as much as the one for clients.
+fn check_doors(config: &Config, http: SocketAddr, peer: SocketAddr) -> Result<()> {
+    let is_locked = config.certificates.is_some() && config.http_settings()?.admin_token_sha256.is_some();
+    for address in [http, peer] {
+        ensure!(
+            address.ip().is_loopback() || is_locked || config.insecure,
+            "refusing to listen on {address} without credentials. Set `certificates` (see `hexad certificates`) \
+             and `http.admin_token_sha256` (see `hexad token first`); or, on a network that you trust wholly, \
+             pass --insecure"
+        );
+    }
+    Ok(())
+}

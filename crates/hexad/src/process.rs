@@ -1,0 +1,60 @@
+//! What a node asks of the operating system: threads, files, pages, and somewhere to log.
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use tracing_subscriber::EnvFilter;
+
+/// Planning and evaluating recurse on the depth of a query, which the parser bounds to fit in this. Pages
+/// that are never touched cost nothing.
+const STACK_BYTES: usize = 8 << 20;
+/// Threads for the disk come and go, so that an idle node has a handful.
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+
+/// A query keeps to one zone's replicas, a third of the nodes, so each node may use three times its share of
+/// the cores. With a single thread, one long task would hold up the heartbeats.
+pub fn worker_threads(nodes_on_machine: usize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores * 3).div_ceil(nodes_on_machine).min(cores).max(2)
+}
+
+pub fn node_runtime(worker_threads: usize) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_threads)
+        .thread_name("hexad")
+        .thread_stack_size(STACK_BYTES)
+        .thread_keep_alive(IDLE_THREAD_LIFE)
+        .enable_all()
+        .build()
+}
+
+/// The usual soft limit is 1,024, for the sake of `select`, which nothing here calls.
+pub fn raise_open_files_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// A huge page makes 2 MiB resident for the first byte touched, in every thread's stack and heap.
+pub fn refuse_huge_pages() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+/// To standard error: plain on a terminal, and otherwise one JSON object on each line. `HEXAD_LOG` filters.
+pub fn start_logging() {
+    let filter =
+        EnvFilter::try_from_env("HEXAD_LOG").unwrap_or_else(|_| EnvFilter::new("info,openraft=error"));
+    // A log on a full disk must not take the node with it.
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger = logger.log_internal_errors(false);
+    if std::io::stderr().is_terminal() {
+        logger.init();
+    } else {
+        logger.json().flatten_event(true).with_span_list(false).init();
+    }
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::capture(), "a bug");
+    }));
+}

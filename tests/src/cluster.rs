@@ -1,0 +1,269 @@
+//! A local cluster that ends with its value, even if the test panics; and with the test's process, even if
+//! that is killed.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Output;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use crate::{Reply, Request, hexad, wait_until};
+
+/// From 1.
+pub type NodeId = u32;
+
+/// Below the ports that Linux gives to outgoing connections.
+const PORTS: std::ops::Range<u16> = 20_000..30_000;
+const LOG_LINES_SHOWN: usize = 15;
+
+#[derive(Debug, Clone, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub zone: String,
+    pub pid: Option<i32>,
+    pub address: String,
+    pub http: String,
+    pub data_dir: PathBuf,
+    pub voter: bool,
+    pub leader: bool,
+    pub state: String,
+}
+
+/// A port that no other test takes, even while the nodes on it are down: it is held on an address that no
+/// node uses.
+pub struct Port {
+    pub number: u16,
+    _held: TcpListener,
+}
+
+impl Port {
+    pub fn reserve() -> Self {
+        let start = std::process::id() as usize * 31 % PORTS.len();
+        let free = PORTS.cycle().skip(start).take(PORTS.len()).find_map(|number| {
+            let held = TcpListener::bind(("127.255.255.254", number)).ok()?;
+            TcpListener::bind(("127.0.0.1", number)).ok().map(|_| Self { number, _held: held })
+        });
+        free.expect("a free port")
+    }
+}
+
+pub struct Builder {
+    nodes: usize,
+    memory: String,
+    flags: Vec<String>,
+}
+
+impl Builder {
+    pub fn nodes(self, nodes: usize) -> Self {
+        Self { nodes, ..self }
+    }
+
+    pub fn memory(self, size: &str) -> Self {
+        Self { memory: size.into(), ..self }
+    }
+
+    /// A setting, as for `--set`: `shards`, `hub_entries_min`, `http.slow_query` …
+    pub fn set(self, key: &str, value: &str) -> Self {
+        self.flag(&format!("--set={key}={value}"))
+    }
+
+    /// Any flag of `hexad cluster up`.
+    pub fn flag(mut self, flag: &str) -> Self {
+        self.flags.push(flag.into());
+        self
+    }
+
+    pub fn start(self) -> Cluster {
+        let mut cluster =
+            Cluster { dir: tempfile::tempdir().unwrap(), port: Port::reserve(), nodes: Vec::new() };
+        let size = [format!("--nodes={}", self.nodes), format!("--memory={}", self.memory)];
+        let flags = [&size[..], &[format!("--port={}", cluster.port.number)], &self.flags].concat();
+        cluster.up_with(&flags.iter().map(String::as_str).collect::<Vec<_>>());
+        cluster.nodes = cluster.status();
+        cluster
+    }
+}
+
+pub struct Cluster {
+    dir: TempDir,
+    port: Port,
+    /// As they were at the start, for what does not change.
+    nodes: Vec<NodeStatus>,
+}
+
+impl Cluster {
+    /// Three nodes in three zones, unless told otherwise.
+    pub fn builder() -> Builder {
+        Builder { nodes: 3, memory: "256MiB".into(), flags: Vec::new() }
+    }
+
+    pub fn start(nodes: usize) -> Self {
+        Self::builder().nodes(nodes).start()
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.nodes.iter().map(|node| node.id).collect()
+    }
+
+    pub fn url(&self, id: NodeId) -> &str {
+        &self.nodes[id as usize - 1].http
+    }
+
+    pub fn data_dir(&self, id: NodeId) -> &Path {
+        &self.nodes[id as usize - 1].data_dir
+    }
+
+    pub fn log(&self, id: NodeId) -> String {
+        std::fs::read_to_string(self.dir().join(format!("logs/{id}.log"))).unwrap_or_default()
+    }
+
+    pub fn request(&self, id: NodeId, method: &str, path: &str) -> Request {
+        Request::new(method, format!("{}{path}", self.url(id)))
+    }
+
+    pub fn query_request(&self, id: NodeId, text: &str) -> Request {
+        self.request(id, "POST", "/sparql").body("application/sparql-query", text)
+    }
+
+    pub fn update_request(&self, id: NodeId, text: &str) -> Request {
+        self.request(id, "POST", "/sparql").body("application/sparql-update", text)
+    }
+
+    /// Rows come as TSV (see [`Reply::rows`]), and triples as N-Triples.
+    pub fn query(&self, id: NodeId, text: &str) -> Reply {
+        self.query_request(id, text)
+            .header("Accept", "text/tab-separated-values, application/n-triples")
+            .send()
+    }
+
+    /// The rows of a query that must succeed.
+    #[track_caller]
+    pub fn select(&self, id: NodeId, text: &str) -> Vec<Vec<String>> {
+        self.query(id, text).ok().rows()
+    }
+
+    pub fn update(&self, id: NodeId, text: &str) -> Reply {
+        self.update_request(id, text).send()
+    }
+
+    /// A metric's value, summed over its labels.
+    pub fn metric(&self, id: NodeId, name: &str) -> f64 {
+        let page = self.request(id, "GET", "/metrics").send().ok().text();
+        let samples = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    }
+
+    /// Runs a command, with the first node as its default endpoint.
+    pub fn hexad(&self, args: &[&str]) -> Output {
+        hexad().args(args).env("HEXAD_ENDPOINT", self.url(1)).output().unwrap()
+    }
+
+    pub fn status(&self) -> Vec<NodeStatus> {
+        let mut status: serde_json::Value =
+            serde_json::from_slice(&self.manage("status", &["--json"])).unwrap();
+        serde_json::from_value(status["nodes"].take()).unwrap()
+    }
+
+    /// Waits for there to be one.
+    pub fn leader(&self) -> NodeId {
+        let mut leader = None;
+        wait_until("there is a leader", || {
+            leader = self.status().iter().find(|node| node.leader).map(|node| node.id);
+            leader.is_some()
+        });
+        leader.unwrap()
+    }
+
+    /// Until every node that runs is ready.
+    pub fn wait_ready(&self) {
+        let is_settled = |node: &NodeStatus| node.state == "ready" || node.state == "down";
+        wait_until("the nodes are ready", || self.status().iter().all(is_settled));
+    }
+
+    /// Starts the nodes that are down, and waits until all are ready.
+    pub fn up(&self) {
+        self.up_with(&[]);
+    }
+
+    pub fn grow_to(&mut self, nodes: usize) {
+        self.up_with(&[&format!("--nodes={nodes}")]);
+        self.nodes = self.status();
+    }
+
+    pub fn down(&self) {
+        self.manage("down", &[]);
+    }
+
+    /// Starts a node that is down, without waiting for it to catch up.
+    pub fn restart(&self, id: NodeId) {
+        self.up_with(&[&format!("--only={id}")]);
+    }
+
+    pub fn kill(&self, id: NodeId) {
+        self.end(&[id], Signal::KILL);
+    }
+
+    /// All at the same moment.
+    pub fn kill_all(&self, ids: &[NodeId]) {
+        self.end(ids, Signal::KILL);
+    }
+
+    /// Sends SIGTERM, and waits for the node to drain and exit.
+    pub fn terminate(&self, id: NodeId) {
+        self.end(&[id], Signal::TERM);
+    }
+
+    pub fn pause(&self, id: NodeId) {
+        self.signal(id, Signal::STOP);
+    }
+
+    pub fn resume(&self, id: NodeId) {
+        self.signal(id, Signal::CONT);
+    }
+
+    /// Read from its pid file and the lock on that, because `status` takes a second while a node is paused.
+    pub fn pid(&self, id: NodeId) -> Option<i32> {
+        let file = std::fs::File::open(self.dir().join(format!("run/{id}.pid"))).ok()?;
+        file.try_lock_shared().err()?;
+        std::io::read_to_string(file).ok()?.trim().parse().ok()
+    }
+
+    fn signal(&self, id: NodeId, signal: Signal) {
+        let pid = self.pid(id).and_then(Pid::from_raw).unwrap_or_else(|| panic!("node {id} is not running"));
+        kill_process(pid, signal).unwrap();
+    }
+
+    fn end(&self, ids: &[NodeId], signal: Signal) {
+        ids.iter().for_each(|&id| self.signal(id, signal));
+        wait_until("the nodes have exited", || ids.iter().all(|&id| self.pid(id).is_none()));
+    }
+
+    fn up_with(&self, flags: &[&str]) {
+        self.manage("up", &[flags, &[&format!("--owner={}", std::process::id()), "--wait=120"]].concat());
+    }
+
+    fn manage(&self, verb: &str, flags: &[&str]) -> Vec<u8> {
+        let output = hexad().args(["cluster", verb, "--dir"]).arg(self.dir()).args(flags).output().unwrap();
+        assert!(output.status.success(), "cluster {verb}: {}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for id in self.ids() {
+                let log = self.log(id);
+                let last: Vec<&str> = log.lines().rev().take(LOG_LINES_SHOWN).collect();
+                last.iter().rev().for_each(|line| eprintln!("node {id}: {line}"));
+            }
+        }
+        let _ = hexad().args(["cluster", "down", "--dir"]).arg(self.dir()).output();
+    }
+}

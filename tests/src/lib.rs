@@ -1,0 +1,32 @@
+//! A harness for clusters of real processes, driven only through the command line and HTTP.
+//!
+//! ```no_run
+//! let cluster = hexad_tests::Cluster::start(3);
+//! cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+//! cluster.kill(1);
+//! assert_eq!(cluster.select(2, "SELECT ?o { <urn:a> ?p ?o }"), [["1"]]);
+//! ```
+//!
+//! Everything blocks, so a test reads as a script and makes its load with plain threads. Tests may run in
+//! parallel, even from different processes.
+
+mod binary;
+mod cluster;
+mod http;
+
+use std::time::{Duration, Instant};
+
+pub use binary::{binary, hexad};
+pub use cluster::{Builder, Cluster, NodeId, NodeStatus, Port};
+pub use http::{Reply, Request};
+
+/// Not a limit that is tested: only how long a test may hang, on a slow machine, before it fails.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
