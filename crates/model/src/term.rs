@@ -178,6 +178,17 @@ impl TermList {
         self.end_term();
     }
 
+    pub fn append(&mut self, other: Self) {
+        if self.is_empty() {
+            *self = other;
+            return;
+        }
+        let start = self.text.len() as u32;
+        self.text.push_str(&other.text);
+        assert!(u32::try_from(self.text.len()).is_ok(), "a term list holds less than 4 GiB");
+        self.ends.extend(other.ends.iter().map(|end| start + end));
+    }
+
     pub fn push_parts(&mut self, parts: TermParts<'_>) {
         parts.encode_into(&mut self.text);
         self.end_term();

@@ -26,6 +26,12 @@ pub struct Settings {
     /// The longest that a query may run, and so how long overwritten versions are kept.
     #[serde(with = "humantime_serde")]
     pub query_time_max: Duration,
+    /// The most memory that one operator of a query takes before it spills, if the budget allows that much.
+    pub operator_bytes_max: usize,
+    /// The most rows that the operators of a query pass on at a time.
+    pub batch_rows_max: usize,
+    /// The most disk space that queries may spill to, all together.
+    pub spill_bytes_max: u64,
     /// An object with more entries than this becomes a hub. By default it grows with the number of shards.
     pub hub_entries_min: Option<u64>,
     /// How long a node may be silent before its replicas and its vote go to others in its zone.
@@ -54,6 +60,9 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             query_time_max: Duration::from_secs(600),
+            operator_bytes_max: 1 << 30,
+            batch_rows_max: 64 << 10,
+            spill_bytes_max: 4 << 30,
             hub_entries_min: None,
             dead_after: Duration::from_secs(120),
             shard_bytes_max: 8 << 30,

@@ -2,6 +2,7 @@
 //!
 //! - `node` starts the parts, after `identity` has checked that the folder is this node's.
 //! - `replicas` keeps this node's shards current, and rebuilds them when they are lost or corrupt.
+//! - `query` admits a query, picks its snapshot and replicas, and retries it.
 //! - `write` turns quads of terms into a commit.
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
@@ -17,6 +18,7 @@ mod identity;
 pub mod load;
 mod node;
 mod placement;
+mod query;
 mod replicas;
 mod status;
 pub mod testing;
@@ -25,9 +27,11 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use health::Health;
+pub use hexad_exec::{AnswerSink, Explain, Overlay};
 pub use identity::Identity;
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement};
+pub use query::{Answer, QueryRequest};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
 pub use unsupported::*;

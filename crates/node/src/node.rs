@@ -10,6 +10,7 @@ use hexad_runtime::Env;
 use tokio::time::{Instant, sleep};
 
 use crate::health::Probe;
+use crate::query::Queries;
 use crate::status::AskStatus;
 use crate::write::Dictionary;
 use crate::{
@@ -27,6 +28,7 @@ pub struct Node {
     health: Health,
     replicas: Replicas,
     pub(crate) dictionary: Dictionary,
+    pub(crate) queries: Queries,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
 }
@@ -53,9 +55,18 @@ impl Node {
         let zone = &config.me.zone;
         let health = Health::new(env.clone());
         let replicas = Replicas::start(&env, zone, &config.settings, &log, &health).await?;
+        let queries = Queries::start(&env, &config.settings, &log, &replicas)?;
         let dictionary = Dictionary::start(&env, zone, &log, &health, &replicas);
-        let node =
-            Arc::new(Self { env, config, log, health, replicas, dictionary, arrival: OnceLock::new() });
+        let node = Arc::new(Self {
+            env,
+            config,
+            log,
+            health,
+            replicas,
+            dictionary,
+            queries,
+            arrival: OnceLock::new(),
+        });
 
         let (net, tasks) = (&node.env.net, &node.env.tasks);
         let this = node.clone();

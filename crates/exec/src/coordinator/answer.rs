@@ -1,0 +1,77 @@
+//! The last step: the final rows come to the entry node, and only now do their ids become text.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use hexad_model::{AnswerRows, Id, Inline, Result, TermParts};
+use hexad_plan::Var;
+use rustc_hash::FxHashMap;
+
+use super::flow::Start;
+use super::summary::final_ops;
+use super::{AnswerSink, Coordinator, Flow, stage};
+use crate::operator;
+use crate::protocol::{ENTRY, Route};
+use crate::rows::{Batch, Buffer};
+use crate::worker::Terms;
+
+impl Coordinator<'_> {
+    pub(super) async fn answer(&mut self, sink: &mut impl AnswerSink) -> Result<()> {
+        let select = &self.program.select;
+        let flow = self.select_at(select, ENTRY).await?;
+        let (context, ops) = (&self.context, final_ops(select));
+        let mut batches =
+            operator::pipeline(context, &ops, operator::read(context, self.received(flow).await?));
+        while let Some(batch) = batches.try_next().await? {
+            let rows_max =
+                context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
+            for rows in batch.expand(rows_max) {
+                let mut start = 0;
+                while start < rows.len {
+                    let mut terms = context.terms(&rows, &select.columns, start).await?;
+                    start = terms.rows.end;
+                    sink.rows(answer_rows(&rows, &select.columns, &mut terms)).await?;
+                    context.pace(4 * terms.rows.len()).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings a flow's rows here.
+    pub(super) async fn collect(&mut self, flow: Flow) -> Result<Arc<Buffer>> {
+        let flow = self.run(flow, Route::To(vec![ENTRY])).await?;
+        self.received(flow).await
+    }
+
+    async fn received(&self, mut flow: Flow) -> Result<Arc<Buffer>> {
+        let Some(Start::Stored(relation)) = flow.branches.pop().map(|branch| branch.start) else {
+            return Ok(Arc::new(self.context.buffer()));
+        };
+        self.context.await_input(&stage::input(&relation, ENTRY)).await?;
+        self.context.take_input(relation.id)
+    }
+}
+
+fn answer_rows(batch: &Batch, columns: &[Var], terms: &mut Terms) -> AnswerRows {
+    let (rows, width) = (terms.rows.len(), columns.len());
+    let (mut list, mut cells) = (std::mem::take(&mut terms.list), vec![AnswerRows::UNBOUND; rows * width]);
+    let mut inline: FxHashMap<Id, u32> = FxHashMap::default();
+    for (position, &var) in columns.iter().enumerate() {
+        let Some(ids) = batch.get(var) else { continue };
+        let fetched = terms.columns.iter().find(|(name, _)| *name == var).map(|(_, cells)| cells);
+        for (row, &id) in ids[terms.rows.clone()].iter().enumerate() {
+            cells[row * width + position] = match Inline::from_id(id) {
+                Some(value) => *inline.entry(id).or_insert_with(|| {
+                    list.push_parts(TermParts::Typed {
+                        value: &value.to_string(),
+                        datatype: value.datatype(),
+                    });
+                    list.len() as u32 - 1
+                }),
+                None => fetched.map_or(AnswerRows::UNBOUND, |cells| cells[row]),
+            };
+        }
+    }
+    AnswerRows { terms: list, rows, width, cells }
+}

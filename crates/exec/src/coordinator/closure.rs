@@ -1,0 +1,143 @@
+//! [Paths of any length](https://www.w3.org/TR/sparql11-query/#defn_evalALP), as a search among the shards.
+//!
+//! Each round takes one step from the frontier, and sends every node reached to its own shard. That shard
+//! remembers which origins have reached it before, and only new pairs make the next frontier. When a round
+//! finds nothing new, what the shards remember is the answer.
+
+use std::collections::BTreeSet;
+
+use hexad_model::{Result, Side};
+use hexad_plan::{Closure, Kind, Slot, Triple, Var, VarSet};
+
+use super::flow::Start;
+use super::{Coordinator, Flow, Location, Want};
+use crate::operator::{Op, Operand};
+use crate::protocol::{Route, Source};
+use crate::rows::Batch;
+
+/// A closure, turned so that the search leaves from `start`.
+struct Walk<'a> {
+    closure: &'a Closure,
+    start: Slot,
+    end: Slot,
+    /// The step's variables: the frontier is in `from`.
+    from: Var,
+    to: Var,
+}
+
+impl Walk<'_> {
+    /// A node, and the origin that it was reached from if there are several.
+    fn pair(&self, node: Var) -> Want {
+        Want::set_of(self.start.var().into_iter().chain([node]).collect())
+    }
+}
+
+impl Coordinator<'_> {
+    pub(super) async fn closure(&mut self, input: Flow, closure: &Closure, want: &Want) -> Result<Flow> {
+        let knowledge = |slot: Slot| slot.var().map_or(2, |var| u8::from(input.certain.contains(var)));
+        let Closure { subject, object, from, to, .. } = *closure;
+        let walk = if knowledge(object) > knowledge(subject) {
+            Walk { closure, start: object, end: subject, from: to, to: from }
+        } else {
+            Walk { closure, start: subject, end: object, from, to }
+        };
+        let ends: VarSet = subject.var().into_iter().chain(object.var()).collect();
+        let keys = walk.start.var().filter(|&var| input.certain.contains(var)).into_iter().collect();
+        let (input, seed) = self.with_keys(input, &keys, &want.and(&ends)).await?;
+
+        let origins = match walk.start {
+            Slot::Const(constant) => {
+                Some(Flow::of(Batch::blank(1).bind([(walk.from, vec![self.constants[constant]])])))
+            }
+            Slot::Var(var) => {
+                let nodes = if keys.is_empty() {
+                    closure.zero_steps
+                } else {
+                    closure.zero_steps && !closure.ends_are_nodes
+                };
+                let seed = if nodes { self.graph_nodes(seed, var, closure).await? } else { seed };
+                (nodes || !keys.is_empty()).then(|| seed.assign(walk.from, Operand::Var(var)))
+            }
+        };
+        let frontier = match origins {
+            Some(origins) if closure.zero_steps => origins,
+            Some(origins) => self.advance(origins, &walk).await?,
+            None => self.advance(Flow::unit(), &walk).await?,
+        };
+        let reached = self.search(frontier, &walk).await?;
+        let reached = match self.operand(walk.end) {
+            Operand::Var(var) => reached.rename(walk.from, var),
+            end => reached.assign(walk.from, end),
+        };
+        self.join_flows(input, reached.project(&Want::set_of(ends)), want).await
+    }
+
+    /// The values of `var` that are a subject or an object in the graph: of the seed's, or else all.
+    async fn graph_nodes(&mut self, seed: Flow, var: Var, closure: &Closure) -> Result<Flow> {
+        let (node, want) = (Slot::Var(var), Want::set_of([var].into_iter().collect()));
+        let (predicate, other) = (Slot::Var(self.fresh_var()), Slot::Var(self.fresh_var()));
+        let (seed, mut flows) = (self.share(seed, &want).await?, Vec::new());
+        for (subject, object) in [(node, other), (other, node)] {
+            let triple = Triple { subject, predicate, object, graph: closure.graph };
+            flows.push(self.match_triple(seed.clone(), &triple, Side::Subject, &want).await?);
+        }
+        Ok(Flow::union(flows))
+    }
+
+    /// One step. From the unit flow, it is taken from everywhere.
+    async fn advance(&mut self, frontier: Flow, walk: &Walk<'_>) -> Result<Flow> {
+        let is_first = frontier.is_unit();
+        let want = walk.pair(walk.to).and(&is_first.then_some(walk.from).into_iter().collect());
+        let step = &walk.closure.step;
+        let mut reached = match &step.kind {
+            Kind::Group(group)
+                if group.triples.len() == 1 && group.members.is_empty() && group.filters.is_empty() =>
+            {
+                self.match_triple(frontier, &group.triples[0], Side::Subject, &want).await?
+            }
+            // The frontier must be remembered even if the step finds that it need not read it.
+            _ => {
+                let frontier = self.share(frontier, &walk.pair(walk.from)).await?;
+                self.join(frontier, step, &want).await?
+            }
+        };
+        if let Some(origin) = walk.start.var().filter(|_| is_first) {
+            reached = reached.rename(walk.from, origin);
+        }
+        Ok(reached.project(&walk.pair(walk.to)).rename(walk.to, walk.from))
+    }
+
+    async fn search(&mut self, mut frontier: Flow, walk: &Walk<'_>) -> Result<Flow> {
+        let (set, pair) = (self.fresh_number(), walk.pair(walk.from));
+        let (mut shards, mut rows) = (BTreeSet::new(), 0.0);
+        for round in 0.. {
+            frontier = self.move_home(frontier, walk.from, true, &pair).await?;
+            // Rows that had no need to move have not been counted yet.
+            if round > 0 && frontier.has_work() {
+                frontier = self.share(frontier, &pair).await?;
+            }
+            if frontier.is_empty() {
+                break;
+            }
+            shards.extend(frontier.shards(self.near_shard));
+            rows += frontier.rows;
+            frontier =
+                Flow { may_repeat: false, ..frontier }.then(Op::Unseen { set, vars: pair.vars.to_vec() });
+            frontier = if walk.closure.many_steps || round == 0 {
+                self.advance(frontier, walk).await?
+            } else {
+                self.run(frontier, Route::To(Vec::new())).await?
+            };
+        }
+        if shards.is_empty() {
+            return Ok(Flow::empty());
+        }
+        let sources = shards.into_iter().map(|shard| (shard, Source::Seen(set))).collect();
+        Ok(Flow::new(
+            Start::Given(sources),
+            pair.vars,
+            Location::Home { var: walk.from, hub_free: false },
+            rows,
+        ))
+    }
+}

@@ -1,0 +1,163 @@
+//! `OPTIONAL`, `EXISTS` and `MINUS`: patterns that are tried for each row, and may fail without losing it.
+//!
+//! A star around one of the row's own values is tried in place, on that value's shard. For anything else the
+//! rows stay where they are while their distinct keys go through the pattern, and what comes back is joined
+//! with them. So the pattern is only ever evaluated for keys that occur, and never filters its left side.
+
+use futures::future::BoxFuture;
+use hexad_model::{Result, Side};
+use hexad_plan::{Formula, Group, Kind, Plan, Var, VarSet};
+
+use super::{Coordinator, Flow, Want};
+use crate::operator::{JoinKind, Match, Op, Operand};
+
+/// A larger star is worth planning.
+const LOCAL_TRIPLES_MAX: usize = 8;
+
+impl Coordinator<'_> {
+    /// `read` is all that the pattern and the condition mention.
+    pub(super) async fn optional(
+        &mut self,
+        left: Flow,
+        right: &Plan,
+        condition: Option<&Formula>,
+        read: &VarSet,
+        want: &Want,
+    ) -> Result<Flow> {
+        if left.is_empty() {
+            return Ok(left);
+        }
+        let before = want.and(read);
+        if let Some(star) =
+            local_star(&left, right).filter(|_| condition.is_none_or(|formula| formula.tests.is_empty()))
+        {
+            let (flow, mut ops) = self.visit_star(left, star, &before, &before).await?;
+            ops.extend(condition.map(|formula| Op::Filter(formula.expr.clone())));
+            let nested = Op::Nested { ops, row: self.fresh_var(), outcome: None };
+            return Ok(flow.binds(&right.vars, &VarSet::default()).then(nested));
+        }
+        let (left, seed, keys) = self.seed(left, read, &before).await?;
+        let inner = Want { cap: None, ..want.and(&keys) };
+        let mut matches = self.join(seed, right, &inner.and(read)).await?;
+        if let Some(formula) = condition {
+            matches = self.filter(matches, formula, &inner).await?;
+        }
+        self.join_on(left, matches, &keys, JoinKind::Left, want).await
+    }
+
+    /// Binds the outcome of each `EXISTS` in the formula. `want` includes all that the formula mentions.
+    pub(super) async fn run_tests(&mut self, mut flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
+        let want = want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).collect());
+        for (outcome, pattern) in &formula.tests {
+            flow = self.exists(flow, pattern, *outcome, &want).await?;
+        }
+        Ok(flow)
+    }
+
+    async fn exists(&mut self, flow: Flow, pattern: &Plan, outcome: Var, want: &Want) -> Result<Flow> {
+        if flow.is_empty() {
+            return Ok(flow);
+        }
+        if let Some(star) = local_star(&flow, pattern) {
+            let (flow, ops) = self.visit_star(flow, star, want, &Want::default()).await?;
+            let (nested, bound) = (
+                Op::Nested { ops, row: self.fresh_var(), outcome: Some(outcome) },
+                [outcome].into_iter().collect(),
+            );
+            return Ok(flow.binds(&bound, &bound).then(nested));
+        }
+        let (flow, seed, keys) = self.seed(flow, &pattern.mentions, want).await?;
+        let found = self.substitute(seed, pattern, &keys).await?;
+        self.join_on(flow, found, &keys, JoinKind::Mark(outcome), want).await
+    }
+
+    /// The seed's rows that [match when put into the pattern](https://www.w3.org/TR/sparql11-query/#defn_substitute).
+    /// A variable acts as a constant only in the rows that bind it.
+    fn substitute<'s>(
+        &'s mut self,
+        seed: Flow,
+        pattern: &'s Plan,
+        keys: &'s VarSet,
+    ) -> BoxFuture<'s, Result<Flow>> {
+        Box::pin(async move {
+            let outer = seed.vars.intersection(&pattern.mentions);
+            let Some(var) = outer.difference(&seed.certain).iter().next() else {
+                let want = Want { outer: outer.clone(), ..Want::set_of(keys.union(&outer)) };
+                return Ok(self.join(seed, pattern, &want).await?.project(&Want::set_of(keys.clone())));
+            };
+            let [bound, unbound] = self.split_by_bound(seed, var, &Want::set_of(keys.union(&outer))).await?;
+            let bound = self.substitute(bound, pattern, keys).await?;
+            Ok(Flow::union([bound, self.substitute(unbound, pattern, keys).await?]))
+        })
+    }
+
+    /// The rows; their distinct values for the variables in `read`; and the keys on which to join those back.
+    /// A variable that is unbound in some rows may get bound on the way, so a copy of it is the key.
+    async fn seed(&mut self, mut rows: Flow, read: &VarSet, want: &Want) -> Result<(Flow, Flow, VarSet)> {
+        let shared = rows.vars.intersection(read);
+        let mut keys = shared.intersection(&rows.certain);
+        for var in shared.difference(&keys).iter() {
+            let copy = self.fresh_var();
+            rows = rows.assign(copy, Operand::Var(var));
+            keys.insert(copy);
+        }
+        let (rows, seed) = self.with_keys(rows, &keys.union(&shared), want).await?;
+        Ok((rows, seed, keys))
+    }
+
+    pub(super) async fn minus(&mut self, left: Flow, right: &Plan, want: &Want) -> Result<Flow> {
+        let shared = left.vars.intersection(&right.vars).difference(&want.outer);
+        if shared.is_empty() || left.is_empty() {
+            return Ok(left);
+        }
+        let sure = shared.intersection(&left.certain).intersection(&right.certain);
+        let keys = sure.union(&want.outer.intersection(&right.mentions));
+        let (left, seed) = self.with_keys(left, &keys, &want.and(&shared)).await?;
+        let inner = Want { outer: want.outer.clone(), ..Want::set_of(keys.union(&shared)) };
+        let removed = self.join(seed, right, &inner).await?.project(&inner);
+        self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap: sure.is_empty() }, want).await
+    }
+
+    /// Moves the rows to the star's centre, and gives the operators that try it there. `want` is what the rows
+    /// must keep, and `found` what is needed of the star's own variables.
+    async fn visit_star(
+        &mut self,
+        flow: Flow,
+        star: &Group,
+        want: &Want,
+        found: &Want,
+    ) -> Result<(Flow, Vec<Op>)> {
+        let flow = self.approach(flow, &star.triples[0], Side::Subject, false, want).await?;
+        let (mut bound, mut ops) = (flow.certain.clone(), Vec::new());
+        let filtered = star.filters.iter().flat_map(|filter| filter.columns());
+        let read = found.vars.with(filtered);
+        // Tests before patterns that bind something.
+        let mut triples: Vec<_> = star.triples.iter().collect();
+        triples.sort_by_key(|triple| triple.vars().filter(|&var| !bound.contains(var)).count());
+        for (position, triple) in triples.iter().enumerate() {
+            let needed =
+                read.union(&flow.vars).with(triples[position + 1..].iter().flat_map(|later| later.vars()));
+            let dropped = triple.vars().filter(|&var| !needed.contains(var)).collect();
+            ops.push(Op::Match(Match {
+                dropped,
+                counted: found.counted,
+                ..self.pattern(triple, Side::Subject, &bound)
+            }));
+            bound.extend(triple.vars());
+        }
+        ops.extend(star.filters.iter().cloned().map(Op::Filter));
+        Ok((flow, ops))
+    }
+}
+
+/// The pattern, if it is a star around a subject that every row knows.
+fn local_star<'a>(flow: &Flow, pattern: &'a Plan) -> Option<&'a Group> {
+    let Kind::Group(group) = &pattern.kind else { return None };
+    let centre = group.triples.first()?.subject;
+    let is_local = group.members.is_empty()
+        && group.triples.len() <= LOCAL_TRIPLES_MAX
+        && group.triples.iter().all(|triple| triple.subject == centre)
+        && centre.var().is_none_or(|var| flow.certain.contains(var))
+        && flow.vars.intersection(&pattern.vars).is_subset(&flow.certain);
+    is_local.then_some(group)
+}

@@ -1,0 +1,185 @@
+//! Evaluates a plan, with the bindings found so far passed sideways into it.
+//!
+//! SPARQL is defined from the bottom up, so a pattern must not see a variable of its neighbour unless it
+//! would have bound that variable itself. [`Coordinator::join`] passes whole rows in where that is safe,
+//! and otherwise only the keys that are.
+
+use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use hexad_model::{Id, Result};
+use hexad_plan::{Formula, Kind, Plan, Slot, Var, VarSet};
+
+use super::flow::Start;
+use super::{Coordinator, Flow, Location, Want};
+use crate::operator::{self, Graphs, Op, Operand};
+use crate::protocol::{ShardIndex, Source};
+use crate::rows::Batch;
+
+impl Coordinator<'_> {
+    /// The join of `input` with the solutions of `plan`.
+    pub(super) fn join<'s>(
+        &'s mut self,
+        input: Flow,
+        plan: &'s Plan,
+        want: &'s Want,
+    ) -> BoxFuture<'s, Result<Flow>> {
+        Box::pin(async move {
+            if input.is_empty() {
+                return Ok(input);
+            }
+            if input.is_unit() || matches!(plan.kind, Kind::Group(_) | Kind::Union(_) | Kind::Values { .. }) {
+                return self.evaluate(input, plan, want).await;
+            }
+            let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
+            let keys = input.certain.intersection(&plan.certain);
+            if let Some(var) = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty()) {
+                let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
+                let bound = self.join(bound, plan, want).await?;
+                return Ok(Flow::union([bound, self.join(unbound, plan, want).await?]));
+            }
+
+            // These look at many rows at once, so they can take a set of keys, but not rows. A slice cannot even that.
+            let (keys, outer) = match &plan.kind {
+                Kind::Select(select) if select.offset > 0 || select.limit.is_some() => Default::default(),
+                Kind::Construct { .. } => Default::default(),
+                Kind::Select(_) | Kind::Aggregate { .. } => (keys, VarSet::default()),
+                _ if shared.is_subset(&keys.union(&want.outer)) => {
+                    return self.evaluate(input, plan, want).await;
+                }
+                _ => (keys.union(&shared.intersection(&want.outer)), want.outer.clone()),
+            };
+            let (input, seed) = self.with_keys(input, &keys, &before).await?;
+            let inner = Want { outer, ..want.and(&shared) };
+            let solutions =
+                if input.is_empty() { Flow::empty() } else { self.evaluate(seed, plan, &inner).await? };
+            self.join_flows(input, solutions, want).await
+        })
+    }
+
+    /// The rows, and each different combination of their `keys`.
+    pub(super) async fn with_keys(&mut self, rows: Flow, keys: &VarSet, want: &Want) -> Result<(Flow, Flow)> {
+        if keys.is_empty() {
+            return Ok((rows, Flow::unit()));
+        }
+        let rows = self.share(rows, &want.and(keys)).await?;
+        let seed = self.distinct(rows.clone(), keys).await?;
+        Ok((rows, seed))
+    }
+
+    /// As [`Coordinator::join`], where it is known that `input` may be passed in.
+    fn evaluate<'s>(
+        &'s mut self,
+        input: Flow,
+        plan: &'s Plan,
+        want: &'s Want,
+    ) -> BoxFuture<'s, Result<Flow>> {
+        match &plan.kind {
+            Kind::Group(group) => Box::pin(self.group(input, group, want)),
+            Kind::Values { vars, rows } => Box::pin(self.join_flows(input, self.values(vars, rows), want)),
+            Kind::Closure(closure) => Box::pin(self.closure(input, closure, want)),
+            Kind::Union(branches) => Box::pin(async move {
+                let (input, mut flows) = (self.share(input, &want.and(&plan.mentions)).await?, Vec::new());
+                for branch in branches {
+                    flows.push(self.join(input.clone(), branch, want).await?);
+                }
+                Ok(Flow::union(flows))
+            }),
+            Kind::Optional { left, right, condition } => Box::pin(async move {
+                let read =
+                    right.mentions.union(&condition.as_ref().map(Formula::mentions).unwrap_or_default());
+                let left = self.join(input, left, &want.and(&read)).await?;
+                self.optional(left, right, condition.as_ref(), &read, want).await
+            }),
+            Kind::Minus { left, right } => Box::pin(async move {
+                let left = self.join(input, left, &want.and(&right.mentions)).await?;
+                self.minus(left, right, want).await
+            }),
+            Kind::Filter { input: inner, formula } => Box::pin(async move {
+                let flow = self.join(input, inner, &want.feeding(formula)).await?;
+                self.filter(flow, formula, want).await
+            }),
+            Kind::Extend { input: inner, var, formula } => Box::pin(async move {
+                let before = want.feeding(formula).and(&[*var].into_iter().collect());
+                let flow = self.join(input, inner, &before).await?;
+                let flow = self.run_tests(flow, formula, &before).await?;
+                let flow = flow.binds(&[*var].into_iter().collect(), &VarSet::default());
+                Ok(flow.then(Op::Extend { var: *var, expr: formula.expr.clone() }))
+            }),
+            Kind::Aggregate { input: inner, keys, aggregates } => {
+                Box::pin(self.aggregate(input, inner, keys, aggregates))
+            }
+            Kind::Select(select) => Box::pin(self.subquery(input, select)),
+            Kind::EachGraph { name, inner } => Box::pin(self.each_graph(input, *name, inner, want)),
+            Kind::Construct { input: inner, template } => Box::pin(async move {
+                let read = template.triples.iter().flatten().filter_map(|slot| slot.var()).collect();
+                let flow = self.join(input, inner, &Want::set_of(read)).await?;
+                let triples =
+                    template.triples.iter().map(|triple| triple.map(|slot| self.operand(slot))).collect();
+                let flow = flow
+                    .binds(&plan.vars, &plan.vars)
+                    .then(Op::Instantiate { triples, output: template.output });
+                Ok(Flow { rows: flow.rows * template.triples.len() as f64, ..flow }.narrowed(&plan.vars))
+            }),
+        }
+    }
+
+    pub(super) async fn filter(&mut self, flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
+        Ok(self
+            .run_tests(flow, formula, &want.feeding(formula))
+            .await?
+            .then(Op::Filter(formula.expr.clone())))
+    }
+
+    fn values(&self, vars: &[Var], rows: &[Vec<Option<usize>>]) -> Flow {
+        let id = |constant: Option<usize>| constant.map_or(Id::UNBOUND, |constant| self.constants[constant]);
+        let columns = vars
+            .iter()
+            .enumerate()
+            .map(|(column, &var)| (var, rows.iter().map(|row| id(row[column])).collect()));
+        if rows.is_empty() { Flow::empty() } else { Flow::of(Batch::blank(rows.len()).bind(columns)) }
+    }
+
+    async fn each_graph(&mut self, input: Flow, name: Slot, inner: &Plan, want: &Want) -> Result<Flow> {
+        let mut graphs = self.list_graphs().await?;
+        if let Slot::Const(constant) = name {
+            graphs.retain(|graph| *graph == self.constants[constant]);
+        }
+        let inner_want = want.and(&name.var().into_iter().collect());
+        let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
+        let (enclosing, mut flows) = (self.current_graph, Vec::new());
+        for graph in graphs {
+            self.current_graph = graph;
+            let flow = self.join(input.clone(), inner, &inner_want).await?;
+            flows
+                .push(name.var().into_iter().fold(flow, |flow, var| flow.assign(var, Operand::Const(graph))));
+        }
+        self.current_graph = enclosing;
+        Ok(Flow::union(flows))
+    }
+
+    async fn list_graphs(&mut self) -> Result<Vec<Id>> {
+        if let Graphs::Among(graphs) = &self.named_graphs {
+            return Ok(graphs.clone());
+        }
+        let var = self.fresh_var();
+        let vars: VarSet = [var].into_iter().collect();
+        let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();
+        let listed = self
+            .distinct(Flow::new(Start::Given(sources), vars.clone(), Location::Scattered, 1.0), &vars)
+            .await?;
+        let (buffer, mut grant, mut graphs) = (self.collect(listed).await?, self.context.grant(), Vec::new());
+        grant.need(buffer.rows * size_of::<Flow>(), "visiting each named graph")?;
+        let mut batches = operator::read(&self.context, buffer);
+        while let Some(batch) = batches.try_next().await? {
+            graphs.extend_from_slice(&batch.column(var));
+        }
+        Ok(graphs)
+    }
+}
+
+impl Want {
+    /// What an operator that evaluates `formula` needs of its input.
+    fn feeding(&self, formula: &Formula) -> Self {
+        Self { counted: self.counted || !formula.expr.is_deterministic(), ..self.and(&formula.mentions()) }
+    }
+}

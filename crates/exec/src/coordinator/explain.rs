@@ -1,0 +1,185 @@
+//! `explain=plan` and `explain=analyze`.
+
+use std::time::Duration;
+
+use hexad_model::{NodeId, Result};
+use hexad_plan::order::{Search, Step};
+use hexad_plan::{Group, Var};
+use rustc_hash::FxHashMap;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::{AnswerSink, Coordinator, Flow};
+use crate::operator::{Fold, JoinKind, Op, Place};
+use crate::protocol::{ENTRY, Route, Usage};
+
+#[derive(Default)]
+pub(super) struct Trace {
+    stages: Vec<Value>,
+    messages: u64,
+    rows_shipped: u64,
+    spilled_bytes: u64,
+    bytes_in: FxHashMap<NodeId, u64>,
+    /// The totals when the last stage ended.
+    messages_before: u64,
+    bytes_before: u64,
+}
+
+impl Trace {
+    pub fn add_usage(&mut self, usage: &Usage) {
+        self.messages += usage.traffic.len() as u64;
+        self.rows_shipped += usage.rows_shipped;
+        self.spilled_bytes += usage.spilled_bytes;
+        usage
+            .traffic
+            .iter()
+            .for_each(|transfer| *self.bytes_in.entry(transfer.to).or_default() += transfer.bytes);
+    }
+
+    pub fn add_stage(
+        &mut self,
+        steps: Vec<String>,
+        tasks: usize,
+        estimated_rows: f64,
+        rows: u64,
+        took: Duration,
+    ) {
+        let bytes = self.bytes_in.values().sum::<u64>();
+        self.stages.push(json!({
+            "steps": steps,
+            "tasks": tasks,
+            "estimated_rows": estimated_rows.round(),
+            "actual_rows": rows,
+            "time_ms": milliseconds(took),
+            "messages": self.messages - std::mem::replace(&mut self.messages_before, self.messages),
+            "bytes_shipped": bytes - std::mem::replace(&mut self.bytes_before, bytes),
+        }));
+    }
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1_000.0
+}
+
+impl Coordinator<'_> {
+    /// The plan, and the order in which each group would be joined if every estimate came true.
+    pub(super) async fn explain(&self) -> Result<Value> {
+        let (plan, groups) = self.program.describe();
+        let mut joins = Vec::new();
+        for group in groups {
+            joins.push(self.expected_steps(group).await?);
+        }
+        Ok(
+            json!({ "commit": self.context.header.commit, "shards": self.shards(), "plan": plan, "joins": joins }),
+        )
+    }
+
+    async fn expected_steps(&self, group: &Group) -> Result<Value> {
+        let atoms = self.atoms(group, &group.members.iter().collect::<Vec<_>>(), false).await?;
+        let text = |atom: usize| match group.triples.get(atom) {
+            Some(triple) => self.program.triple_text(triple),
+            None => format!("input {}", atom - group.triples.len()),
+        };
+        let (mut search, mut steps) = (Search::new(&atoms, self.shards()), Vec::new());
+        while let Some(choice) = search.choose() {
+            let (step, fragment, with) = match choice.step {
+                Step::Start { atom } => ("start", search.fragments.len(), text(atom)),
+                Step::Extend { fragment, atom } => ("extend", fragment, text(atom)),
+                Step::Join { into, from } => ("join", into, format!("fragment {from}")),
+            };
+            steps.push(json!({ "step": step, "fragment": fragment, "with": with, "estimated_rows": choice.rows.round() }));
+            search.apply(choice);
+        }
+        Ok(steps.into())
+    }
+
+    pub(super) async fn analyze(&mut self, sink: &mut impl AnswerSink) -> Result<Value> {
+        let started_at = Instant::now();
+        self.answer(sink).await?;
+        self.absorb_own_usage()?;
+        let (took, mut explanation) = (started_at.elapsed(), self.explain().await?);
+        let (trace, me) = (&self.trace, self.context.engine.env.node);
+        explanation["stages"] = trace.stages.clone().into();
+        explanation["time_ms"] = milliseconds(took).into();
+        explanation["totals"] = json!({
+            "nodes_touched": 1 + trace.bytes_in.keys().filter(|node| **node != me).count(),
+            "messages": trace.messages,
+            "rows_shipped": trace.rows_shipped,
+            "bytes_shipped": trace.bytes_in.values().sum::<u64>(),
+            "entry_node_bytes_in": trace.bytes_in.get(&me).unwrap_or(&0),
+            "busiest_node_bytes_in": trace.bytes_in.values().max().unwrap_or(&0),
+            "spilled_bytes": trace.spilled_bytes,
+        });
+        Ok(explanation)
+    }
+
+    pub(super) fn describe_steps(&self, flow: &Flow, route: &Route) -> Vec<String> {
+        let branches =
+            flow.branches.iter().map(|branch| branch.ops.iter().map(|op| self.op_text(op)).collect());
+        let mut steps = branches.collect::<Vec<Vec<String>>>().join(&"and also".to_owned());
+        steps.push(match route {
+            Route::Stay => "keep".into(),
+            Route::Home { var, .. } => format!("send to the shard of {}", self.vars_text(&[*var])),
+            Route::Object(var) => format!("send to the edges into {}", self.vars_text(&[*var])),
+            Route::Relay { window, .. } => format!("send to {} relays", window.width),
+            Route::Hash { vars, window } => {
+                format!("send by {} to {} shards", self.vars_text(vars), window.width)
+            }
+            Route::To(shards) if shards[..] == [ENTRY] => "return".into(),
+            Route::To(shards) => format!("copy to {} shards", shards.len()),
+        });
+        steps
+    }
+
+    fn vars_text(&self, vars: &[Var]) -> String {
+        vars.iter().map(|&var| self.program.var_text(var)).collect::<Vec<_>>().join(" ")
+    }
+
+    fn op_text(&self, op: &Op) -> String {
+        let place_text = |place: Place| match place {
+            Place::Bound(var) | Place::Free(var) => self.program.var_text(var),
+            Place::Const(id) => match self.constants.iter().position(|constant| *constant == id) {
+                Some(constant) => self.program.constants[constant].as_ref().to_rdf().to_string(),
+                None => format!("{id:?}"),
+            },
+        };
+        match op {
+            Op::Match(pattern) => {
+                format!("merge {:?} {}", pattern.order, pattern.places.map(place_text).join(" "))
+            }
+            Op::Join(join) => {
+                let kind = match join.kind {
+                    JoinKind::Inner => "join",
+                    JoinKind::Left => "optional join",
+                    JoinKind::Mark(_) => "exists join",
+                    JoinKind::Minus { .. } => "minus",
+                };
+                format!("{kind} on ({})", self.vars_text(&join.keys))
+            }
+            Op::Nested { ops, outcome, .. } => {
+                let inner: Vec<String> = ops.iter().map(|op| self.op_text(op)).collect();
+                format!("{} [{}]", if outcome.is_some() { "exists" } else { "optional" }, inner.join("; "))
+            }
+            Op::Filter(expr) => format!("filter on {}", self.vars_text(&expr.columns())),
+            Op::Extend { var, .. } | Op::Assign { var, .. } => format!("bind {}", self.vars_text(&[*var])),
+            Op::KeepIf { var, bound } => format!("keep if bound({}) is {bound}", self.vars_text(&[*var])),
+            Op::Project { vars, .. } => format!("project {}", self.vars_text(vars)),
+            Op::Reduce(reduce) => {
+                let verb =
+                    if matches!(reduce.fold, Fold::Aggregates(_)) { "group by" } else { "merge equal" };
+                format!(
+                    "{}{verb} ({})",
+                    if reduce.complete { "" } else { "partly " },
+                    self.vars_text(&reduce.keys)
+                )
+            }
+            Op::SortKeys { top: Some(top), .. } => format!("top {top}"),
+            Op::SortKeys { .. } => "make sort keys".into(),
+            Op::Sort => "sort".into(),
+            Op::Slice { .. } => "slice".into(),
+            Op::Truncate(rows) => format!("stop after {rows} rows"),
+            Op::Unseen { .. } => "keep what is newly reached".into(),
+            Op::Instantiate { .. } => "fill in the template".into(),
+        }
+    }
+}

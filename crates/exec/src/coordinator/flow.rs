@@ -1,0 +1,259 @@
+//! The coordinator's picture of rows that it never sees.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hexad_plan::order::Site;
+use hexad_plan::{Var, VarSet};
+
+use crate::operator::{Fold, Op, Operand, Reduce};
+use crate::protocol::{Due, RelationId, ShardIndex, Source, Window};
+use crate::rows::Batch;
+
+/// Rows, as the work that would produce them. A copy does that work again, so a flow is copied only when
+/// it has none left to do: see `Coordinator::share`.
+#[derive(Debug, Clone)]
+pub(super) struct Flow {
+    /// The rows are those of all branches together. With no branch, there are surely none.
+    pub branches: Vec<Branch>,
+    pub vars: VarSet,
+    pub certain: VarSet,
+    pub location: Location,
+    /// Exact straight after a stage, and an estimate otherwise.
+    pub rows: f64,
+    /// Whether columns have been dropped, so that merging equal rows may pay.
+    pub may_repeat: bool,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Branch {
+    pub start: Start,
+    pub ops: Vec<Op>,
+    /// The build sides of its joins.
+    pub builds: Vec<Arc<Relation>>,
+    /// The most columns that it has had.
+    pub width: usize,
+}
+
+#[derive(Debug, Clone)]
+pub(super) enum Start {
+    /// Rows from the query's text, which can be sent wherever they are needed without a stage.
+    Unplaced(Batch),
+    Given(Vec<(ShardIndex, Source)>),
+    Stored(Arc<Relation>),
+}
+
+/// The output of a stage.
+#[derive(Debug)]
+pub(super) struct Relation {
+    pub id: RelationId,
+    pub parts: BTreeMap<ShardIndex, Vec<Due>>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Location {
+    Unplaced,
+    Shard(ShardIndex),
+    /// Each row is on the shard that owns its value of `var`. If none is a hub, so are their incoming edges.
+    Home {
+        var: Var,
+        hub_free: bool,
+    },
+    Hashed {
+        vars: Vec<Var>,
+        window: Window,
+    },
+    Scattered,
+}
+
+/// What the rest of the query needs from some rows.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Want {
+    pub vars: VarSet,
+    /// Whether it matters how often a row occurs.
+    pub counted: bool,
+    /// Set where any rows will do, as under a `LIMIT`: each task may stop after this many.
+    pub cap: Option<u64>,
+    /// Inside `EXISTS`: the variables of the row being tested, which act as constants.
+    pub outer: VarSet,
+}
+
+impl Want {
+    pub fn and(&self, vars: &VarSet) -> Self {
+        Self { vars: self.vars.union(vars), ..self.clone() }
+    }
+
+    /// Each different combination of `vars`, with none left out.
+    pub fn set_of(vars: VarSet) -> Self {
+        Self { vars, ..Self::default() }
+    }
+}
+
+impl Flow {
+    pub fn new(start: Start, vars: VarSet, location: Location, rows: f64) -> Self {
+        let branch = Branch { start, ops: Vec::new(), builds: Vec::new(), width: vars.iter().count() };
+        Self { branches: vec![branch], certain: vars.clone(), vars, location, rows, may_repeat: false }
+    }
+
+    pub fn of(batch: Batch) -> Self {
+        let (vars, rows) = (batch.columns.iter().map(|(var, _)| *var).collect(), batch.len as f64);
+        let full = batch.columns.iter().filter(|(_, ids)| ids.iter().all(|id| id.is_bound()));
+        let certain = full.map(|(var, _)| *var).collect();
+        Self { certain, ..Self::new(Start::Unplaced(batch), vars, Location::Unplaced, rows) }
+    }
+
+    /// The one solution that binds nothing, which every join starts from.
+    pub fn unit() -> Self {
+        Self::of(Batch::blank(1))
+    }
+
+    pub fn empty() -> Self {
+        Self { branches: Vec::new(), location: Location::Scattered, rows: 0.0, ..Self::unit() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.branches.is_empty()
+    }
+
+    pub fn is_unit(&self) -> bool {
+        matches!(&self.branches[..], [Branch { start: Start::Unplaced(batch), ops, .. }]
+            if ops.is_empty() && *batch == Batch::blank(1))
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.branches.iter().any(|branch| !branch.ops.is_empty())
+    }
+
+    pub fn union(flows: impl IntoIterator<Item = Self>) -> Self {
+        let join = |mut a: Self, b: Self| {
+            a.branches.extend(b.branches);
+            Self {
+                branches: a.branches,
+                vars: a.vars.union(&b.vars),
+                certain: a.certain.intersection(&b.certain),
+                location: if a.location == b.location { a.location } else { Location::Scattered },
+                rows: a.rows + b.rows,
+                may_repeat: true,
+            }
+        };
+        flows.into_iter().filter(|flow| !flow.is_empty()).reduce(join).unwrap_or_else(Self::empty)
+    }
+
+    /// Adds an operator. Call it after [`Flow::binds`], so that the operator's output is counted in the width.
+    pub fn then(mut self, op: Op) -> Self {
+        let (width, mut ops) = (self.vars.iter().count(), std::iter::repeat_n(op, self.branches.len()));
+        for branch in &mut self.branches {
+            branch.ops.extend(ops.next());
+            branch.width = branch.width.max(width);
+        }
+        self
+    }
+
+    pub fn binds(mut self, vars: &VarSet, certain: &VarSet) -> Self {
+        // A row was placed by the value that it had then.
+        let placed_by = self.placed_by();
+        if placed_by.iter().any(|&var| vars.contains(var) && !self.certain.contains(var)) {
+            self.location = Location::Scattered;
+        }
+        (self.vars, self.certain) = (self.vars.union(vars), self.certain.union(certain));
+        self
+    }
+
+    fn placed_by(&self) -> &[Var] {
+        match &self.location {
+            Location::Home { var, .. } => std::slice::from_ref(var),
+            Location::Hashed { vars, .. } => vars,
+            _ => &[],
+        }
+    }
+
+    /// Notes that only `vars` are left.
+    pub fn narrowed(mut self, vars: &VarSet) -> Self {
+        self.may_repeat |= !self.vars.is_subset(vars);
+        if self.placed_by().iter().any(|&var| !vars.contains(var)) {
+            self.location = Location::Scattered;
+        }
+        (self.vars, self.certain) = (self.vars.intersection(vars), self.certain.intersection(vars));
+        self
+    }
+
+    pub fn project(self, want: &Want) -> Self {
+        if self.vars.is_subset(&want.vars) {
+            return self;
+        }
+        let vars = self.vars.intersection(&want.vars).to_vec();
+        self.then(Op::Project { vars, counted: want.counted }).narrowed(&want.vars)
+    }
+
+    /// Binds `var` or, where it is bound, keeps the rows that agree.
+    pub fn assign(self, var: Var, value: Operand) -> Self {
+        let is_certain = !matches!(value, Operand::Var(from) if !self.certain.contains(from));
+        let certain = is_certain.then_some(var).into_iter().collect();
+        self.binds(&[var].into_iter().collect(), &certain).then(Op::Assign { var, value })
+    }
+
+    /// As [`Flow::assign`], and `from` goes.
+    pub fn rename(self, from: Var, to: Var) -> Self {
+        let (location, may_repeat) = (self.location.clone(), self.may_repeat);
+        let mut flow = self.assign(to, Operand::Var(from));
+        if let Location::Home { var, hub_free } = location
+            && var == from
+        {
+            flow.location = Location::Home { var: to, hub_free };
+        }
+        let vars = flow.vars.difference(&[from].into_iter().collect());
+        Self { may_repeat, ..flow.project(&Want { vars, counted: true, ..Want::default() }) }
+    }
+
+    /// Merges equal rows within each task, if there are likely to be any.
+    pub fn combine(mut self, counted: bool) -> Self {
+        if !self.may_repeat || self.location == Location::Unplaced {
+            return self;
+        }
+        self.may_repeat = false;
+        let (keys, fold) = (self.vars.to_vec(), if counted { Fold::Weights } else { Fold::Nothing });
+        self.then(Op::Reduce(Reduce { keys, fold, complete: false }))
+    }
+
+    /// Makes the rows as few and as narrow as `want` allows, before they are stored or shipped.
+    pub fn trim(self, want: &Want) -> Self {
+        let flow = match want.cap {
+            Some(cap) if self.has_work() => self.then(Op::Truncate(cap)),
+            _ => self,
+        };
+        flow.project(want).combine(want.counted)
+    }
+
+    /// Whether rows that agree on `keys` are sure to be on one shard.
+    pub fn is_grouped_by(&self, keys: &VarSet) -> bool {
+        match self.location {
+            Location::Unplaced | Location::Shard(_) => true,
+            Location::Scattered => false,
+            _ => self.placed_by().iter().all(|&var| keys.contains(var)),
+        }
+    }
+
+    pub fn site(&self) -> Site {
+        match self.location {
+            Location::Unplaced => Site::Unplaced,
+            Location::Shard(shard) => Site::Shard(shard),
+            Location::Home { var, .. } => Site::Home(var),
+            Location::Hashed { .. } | Location::Scattered => Site::Scattered,
+        }
+    }
+
+    /// The shards that would run it. Unplaced rows count as being on `near`.
+    pub fn shards(&self, near: ShardIndex) -> Vec<ShardIndex> {
+        let mut shards = Vec::new();
+        for branch in &self.branches {
+            match &branch.start {
+                Start::Unplaced(_) => shards.push(near),
+                Start::Given(sources) => shards.extend(sources.iter().map(|(shard, _)| *shard)),
+                Start::Stored(relation) => shards.extend(relation.parts.keys()),
+            }
+        }
+        shards.sort_unstable();
+        shards.dedup();
+        shards
+    }
+}

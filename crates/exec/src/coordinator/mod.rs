@@ -1,0 +1,267 @@
+//! One attempt at a query, as seen from the node that took the request.
+//!
+//! The coordinator walks the plan with [`Flow`]s: descriptions of rows that are, or will be, on the shards.
+//! Most steps only add an operator to a flow. When the next step needs the rows somewhere else, the
+//! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
+//!
+//! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
+//! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `closure` the paths, and `summary`
+//! grouping and the solution modifiers. `moves` decides how rows travel, and `stage` makes it happen.
+
+mod answer;
+mod closure;
+mod correlate;
+mod evaluate;
+mod explain;
+mod flow;
+mod group;
+mod moves;
+mod stage;
+mod statistics;
+mod summary;
+mod triple;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{
+    AnswerRows, Commit, GraphTarget, Id, Inline, Layout, NodeId, Quad, Result, ShardChanges, Term,
+};
+use hexad_plan::{Program, Slot, Var};
+use hexad_runtime::{Env, Pool, Reservation};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::explain::Trace;
+use self::flow::{Flow, Location, Want};
+use crate::operator::{Graphs, Operand};
+use crate::protocol::{ENTRY, Header, RelationId, ShardIndex};
+use crate::worker::{Context, Engine};
+
+/// The part of the query memory that remembers the ids of constants.
+const CONSTANTS_SHARE: usize = 64;
+const CONSTANT_OVERHEAD_BYTES: usize = 96;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Explain {
+    #[default]
+    No,
+    Plan,
+    Analyze,
+}
+
+/// What earlier operations of an update have changed, but not yet committed. Clears apply first, then deletes.
+#[derive(Debug, Clone, Default)]
+pub struct Overlay {
+    pub clears: Vec<GraphTarget>,
+    pub deletes: Vec<Quad>,
+    pub inserts: Vec<Quad>,
+}
+
+/// Takes an answer, in order.
+pub trait AnswerSink: Send {
+    fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send;
+}
+
+pub struct Attempt<'a> {
+    pub program: &'a Program,
+    pub commit: Commit,
+    /// No older than `commit`.
+    pub layout: Arc<Layout>,
+    /// The replica to use for each of the layout's shards.
+    pub replicas: Vec<NodeId>,
+    /// How long a peer may stay silent.
+    pub patience: Duration,
+    pub union_default_graph: bool,
+    pub overlay: Option<&'a Overlay>,
+    pub explain: Explain,
+    pub now_unix_ms: i64,
+}
+
+/// What a node remembers from one query to the next: ids and statistics, never results.
+pub(crate) struct Caches {
+    constants: Cache<Term, (Id, Commit), TermWeight>,
+    statistics: statistics::Cache,
+    _reservation: Reservation,
+}
+
+#[derive(Clone)]
+struct TermWeight;
+
+impl Weighter<Term, (Id, Commit)> for TermWeight {
+    fn weight(&self, term: &Term, _: &(Id, Commit)) -> u64 {
+        (term.as_ref().encoded().len() + CONSTANT_OVERHEAD_BYTES) as u64
+    }
+}
+
+impl Caches {
+    pub fn new(env: &Env) -> Self {
+        let (bytes, mut reservation) =
+            (env.memory.limit(Pool::Query) / CONSTANTS_SHARE, env.memory.empty(Pool::Query));
+        reservation.force_grow(bytes);
+        let constants = Cache::with_weighter(256, bytes as u64, TermWeight);
+        Self { constants, statistics: statistics::Cache::default(), _reservation: reservation }
+    }
+}
+
+impl Engine {
+    /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
+    pub async fn run(
+        self: &Arc<Self>,
+        attempt: Attempt<'_>,
+        sink: &mut impl AnswerSink,
+    ) -> Result<Option<serde_json::Value>> {
+        let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
+        let header = Arc::new(Header {
+            id: self.begin(),
+            commit: attempt.commit,
+            layout_version: attempt.layout.version,
+            routes: shards.zip(attempt.replicas.iter().copied()).collect(),
+            patience_ms: attempt.patience.as_millis() as u32,
+            context: hexad_sparql::Context {
+                now_unix_ms: attempt.now_unix_ms,
+                base_iri: attempt.program.base_iri.clone(),
+                seed: 0,
+            },
+            analyze: attempt.explain == Explain::Analyze,
+        });
+        let mut ending = Ending { engine: self, header: &header, touched: None };
+        let cells = 4 * (attempt.program.select.columns.len() + 1);
+        let mut coordinator =
+            Coordinator::new(Context::new(self.clone(), header.clone(), ENTRY, 0, cells)?, &attempt);
+        coordinator.resolve_constants(attempt.union_default_graph).await?;
+        let explanation = match attempt.explain {
+            Explain::No => coordinator.answer(sink).await.map(|()| None)?,
+            Explain::Plan => Some(coordinator.explain().await?),
+            Explain::Analyze => Some(coordinator.analyze(sink).await?),
+        };
+        coordinator.absorb_own_usage()?;
+        ending.touched = Some(coordinator.epochs.keys().chain(&coordinator.receivers).copied().collect());
+        Ok(explanation)
+    }
+}
+
+/// Ends the attempt on the nodes that hold state for it or, if it broke off, on all that might.
+struct Ending<'a> {
+    engine: &'a Arc<Engine>,
+    header: &'a Header,
+    touched: Option<FxHashSet<NodeId>>,
+}
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        let abandoned = self.touched.is_none();
+        let nodes =
+            self.touched.take().unwrap_or_else(|| self.header.routes.iter().map(|(_, node)| *node).collect());
+        self.engine.end(self.header.id, nodes.into_iter(), abandoned);
+    }
+}
+
+struct Coordinator<'a> {
+    context: Context,
+    program: &'a Program,
+    layout: Arc<Layout>,
+    /// One for each shard, if there is an overlay.
+    overlay: Vec<Arc<ShardChanges>>,
+    constants: Vec<Id>,
+    default_graphs: Graphs,
+    named_graphs: Graphs,
+    /// What [`hexad_plan::Graph::Current`] stands for.
+    current_graph: Id,
+    /// For rows that could be anywhere: this node's own shard, if it has one.
+    near_shard: ShardIndex,
+    next_var: Var,
+    next_number: u32,
+    /// Whether a [`Want::cap`] has cut rows off.
+    truncated: bool,
+    epochs: FxHashMap<NodeId, u64>,
+    receivers: FxHashSet<NodeId>,
+    trace: Trace,
+}
+
+impl<'a> Coordinator<'a> {
+    fn new(context: Context, attempt: &Attempt<'a>) -> Self {
+        let layout = attempt.layout.clone();
+        let overlay = attempt.overlay.map_or_else(Vec::new, |Overlay { clears, deletes, inserts }| {
+            let slices =
+                ShardChanges::split(&layout.placement, &layout.hubs, attempt.commit, deletes, inserts);
+            slices
+                .into_iter()
+                .map(|slice| Arc::new(ShardChanges { clears: clears.clone(), ..slice }))
+                .collect()
+        });
+        let own = attempt.replicas.iter().position(|node| *node == context.engine.env.node);
+        Self {
+            near_shard: own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize)
+                as ShardIndex,
+            context,
+            program: attempt.program,
+            layout,
+            overlay,
+            constants: Vec::new(),
+            default_graphs: Graphs::All,
+            named_graphs: Graphs::Named,
+            current_graph: Id::DEFAULT_GRAPH,
+            next_var: attempt.program.names.len(),
+            next_number: 0,
+            truncated: false,
+            epochs: FxHashMap::default(),
+            receivers: FxHashSet::default(),
+            trace: Trace::default(),
+        }
+    }
+
+    /// A constant that the store has never seen gets a temporary id, which matches nothing.
+    async fn resolve_constants(&mut self, union_default_graph: bool) -> Result<()> {
+        let (cache, terms) = (&self.context.engine.caches.constants, &self.program.constants);
+        // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
+        let cached =
+            |term: &Term| cache.get(term).filter(|(_, known_by)| *known_by <= self.context.header.commit);
+        let known = |term: &Term| Inline::id_of(term.as_ref()).or_else(|| Some(cached(term)?.0));
+        self.constants = terms.iter().map(|term| known(term).unwrap_or_default()).collect();
+        let unknown: Vec<usize> =
+            (0..terms.len()).filter(|&index| !self.constants[index].is_bound()).collect();
+        let asked: Vec<_> = unknown.iter().map(|&index| terms[index].as_ref()).collect();
+        for (index, (id, known_by)) in unknown.into_iter().zip(self.context.intern(&asked).await?) {
+            self.constants[index] = id;
+            if id.is_stored() && cache.peek(&terms[index]).is_none() {
+                cache.insert(terms[index].clone(), (id, known_by));
+            }
+        }
+
+        let among = |graphs: &Vec<usize>| {
+            let mut ids: Vec<Id> = graphs.iter().map(|&graph| self.constants[graph]).collect();
+            ids.sort_unstable();
+            ids.dedup();
+            Graphs::Among(ids)
+        };
+        let own_default =
+            if union_default_graph { Graphs::All } else { Graphs::Among(vec![Id::DEFAULT_GRAPH]) };
+        self.default_graphs = self.program.dataset.default.as_ref().map_or(own_default, among);
+        self.named_graphs = self.program.dataset.named.as_ref().map_or(Graphs::Named, among);
+        Ok(())
+    }
+
+    fn shards(&self) -> usize {
+        self.context.shards()
+    }
+
+    fn operand(&self, slot: Slot) -> Operand {
+        match slot {
+            Slot::Var(var) => Operand::Var(var),
+            Slot::Const(constant) => Operand::Const(self.constants[constant]),
+        }
+    }
+
+    fn fresh_var(&mut self) -> Var {
+        self.next_var += 1;
+        self.next_var - 1
+    }
+
+    /// A number for a relation or a task.
+    fn fresh_number(&mut self) -> RelationId {
+        self.next_number += 1;
+        self.next_number
+    }
+}

@@ -1,0 +1,234 @@
+//! What the planner knows about the data.
+//!
+//! Hashing makes every shard a fair sample of the whole. So a predicate's counts are read from the nearest
+//! shard's indexes and scaled up, and nothing has to be gathered or kept current. The count for a constant
+//! is on one shard only. It costs a round trip, and is fetched only if there is a choice of where to start.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use hexad_model::{Id, Order, Result};
+use hexad_plan::order::{Access, Atom, Column, Site};
+use hexad_plan::{Kind, Plan, Slot, Triple, VarSet};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::Coordinator;
+use crate::protocol::{Estimate, ShardIndex};
+
+const KEEP: Duration = Duration::from_secs(10);
+const KEPT_MAX: usize = 4_096;
+/// A smaller count could be out by a large factor after one write, and is not kept.
+const KEPT_ENTRIES_MIN: f64 = 256.0;
+/// The population of a variable about which nothing is known.
+pub(super) const UNKNOWN_DOMAIN: f64 = 1e12;
+/// What a closure is expected to reach from one node.
+const CLOSURE_REACH: f64 = 10.0;
+
+/// An ordering, and a prefix in it that is padded with [`Id::UNBOUND`].
+type Range = (Order, [Id; 3]);
+
+#[derive(Debug, Clone, Copy)]
+struct Count {
+    entries: f64,
+    /// Of the column after the prefix.
+    distinct: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Cache(Mutex<FxHashMap<Range, (Count, Instant)>>);
+
+/// The ranges that describe one pattern.
+struct Ranges {
+    by_subject: Range,
+    by_object: Range,
+    /// Its matches, if it has a constant subject or object, with the shard that has them all if one does.
+    own: Option<(Range, Option<ShardIndex>)>,
+}
+
+impl Coordinator<'_> {
+    fn ranges(&self, triple: &Triple) -> Ranges {
+        let id = |slot| if let Slot::Const(constant) = slot { self.constants[constant] } else { Id::UNBOUND };
+        let ([s, p, o], none) = ([triple.subject, triple.predicate, triple.object].map(id), Id::UNBOUND);
+        let home = |id| Some(self.context.router.home(id));
+        let own = match (s.is_bound(), p.is_bound(), o.is_bound()) {
+            (true, true, _) => Some(((Order::Pso, [p, s, o]), home(s))),
+            (true, false, _) => Some(((Order::Sop, [s, o, none]), home(s))),
+            (false, true, true) => Some(((Order::Pos, [p, o, none]), home(o).filter(|_| !self.is_hub(o)))),
+            (false, false, true) => {
+                Some(((Order::Ops, [o, none, none]), home(o).filter(|_| !self.is_hub(o))))
+            }
+            (false, _, false) => None,
+        };
+        let (by_subject, by_object) =
+            if p.is_bound() { (Order::Pso, Order::Pos) } else { (Order::Spo, Order::Osp) };
+        Ranges { by_subject: (by_subject, [p, none, none]), by_object: (by_object, [p, none, none]), own }
+    }
+
+    /// `has_rivals` says whether the group could also start from something other than these patterns.
+    pub(super) async fn triple_atoms(
+        &self,
+        triples: &[Triple],
+        filtered: &VarSet,
+        has_rivals: bool,
+    ) -> Result<Vec<Atom>> {
+        let ranges: Vec<Ranges> = triples.iter().map(|triple| self.ranges(triple)).collect();
+        let anchored =
+            triples.iter().zip(&ranges).filter(|(_, ranges)| matches!(ranges.own, Some((_, Some(_)))));
+        let mut anchors = anchored
+            .map(|(triple, _)| if triple.subject.var().is_none() { triple.subject } else { triple.object });
+        let first = anchors.next();
+        let has_choice = has_rivals || anchors.any(|anchor| Some(anchor) != first);
+
+        let mut wanted = Vec::new();
+        for ranges in &ranges {
+            wanted.extend([(ranges.by_subject, None), (ranges.by_object, None)]);
+            wanted.extend(ranges.own.filter(|(_, home)| home.is_none() || has_choice));
+        }
+        let counts = self.counts(wanted).await?;
+        let atom = |(triple, ranges): (&Triple, Ranges)| {
+            let (subjects, objects) = (counts[&ranges.by_subject], counts[&ranges.by_object]);
+            let (mut subject_site, mut object_site) = (Site::Scattered, Site::Scattered);
+            let mut rows = subjects.entries;
+            for (slot, site, count) in
+                [(triple.subject, &mut subject_site, subjects), (triple.object, &mut object_site, objects)]
+            {
+                match slot {
+                    Slot::Var(var) => *site = Site::Home(var),
+                    Slot::Const(constant) => {
+                        *site = Site::Shard(self.context.router.home(self.constants[constant]));
+                        rows /= count.distinct;
+                    }
+                }
+            }
+            if matches!(triple.object, Slot::Const(object) if self.is_hub(self.constants[object])) {
+                object_site = Site::Scattered;
+            }
+            let rows =
+                ranges.own.and_then(|(range, _)| counts.get(&range)).map_or(rows, |own| own.entries).max(1.0);
+            let mut columns: Vec<Column> = Vec::new();
+            for var in triple.vars() {
+                let domain = match Slot::Var(var) {
+                    slot if slot == triple.subject => subjects.distinct,
+                    slot if slot == triple.object => objects.distinct,
+                    // Predicates and graphs are few.
+                    _ => subjects.entries.sqrt().min(100.0),
+                };
+                if columns.iter().all(|column| column.var != var) {
+                    columns.push(Column {
+                        var,
+                        distinct: domain.min(rows),
+                        domain,
+                        filtered: filtered.contains(var),
+                    });
+                }
+            }
+            Atom {
+                rows,
+                columns: columns.into(),
+                access: Access::Index { subject: subject_site, object: object_site },
+            }
+        };
+        Ok(triples.iter().zip(ranges).map(atom).collect())
+    }
+
+    /// Each range is counted on the given shard or, without one, sampled.
+    async fn counts(&self, wanted: Vec<(Range, Option<ShardIndex>)>) -> Result<FxHashMap<Range, Count>> {
+        let (cache, now) = (&self.context.engine.caches.statistics.0, Instant::now());
+        let (mut counts, mut asked) =
+            (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());
+        let sample_scale = 1.0 / self.context.header.routes[usize::from(self.near_shard)].0.share();
+        for (range, home) in wanted {
+            match cache.lock().get(&range).filter(|(_, read_at)| now < *read_at + KEEP) {
+                Some((count, _)) => drop(counts.insert(range, *count)),
+                None => asked
+                    .entry(home.unwrap_or(self.near_shard))
+                    .or_default()
+                    .push((range, home.map_or(sample_scale, |_| 1.0))),
+            }
+        }
+        let calls = asked.iter_mut().map(|(&shard, ranges)| {
+            ranges.sort_unstable_by_key(|(range, _)| *range);
+            ranges.dedup_by_key(|(range, _)| *range);
+            let prefix = |((order, ids), _): &(Range, f64)| {
+                (*order, ids.iter().copied().filter(|id| id.is_bound()).collect())
+            };
+            (
+                shard,
+                Estimate {
+                    target: self.context.target(shard),
+                    prefixes: ranges.iter().map(prefix).collect(),
+                },
+            )
+        });
+        for (shard, estimates) in self.context.call_each(calls.collect()).await? {
+            let mut cache = cache.lock();
+            for (&(range, scale), (entries, distinct)) in asked[&shard].iter().zip(estimates) {
+                let count = Count {
+                    entries: (entries as f64 * scale).max(1.0),
+                    distinct: (distinct as f64 * scale).max(1.0),
+                };
+                counts.insert(range, count);
+                if cache.len() >= KEPT_MAX {
+                    cache.clear();
+                }
+                if count.entries >= KEPT_ENTRIES_MIN {
+                    cache.insert(range, (count, now));
+                }
+            }
+        }
+        Ok(counts)
+    }
+
+    pub(super) async fn member_atom(&self, member: &Plan, filtered: &VarSet) -> Result<Atom> {
+        let rows = self.size(member).await?.max(1.0);
+        let column =
+            |var| Column { var, distinct: rows, domain: UNKNOWN_DOMAIN, filtered: filtered.contains(var) };
+        let access = if matches!(member.kind, Kind::Values { .. }) { Access::Values } else { Access::Nested };
+        Ok(Atom { rows, columns: member.vars.iter().map(column).collect(), access })
+    }
+
+    /// A rough count of a plan's rows: enough to tell one that is worth starting from.
+    fn size<'s>(&'s self, plan: &'s Plan) -> BoxFuture<'s, Result<f64>> {
+        Box::pin(async move {
+            Ok(match &plan.kind {
+                Kind::Group(group) => {
+                    let atoms = self.triple_atoms(&group.triples, &VarSet::default(), true).await?;
+                    let mut sizes: Vec<f64> = atoms.into_iter().map(|atom| atom.rows).collect();
+                    for member in &group.members {
+                        sizes.push(self.size(member).await?);
+                    }
+                    sizes.into_iter().reduce(f64::min).unwrap_or(1.0)
+                }
+                Kind::Union(branches) => {
+                    let mut sum = 0.0;
+                    for branch in branches {
+                        sum += self.size(branch).await?;
+                    }
+                    sum
+                }
+                Kind::Values { rows, .. } => rows.len() as f64,
+                Kind::Closure(closure)
+                    if plan.vars.iter().count() < 2 && closure.subject != closure.object =>
+                {
+                    CLOSURE_REACH
+                }
+                Kind::Closure(closure) if closure.zero_steps => UNKNOWN_DOMAIN,
+                Kind::Closure(closure) => CLOSURE_REACH * self.size(&closure.step).await?,
+                Kind::Aggregate { keys, .. } if keys.is_empty() => 1.0,
+                Kind::Select(select) => {
+                    self.size(&select.input).await?.min(select.limit.unwrap_or(u64::MAX) as f64)
+                }
+                Kind::Optional { left: input, .. }
+                | Kind::Minus { left: input, .. }
+                | Kind::Filter { input, .. }
+                | Kind::Extend { input, .. }
+                | Kind::Aggregate { input, .. }
+                | Kind::EachGraph { inner: input, .. }
+                | Kind::Construct { input, .. } => self.size(input).await?,
+            })
+        })
+    }
+}

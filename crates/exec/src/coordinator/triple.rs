@@ -1,0 +1,146 @@
+//! Joins a flow with one triple pattern: moves the rows to the index entries, and picks the ordering.
+
+use futures::future::BoxFuture;
+use hexad_model::{HubState, Id, Order, Result, Side};
+use hexad_plan::{Graph, Slot, Triple, VarSet};
+
+use super::{Coordinator, Flow, Location, Want};
+use crate::operator::{Graphs, Match, Op, Place};
+
+impl Coordinator<'_> {
+    pub(super) fn is_hub(&self, id: Id) -> bool {
+        self.hub_state(id) != HubState::Plain
+    }
+
+    fn hub_state(&self, id: Id) -> HubState {
+        self.layout.hubs.state(id, self.context.header.commit)
+    }
+
+    /// `want` is what is needed afterwards. `side` is followed if that end of the pattern is known.
+    pub(super) fn match_triple<'s>(
+        &'s mut self,
+        flow: Flow,
+        triple: &'s Triple,
+        side: Side,
+        want: &'s Want,
+    ) -> BoxFuture<'s, Result<Flow>> {
+        Box::pin(async move {
+            let before = want.and(&triple.vars().collect());
+            if let Some(var) =
+                triple.vars().find(|&var| flow.vars.contains(var) && !flow.certain.contains(var))
+            {
+                let [bound, unbound] = self.split_by_bound(flow, var, &before).await?;
+                let bound = self.match_triple(bound, triple, side, want).await?;
+                return Ok(Flow::union([bound, self.match_triple(unbound, triple, side, want).await?]));
+            }
+            let side = side_of(triple, side, &flow.certain);
+            let flow = self.approach(flow, triple, side, false, &before).await?;
+            self.match_here(flow, triple, side, want).await
+        })
+    }
+
+    /// Moves the rows to the entries of one side. They may then be on several shards each, until matched.
+    pub(super) async fn approach(
+        &mut self,
+        flow: Flow,
+        triple: &Triple,
+        side: Side,
+        count_hubs: bool,
+        want: &Want,
+    ) -> Result<Flow> {
+        let end = if side == Side::Subject { triple.subject } else { triple.object };
+        match (self.place_of(end, &flow.certain), side) {
+            (Place::Const(id), Side::Object) if self.is_hub(id) => self.move_everywhere(flow, want).await,
+            (Place::Const(id), _) => self.move_to_shard(flow, self.context.router.home(id), want).await,
+            (Place::Bound(var), Side::Subject) => self.move_home(flow, var, count_hubs, want).await,
+            (Place::Bound(var), Side::Object) => self.move_to_objects(flow, var, want).await,
+            (Place::Free(_), _) => self.move_everywhere(flow, want).await,
+        }
+    }
+
+    /// The rows have approached the pattern.
+    pub(super) async fn match_here(
+        &mut self,
+        flow: Flow,
+        triple: &Triple,
+        side: Side,
+        want: &Want,
+    ) -> Result<Flow> {
+        if flow.is_empty() {
+            return Ok(flow);
+        }
+        let mut pattern = self.pattern(triple, side, &flow.certain);
+        let is_spreading = |(id, _)| self.hub_state(id) == HubState::Spreading;
+        if !(pattern.merged && side == Side::Object && self.layout.hubs.iter().any(is_spreading)) {
+            return Ok(self.apply(flow, triple, pattern, want));
+        }
+        // While a hub spreads, one triple's entries for two graphs may be on two shards, and would count twice.
+        // They are together on the subject's shard, so only the one from the first graph passes there.
+        let graph = self.fresh_var();
+        let between = want.and(&triple.vars().chain([graph]).collect());
+        pattern.graph = Some(Place::Free(graph));
+        let flow = self.apply(flow, triple, pattern, &between);
+        let flow = self.approach(flow, triple, Side::Subject, false, &between).await?;
+        let pattern =
+            Match { graph: Some(Place::Bound(graph)), ..self.pattern(triple, Side::Subject, &flow.certain) };
+        Ok(self.apply(flow, triple, pattern, want))
+    }
+
+    fn apply(&self, flow: Flow, triple: &Triple, pattern: Match, want: &Want) -> Flow {
+        let free: VarSet = pattern.free().map(|(_, var)| var).collect();
+        let found_with_subject = pattern.order.side() == Side::Subject
+            || matches!(triple.object, Slot::Const(object) if self.hub_state(self.constants[object]) == HubState::Spread);
+        let mut flow = flow.binds(&free, &free);
+        if let Some(var) = triple.subject.var().filter(|&var| found_with_subject && free.contains(var)) {
+            flow.location = Location::Home { var, hub_free: false };
+        }
+        let dropped = flow.vars.difference(&want.vars).to_vec();
+        // Dropping only what this pattern binds is done by counting, and repeats no row.
+        let repeats = flow.may_repeat || !(flow.vars.difference(&want.vars) == free || dropped.is_empty());
+        let flow =
+            flow.then(Op::Match(Match { dropped, counted: want.counted, ..pattern })).narrowed(&want.vars);
+        Flow { may_repeat: repeats, ..flow }
+    }
+
+    fn place_of(&self, slot: Slot, bound: &VarSet) -> Place {
+        match slot {
+            Slot::Const(constant) => Place::Const(self.constants[constant]),
+            Slot::Var(var) if bound.contains(var) => Place::Bound(var),
+            Slot::Var(var) => Place::Free(var),
+        }
+    }
+
+    /// Whatever is known of a pattern, one of the side's three orderings has it as a prefix.
+    pub(super) fn pattern(&self, triple: &Triple, side: Side, bound: &VarSet) -> Match {
+        let places = [triple.subject, triple.predicate, triple.object].map(|slot| self.place_of(slot, bound));
+        let order = match (side, places.map(|place| !matches!(place, Place::Free(_)))) {
+            (Side::Subject, [_, true, _]) => Order::Pso,
+            (Side::Subject, [_, false, true]) => Order::Sop,
+            (Side::Subject, _) => Order::Spo,
+            (Side::Object, [_, true, _]) => Order::Pos,
+            (Side::Object, [true, false, _]) => Order::Osp,
+            (Side::Object, _) => Order::Ops,
+        };
+        let named = |id: Id| {
+            Graphs::Among(Some(id).filter(|id| self.named_graphs.contains(*id)).into_iter().collect())
+        };
+        let (graphs, graph) = match triple.graph {
+            Graph::Default => (self.default_graphs.clone(), None),
+            Graph::Current => (named(self.current_graph), None),
+            Graph::Named(Slot::Const(constant)) => (named(self.constants[constant]), None),
+            Graph::Named(slot) => (self.named_graphs.clone(), Some(self.place_of(slot, bound))),
+        };
+        let merged = graph.is_none() && !matches!(&graphs, Graphs::Among(graphs) if graphs.len() <= 1);
+        let places = order.positions().map(|position| places[position]);
+        Match { order, places, graphs, merged, graph, dropped: Vec::new(), counted: true }
+    }
+}
+
+pub(super) fn side_of(triple: &Triple, preferred: Side, bound: &VarSet) -> Side {
+    let is_known = |slot: Slot| slot.var().is_none_or(|var| bound.contains(var));
+    match (is_known(triple.subject), is_known(triple.object)) {
+        (true, true) => preferred,
+        (false, true) => Side::Object,
+        (_, false) => Side::Subject,
+    }
+}

@@ -1,0 +1,32 @@
+//! Runs a plan among the shards.
+//!
+//! A query is a series of *stages*. In a stage, each shard that has work runs one *task*: it reads the rows
+//! that earlier stages sent it, passes them through a pipeline of operators against its own indexes, cuts
+//! the output by the next stage's key, and sends each piece straight to the shard that owns it. It then
+//! reports how many batches went where. The node that took the request adds up the reports, plans the next
+//! stage from the real sizes, and tells each receiver exactly which batches to wait for.
+//!
+//! ```text
+//! coordinator   walks the plan, chooses joins, starts stages, turns the final ids into terms
+//! protocol      the messages between them
+//! worker        one node's side of an attempt: inboxes, tasks, exchange, dictionary calls
+//! operator      the steps of a pipeline
+//! rows          columns of ids; hash tables, sorting and spilling for them
+//! ```
+//!
+//! Stages do not overlap. That costs a round trip each, and buys three things: a receiver never has to
+//! hold a sender back, so nothing can deadlock; only shards with work are contacted; and every choice of
+//! join sees real row counts. Choosing replicas and retrying are left to the caller.
+
+mod budget;
+mod coordinator;
+mod operator;
+mod peers;
+mod protocol;
+mod rows;
+mod worker;
+
+pub use budget::Limits;
+pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
+pub use peers::Peers;
+pub use worker::{Engine, Host};

@@ -1,0 +1,136 @@
+//! `FILTER` and `BIND`. Text is fetched only for the ids that the expression cannot do without.
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use hexad_model::{Id, Result, Term, TermRef};
+use hexad_plan::Var;
+use hexad_sparql::{Computed, Evaluator, Expr};
+
+use super::Rows;
+use crate::rows::Batch;
+use crate::worker::{Context, Terms};
+
+/// Computed terms are sent to their shards once this many bytes of them wait.
+const COMPUTED_BYTES_MAX: usize = 256 << 10;
+/// An expression on text takes about as long as this many rows of a join, and a regular expression longer.
+const TEXT_ROW_WORK: usize = 16;
+
+pub(super) struct Row<'a> {
+    pub batch: &'a Batch,
+    pub terms: &'a Terms,
+    pub row: usize,
+}
+
+impl hexad_sparql::Row for Row<'_> {
+    #[inline]
+    fn id(&self, var: usize) -> Id {
+        self.batch.get(var).map_or(Id::UNBOUND, |ids| ids[self.row])
+    }
+
+    #[inline]
+    fn term(&self, var: usize) -> TermRef<'_> {
+        self.terms.get(var, self.row).expect("the expression asked for this column's terms")
+    }
+}
+
+pub(super) fn evaluator(context: &Context, expr: &Expr) -> Result<Evaluator> {
+    // No two evaluators may draw the same random numbers or blank nodes.
+    let mut settings = context.header.context.clone();
+    settings.seed ^= context.engine.env.random.u64();
+    Evaluator::new(expr, &settings)
+}
+
+/// A row that occurs twice gets two different random numbers.
+fn separately<'a>(context: &'a Context, expr: &Expr, mut input: Rows<'a>) -> Rows<'a> {
+    if expr.is_deterministic() {
+        return input;
+    }
+    Box::pin(try_stream! {
+        while let Some(batch) = input.try_next().await? {
+            for piece in batch.expand(context.batch_rows(0)) {
+                yield piece;
+            }
+        }
+    })
+}
+
+fn work(terms: &Terms) -> usize {
+    terms.rows.len() * if terms.list.is_empty() { 1 } else { TEXT_ROW_WORK }
+}
+
+pub(super) fn filter<'a>(context: &'a Context, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let (mut evaluator, vars) = (evaluator(context, expr)?, expr.columns_needing_terms());
+        for await batch in separately(context, expr, input) {
+            let (batch, mut passed) = (batch?, Vec::new());
+            while passed.len() < batch.len {
+                let terms = context.terms(&batch, &vars, passed.len()).await?;
+                for row in terms.rows.clone() {
+                    passed.push(evaluator.test(&Row { batch: &batch, terms: &terms, row })?);
+                }
+                context.pace(work(&terms)).await?;
+            }
+            yield batch.filter(|row| passed[row]);
+        }
+    })
+}
+
+pub(super) fn extend<'a>(context: &'a Context, var: Var, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let (mut evaluator, vars) = (evaluator(context, expr)?, expr.columns_needing_terms());
+        for await batch in separately(context, expr, input) {
+            let (batch, mut values) = (batch?, Values::default());
+            while values.len() < batch.len {
+                let terms = context.terms(&batch, &vars, values.len()).await?;
+                for row in terms.rows.clone() {
+                    if values.push(evaluator.value(&Row { batch: &batch, terms: &terms, row })?) {
+                        values.number(context).await?;
+                    }
+                }
+                context.pace(work(&terms)).await?;
+            }
+            yield batch.bind([(var, values.finish(context).await?)]);
+        }
+    })
+}
+
+/// A column of computed values, some of which still wait for their ids.
+#[derive(Default)]
+pub(super) struct Values {
+    ids: Vec<Id>,
+    waiting: Vec<(usize, Term)>,
+    waiting_bytes: usize,
+}
+
+impl Values {
+    fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    /// Returns whether it is time to call [`Values::number`].
+    pub fn push(&mut self, value: Option<Computed>) -> bool {
+        match value {
+            Some(Computed::Id(id)) => self.ids.push(id),
+            Some(Computed::Term(term)) => {
+                self.waiting_bytes += term.as_ref().encoded().len() + size_of::<(usize, Term)>();
+                self.waiting.push((self.ids.len(), term));
+                self.ids.push(Id::UNBOUND);
+            }
+            None => self.ids.push(Id::UNBOUND),
+        }
+        self.waiting_bytes > COMPUTED_BYTES_MAX
+    }
+
+    pub async fn number(&mut self, context: &Context) -> Result<()> {
+        let terms: Vec<TermRef<'_>> = self.waiting.iter().map(|(_, term)| term.as_ref()).collect();
+        let ids = context.intern(&terms).await?;
+        self.waiting.drain(..).zip(ids).for_each(|((row, _), (id, _))| self.ids[row] = id);
+        self.waiting_bytes = 0;
+        Ok(())
+    }
+
+    pub async fn finish(mut self, context: &Context) -> Result<Vec<Id>> {
+        self.number(context).await?;
+        Ok(self.ids)
+    }
+}

@@ -1,0 +1,210 @@
+//! Joins of a stream with rows that are not in an index.
+//!
+//! The other side, the *build* side, was sent here by an earlier stage, and is put in a hash table. If it
+//! does not fit, both sides are cut into parts on disk. A part that still does not fit, because one key
+//! fills it, is read again in pieces for each batch of the stream: slow, but exact and bounded.
+
+use std::sync::Arc;
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use hexad_model::{Id, Result};
+use hexad_plan::Var;
+use serde::{Deserialize, Serialize};
+
+use super::{Op, Parts, Rows, once, pipeline, read, truth};
+use crate::protocol::RelationId;
+use crate::rows::{Batch, Buffer, Table, multiply};
+use crate::worker::Context;
+
+const SPLITS_MAX: u64 = 2;
+/// The table, its lists, and a copy of the rows.
+const INDEX_ROW_BYTES: usize = 48;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub build: RelationId,
+    /// These must be equal, unbound or not. Any other variable of both sides must be compatible.
+    pub keys: Vec<Var>,
+    pub kind: JoinKind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum JoinKind {
+    Inner,
+    /// Also keeps the rows that have no partner.
+    Left,
+    /// Binds the variable to whether the row has a partner.
+    Mark(Var),
+    /// Keeps the rows that have no partner. With `needs_overlap`, a partner must share a bound variable
+    /// other than the keys.
+    Minus {
+        needs_overlap: bool,
+    },
+}
+
+pub(super) fn join<'a>(context: &'a Context, join: &'a Join, input: Rows<'a>) -> Rows<'a> {
+    match context.take_input(join.build) {
+        Ok(build) => join_part(context, join, build, input, 0),
+        Err(error) => Box::pin(futures::stream::iter([Err(error)])),
+    }
+}
+
+fn join_part<'a>(
+    context: &'a Context,
+    join: &'a Join,
+    build: Arc<Buffer>,
+    mut input: Rows<'a>,
+    depth: u64,
+) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let mut grant = context.grant();
+        let fits = grant.would_like(2 * build.bytes + build.rows * INDEX_ROW_BYTES);
+        if !fits && !join.keys.is_empty() && depth < SPLITS_MAX && build.rows > context.batch_rows(0) {
+            let builds = Parts::new(context, &join.keys, depth).fill(read(context, build)).await?;
+            let probes = Parts::new(context, &join.keys, depth).fill(input).await?;
+            for (build, probe) in builds.into_iter().zip(probes).filter(|(_, probe)| probe.rows > 0) {
+                for await batch in join_part(context, join, build, read(context, probe), depth + 1) {
+                    yield batch?;
+                }
+            }
+            return;
+        }
+        let whole = fits.then(|| Index::of_all(&build, &join.keys)).transpose()?;
+        while let Some(batch) = input.try_next().await? {
+            let mut matched = vec![false; batch.len];
+            if let Some(index) = &whole {
+                for await joined in index.probe(context, join, &batch, &mut matched) {
+                    yield joined?;
+                }
+            } else {
+                for await piece in read(context, build.clone()) {
+                    let index = Index::new(piece?, &join.keys);
+                    for await joined in index.probe(context, join, &batch, &mut matched) {
+                        yield joined?;
+                    }
+                }
+            }
+            match join.kind {
+                JoinKind::Inner => {}
+                JoinKind::Left | JoinKind::Minus { .. } => yield batch.filter(|row| !matched[row]),
+                JoinKind::Mark(var) => yield marked(batch, var, &matched),
+            }
+        }
+    })
+}
+
+fn marked(batch: Batch, var: Var, matched: &[bool]) -> Batch {
+    batch.bind([(var, matched.iter().copied().map(truth).collect())])
+}
+
+struct Index {
+    /// Without the keys, and sorted by their numbers.
+    rows: Batch,
+    table: Table,
+    starts: Vec<u32>,
+}
+
+impl Index {
+    fn of_all(build: &Arc<Buffer>, keys: &[Var]) -> Result<Self> {
+        let mut rows = Batch::default();
+        for batch in build.clone().read() {
+            rows.append(batch?);
+        }
+        Ok(Self::new(rows, keys))
+    }
+
+    fn new(rows: Batch, keys: &[Var]) -> Self {
+        let mut table = Table::new(keys);
+        let numbers = table.insert(&rows);
+        let mut starts = vec![0u32; table.len() + 1];
+        numbers.iter().for_each(|&number| starts[number as usize + 1] += 1);
+        (0..table.len()).for_each(|number| starts[number + 1] += starts[number]);
+        let (mut next, mut order) = (starts.clone(), vec![0; rows.len]);
+        for (row, &number) in numbers.iter().enumerate() {
+            order[next[number as usize] as usize] = row as u32;
+            next[number as usize] += 1;
+        }
+        Self { rows: rows.take_without(&order, keys), table, starts }
+    }
+
+    /// Sets `matched` for the rows that have a partner, and yields the joined rows if the kind has any.
+    fn probe<'a>(
+        &'a self,
+        context: &'a Context,
+        join: &'a Join,
+        batch: &'a Batch,
+        matched: &'a mut [bool],
+    ) -> Rows<'a> {
+        Box::pin(try_stream! {
+            let shared = self.rows.columns.iter().filter_map(|(var, theirs)| Some((batch.get(*var)?, theirs)));
+            let shared: Vec<(&[Id], &Vec<Id>)> = shared.collect();
+            let needs_overlap = join.kind == JoinKind::Minus { needs_overlap: true };
+            let are_partners = |row: usize, other: usize| {
+                let mut pairs = shared.iter().map(|(ours, theirs)| (ours[row], theirs[other]));
+                pairs.clone().all(|(a, b)| a == b || !a.is_bound() || !b.is_bound())
+                    && (!needs_overlap || pairs.any(|(a, b)| a.is_bound() && b.is_bound()))
+            };
+            let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+            let (mut ours, mut theirs, mut compared) = (Vec::new(), Vec::new(), 0);
+            let mut rows_max = context.batch_rows(0);
+            for (row, number) in self.table.find(batch) {
+                for other in self.starts[number as usize]..self.starts[number as usize + 1] {
+                    compared += 1;
+                    if are_partners(row as usize, other as usize) {
+                        matched[row as usize] = true;
+                        if !yields_pairs {
+                            break;
+                        }
+                        ours.push(row);
+                        theirs.push(other);
+                    }
+                    if compared >= rows_max {
+                        context.pace(std::mem::take(&mut compared)).await?;
+                        yield self.pair(batch, &std::mem::take(&mut ours), &std::mem::take(&mut theirs))?;
+                        rows_max = context.batch_rows(rows_max * 4);
+                    }
+                }
+            }
+            context.pace(batch.len + compared).await?;
+            yield self.pair(batch, &ours, &theirs)?;
+        })
+    }
+
+    fn pair(&self, batch: &Batch, ours: &[u32], theirs: &[u32]) -> Result<Batch> {
+        let (mut joined, other) = (batch.take(ours), self.rows.take(theirs));
+        if let Some(weights) = other.weights {
+            let products =
+                weights.into_iter().enumerate().map(|(row, weight)| multiply(joined.weight(row), weight));
+            joined.weights = Some(products.collect::<Result<_>>()?);
+        }
+        Ok(joined.bind(other.columns))
+    }
+}
+
+/// Runs `ops` on each batch, and remembers which rows led to anything.
+pub(super) fn nested<'a>(
+    context: &'a Context,
+    ops: &'a [Op],
+    row: Var,
+    outcome: Option<Var>,
+    mut input: Rows<'a>,
+) -> Rows<'a> {
+    Box::pin(try_stream! {
+        while let Some(batch) = input.try_next().await? {
+            let mut matched = vec![false; batch.len];
+            let numbered = batch.clone().bind([(row, (0..batch.len as u64).map(Id).collect())]);
+            for await found in pipeline(context, ops, once(context, numbered)) {
+                let mut found = found?;
+                found.remove(row).into_iter().flatten().for_each(|number| matched[number.0 as usize] = true);
+                if outcome.is_none() {
+                    yield found;
+                }
+            }
+            yield match outcome {
+                Some(var) => marked(batch, var, &matched),
+                None => batch.filter(|row| !matched[row]),
+            };
+        }
+    })
+}

@@ -1,0 +1,267 @@
+//! The merge join of a batch with one triple pattern.
+//!
+//! The batch is sorted by the pattern's bound positions, and its distinct keys are merged with the index in
+//! one forward pass that skips what lies between them. A star is a series of these on one key: the rows
+//! stay sorted, and each pattern sees only the keys that survived the one before.
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use hexad_model::{Id, Order, Result};
+use hexad_plan::Var;
+use hexad_store::Matches;
+use serde::{Deserialize, Serialize};
+
+use super::Rows;
+use crate::rows::{Batch, multiply, sorted_rows};
+use crate::worker::Context;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Match {
+    pub order: Order,
+    /// In the columns of `order`. Those that are known come first.
+    pub places: [Place; 3],
+    pub graphs: Graphs,
+    /// Whether a triple counts once however many of `graphs` hold it. It is then in the first of them.
+    pub merged: bool,
+    pub graph: Option<Place>,
+    /// Variables that nothing reads afterwards.
+    pub dropped: Vec<Var>,
+    /// Whether the number of times that a row occurs matters.
+    pub counted: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Place {
+    Const(Id),
+    Bound(Var),
+    Free(Var),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Graphs {
+    All,
+    Named,
+    /// Sorted.
+    Among(Vec<Id>),
+}
+
+impl Graphs {
+    #[inline]
+    pub fn contains(&self, graph: Id) -> bool {
+        match self {
+            Self::All => true,
+            Self::Named => graph != Id::DEFAULT_GRAPH,
+            Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
+        }
+    }
+
+    fn contains_all(&self, graphs: &[Id]) -> bool {
+        let Some(&first) = graphs.first() else { return true };
+        self.contains(first) && graphs.iter().fold(true, |same, graph| same & (*graph == first))
+    }
+}
+
+impl Match {
+    fn prefix_len(&self) -> usize {
+        self.places.iter().take_while(|place| !matches!(place, Place::Free(_))).count()
+    }
+
+    /// The variables that it binds, each with its column in the index.
+    pub fn free(&self) -> impl Iterator<Item = (usize, Var)> {
+        let places = self.places.into_iter().chain(self.graph).enumerate();
+        places.filter_map(
+            |(column, place)| if let Place::Free(var) = place { Some((column, var)) } else { None },
+        )
+    }
+}
+
+pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let mut matches = Matches::default();
+        let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
+            && !matches!(pattern.graph, Some(Place::Bound(_)));
+        while let Some(batch) = input.try_next().await? {
+            if batch.is_empty() {
+                continue;
+            }
+            let (keys, groups) = Groups::of(&batch, pattern);
+            let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
+            let mut scan = context.snapshot().scan(pattern.order, pattern.prefix_len(), keys);
+            let (mut rows_max, mut previous) = (context.batch_rows(batch.len), None);
+            while scan.next(&mut matches, rows_max)? {
+                context.pace(matches.len()).await?;
+                // A scan that fills a batch is likely to go on for many more.
+                let was_full = matches.len() * 2 > rows_max;
+                discard_misfits(&mut matches, pattern, &mut previous);
+                if only_counts {
+                    matches.key.iter().for_each(|&key| counts[key as usize] += 1);
+                } else {
+                    let mut pairs = Pairs { groups: &groups, keys: &matches.key, next: 0, skip: 0 };
+                    while let Some((rows, entries)) = pairs.next(context.batch_rows(matches.len())) {
+                        context.pace(rows.len()).await?;
+                        yield extended(&batch, pattern, &matches, &rows, &entries);
+                    }
+                }
+                if was_full {
+                    rows_max = context.batch_rows(rows_max * 8);
+                }
+            }
+            if only_counts {
+                yield groups.counted(&batch, pattern, &counts)?;
+            }
+        }
+    })
+}
+
+/// A batch's rows, by key: those of key `k` are `rows[starts[k]..starts[k + 1]]`.
+struct Groups {
+    rows: Vec<u32>,
+    starts: Vec<u32>,
+}
+
+impl Groups {
+    fn of(batch: &Batch, pattern: &Match) -> (Vec<[Id; 3]>, Self) {
+        let (mut template, mut bound) = ([Id::UNBOUND; 3], Vec::new());
+        for (position, place) in pattern.places.into_iter().enumerate() {
+            match place {
+                Place::Const(id) => template[position] = id,
+                Place::Bound(var) => bound.push((position, batch.column(var))),
+                Place::Free(_) => break,
+            }
+        }
+        // Stable sorts from the last column to the first.
+        let mut columns = bound.iter().rev().map(|(_, ids)| ids);
+        let mut rows = columns.next().map_or_else(|| (0..batch.len as u32).collect(), |ids| sorted_rows(ids));
+        for ids in columns {
+            let ids: Vec<Id> = rows.iter().map(|&row| ids[row as usize]).collect();
+            rows = sorted_rows(&ids).into_iter().map(|position| rows[position as usize]).collect();
+        }
+
+        let (mut keys, mut starts) = (Vec::with_capacity(batch.len), Vec::with_capacity(batch.len + 1));
+        if let [(position, ids)] = &bound[..] {
+            let mut previous = Id::MAX;
+            for (start, id) in rows.iter().map(|&row| ids[row as usize]).enumerate() {
+                if std::mem::replace(&mut previous, id) != id {
+                    keys.push(std::array::from_fn(|i| if i == *position { id } else { template[i] }));
+                    starts.push(start as u32);
+                }
+            }
+        } else {
+            for (start, &row) in rows.iter().enumerate() {
+                bound.iter().for_each(|(position, ids)| template[*position] = ids[row as usize]);
+                if keys.last() != Some(&template) {
+                    keys.push(template);
+                    starts.push(start as u32);
+                }
+            }
+        }
+        starts.push(batch.len as u32);
+        (keys, Self { rows, starts })
+    }
+
+    #[inline]
+    fn rows_of(&self, key: usize) -> &[u32] {
+        &self.rows[self.starts[key] as usize..self.starts[key + 1] as usize]
+    }
+
+    /// The rows that matched, each as many more times as it did.
+    fn counted(&self, batch: &Batch, pattern: &Match, counts: &[u64]) -> Result<Batch> {
+        let matched = || counts.iter().enumerate().filter(|(_, count)| **count > 0);
+        let kept: Vec<u32>;
+        let rows = if counts.contains(&0) {
+            kept = matched().flat_map(|(key, _)| self.rows_of(key)).copied().collect();
+            &kept
+        } else {
+            &self.rows
+        };
+        let mut output = batch.take_without(rows, &pattern.dropped);
+        if pattern.counted && counts.iter().any(|count| *count > 1) {
+            let times = matched().flat_map(|(key, &count)| self.rows_of(key).iter().map(move |_| count));
+            let weights = times.enumerate().map(|(row, count)| multiply(output.weight(row), count));
+            output.weights = Some(weights.collect::<Result<_>>()?);
+        }
+        Ok(output)
+    }
+}
+
+/// Pairs each index entry with each row of its key, a bounded number at a time.
+struct Pairs<'a> {
+    groups: &'a Groups,
+    keys: &'a [u32],
+    next: usize,
+    /// The rows of the next entry that are already done.
+    skip: usize,
+}
+
+impl Pairs<'_> {
+    fn next(&mut self, pairs_max: usize) -> Option<(Vec<u32>, Vec<u32>)> {
+        if self.next == self.keys.len() {
+            return None;
+        }
+        if self.groups.starts.len() == self.groups.rows.len() + 1 {
+            let entries = std::mem::replace(&mut self.next, self.keys.len()) as u32..self.keys.len() as u32;
+            return Some((
+                self.keys.iter().map(|&key| self.groups.rows[key as usize]).collect(),
+                entries.collect(),
+            ));
+        }
+        let (mut rows, mut entries) =
+            (Vec::with_capacity(self.keys.len()), Vec::with_capacity(self.keys.len()));
+        while self.next < self.keys.len() && rows.len() < pairs_max {
+            let group = &self.groups.rows_of(self.keys[self.next] as usize)[self.skip..];
+            let taken = group.len().min(pairs_max - rows.len());
+            for &row in &group[..taken] {
+                rows.push(row);
+                entries.push(self.next as u32);
+            }
+            (self.next, self.skip) =
+                if taken == group.len() { (self.next + 1, 0) } else { (self.next, self.skip + taken) };
+        }
+        Some((rows, entries))
+    }
+}
+
+fn extended(batch: &Batch, pattern: &Match, matches: &Matches, rows: &[u32], entries: &[u32]) -> Batch {
+    let gather = |column: usize| {
+        entries.iter().map(|&entry| matches.columns[column][entry as usize]).collect::<Vec<_>>()
+    };
+    let mut output = batch.take_without(rows, &pattern.dropped);
+    for (column, var) in pattern.free().filter(|(_, var)| !pattern.dropped.contains(var)) {
+        if output.get(var).is_none() {
+            output.columns.push((var, gather(column)));
+        }
+    }
+    let Some(Place::Bound(var)) = pattern.graph else { return output };
+    let (wanted, found) = (batch.column(var), gather(3));
+    output.filter(|row| wanted[rows[row] as usize] == found[row])
+}
+
+/// Removes entries of other graphs, repeats of a triple in a merged graph, and entries in which a variable
+/// that occurs twice has two values. `previous` carries the last triple from one call to the next.
+fn discard_misfits(matches: &mut Matches, pattern: &Match, previous: &mut Option<(u32, [Id; 3])>) {
+    let same =
+        |(column, var): (usize, Var)| pattern.free().find(|(first, other)| *first < column && *other == var);
+    let repeats: Vec<(usize, usize)> =
+        pattern.free().filter_map(|free| Some((same(free)?.0, free.0))).collect();
+    if repeats.is_empty() && !pattern.merged && pattern.graphs.contains_all(&matches.columns[3]) {
+        return;
+    }
+    let (filled, mut kept) = (pattern.prefix_len()..4, 0);
+    for entry in 0..matches.len() {
+        let id = |column: usize| {
+            if filled.contains(&column) { matches.columns[column][entry] } else { Id::UNBOUND }
+        };
+        if !pattern.graphs.contains(id(3)) || repeats.iter().any(|&(a, b)| id(a) != id(b)) {
+            continue;
+        }
+        let triple = Some((matches.key[entry], [id(0), id(1), id(2)]));
+        if pattern.merged && std::mem::replace(previous, triple) == triple {
+            continue;
+        }
+        matches.key[kept] = matches.key[entry];
+        matches.columns[filled.clone()].iter_mut().for_each(|column| column[kept] = column[entry]);
+        kept += 1;
+    }
+    matches.key.truncate(kept);
+    matches.columns.iter_mut().for_each(|column| column.truncate(kept));
+}

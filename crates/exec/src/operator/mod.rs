@@ -1,0 +1,190 @@
+//! The steps of a task. Each turns a stream of batches into another, and holds a bounded number of rows.
+
+mod formula;
+mod join;
+mod matching;
+mod reduce;
+mod reshape;
+mod sort;
+
+use std::sync::Arc;
+
+use async_stream::try_stream;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use hexad_model::{Id, Inline, Result};
+use hexad_plan::Var;
+use hexad_sparql::Expr;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::join::{Join, JoinKind};
+pub(crate) use self::matching::{Graphs, Match, Place};
+pub(crate) use self::reduce::{Fold, Function, Reduce};
+use crate::protocol::RelationId;
+use crate::rows::{Batch, Buffer, hash_rows};
+use crate::worker::Context;
+
+pub(crate) type Rows<'a> = BoxStream<'a, Result<Batch>>;
+
+/// How many ways an operator cuts rows that do not fit in memory.
+const SPILL_PARTS: usize = 16;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Operand {
+    Var(Var),
+    Const(Id),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Op {
+    /// The merge join with an index.
+    Match(Match),
+    /// A join with rows that an earlier stage sent here.
+    Join(Join),
+    /// `OPTIONAL` or `EXISTS` over the shard's own data. `row` is a spare variable for row numbers.
+    Nested {
+        ops: Vec<Op>,
+        row: Var,
+        outcome: Option<Var>,
+    },
+    Filter(Expr),
+    Extend {
+        var: Var,
+        expr: Expr,
+    },
+    Assign {
+        var: Var,
+        value: Operand,
+    },
+    KeepIf {
+        var: Var,
+        bound: bool,
+    },
+    /// Drops all other columns, and the weights unless `counted`.
+    Project {
+        vars: Vec<Var>,
+        counted: bool,
+    },
+    Reduce(Reduce),
+    /// Gives each row its sort key as a note. With `top`, keeps only that many rows of the least keys.
+    SortKeys {
+        keys: Vec<(Expr, bool)>,
+        top: Option<usize>,
+    },
+    /// Sorts by notes.
+    Sort,
+    Slice {
+        offset: u64,
+        limit: Option<u64>,
+    },
+    /// Stops after about this many rows, and reports that it did.
+    Truncate(u64),
+    /// Lets through the rows that this shard has not met before, in this task or an earlier one.
+    Unseen {
+        set: RelationId,
+        vars: Vec<Var>,
+    },
+    /// Fills in a `CONSTRUCT` template.
+    Instantiate {
+        triples: Vec<[Operand; 3]>,
+        output: [Var; 3],
+    },
+}
+
+impl Op {
+    /// The ids that it holds for each row of a batch, besides its output.
+    pub fn scratch_cells(&self) -> usize {
+        match self {
+            Self::Match(_) => 8,
+            Self::Nested { ops, .. } => ops.iter().map(|op| op.scratch_cells() + 4).sum(),
+            _ => 0,
+        }
+    }
+}
+
+pub(crate) fn pipeline<'a>(context: &'a Context, ops: &'a [Op], input: Rows<'a>) -> Rows<'a> {
+    ops.iter().fold(input, |input, op| match op {
+        Op::Match(pattern) => matching::join_index(context, pattern, input),
+        Op::Join(join) => join::join(context, join, input),
+        Op::Nested { ops, row, outcome } => join::nested(context, ops, *row, *outcome, input),
+        Op::Filter(expr) => formula::filter(context, expr, input),
+        Op::Extend { var, expr } => formula::extend(context, *var, expr, input),
+        Op::Assign { var, value } => map(input, |batch| reshape::assign(batch, *var, *value)),
+        Op::KeepIf { var, bound } => map(input, |batch| reshape::keep_if(batch, *var, *bound)),
+        Op::Project { vars, counted } => map(input, |batch| reshape::project(batch, vars, *counted)),
+        Op::Reduce(reduce) => reduce::reduce(context, reduce, input, 0),
+        Op::SortKeys { keys, top } => sort::with_keys(context, keys, *top, input),
+        Op::Sort => sort::sort(context, input),
+        Op::Slice { offset, limit } => reshape::slice(*offset, *limit, input),
+        Op::Truncate(rows) => reshape::truncate(context, *rows, input),
+        Op::Unseen { set, vars } => reshape::unseen(context, *set, vars, input),
+        Op::Instantiate { triples, output } => reshape::instantiate(triples, *output, input),
+    })
+}
+
+pub(crate) fn truth(value: bool) -> Id {
+    Inline::Boolean(value).id().expect("booleans are inline")
+}
+
+fn map<'a>(input: Rows<'a>, change: impl FnMut(Batch) -> Batch + Send + 'a) -> Rows<'a> {
+    input.map_ok(change).boxed()
+}
+
+pub(crate) fn once(context: &Context, batch: Batch) -> Rows<'_> {
+    let rows = context.batch_rows(batch.len);
+    futures::stream::iter(batch.chunks(rows).map(Ok)).boxed()
+}
+
+/// Reads a buffer in batches as large as the task may hold. The more keys a merge join has at once, the
+/// closer together they lie.
+pub(crate) fn read(context: &Context, buffer: Arc<Buffer>) -> Rows<'_> {
+    Box::pin(try_stream! {
+        let rows = context.batch_rows(buffer.rows);
+        let mut gathered = Batch::default();
+        for batch in buffer.read() {
+            for piece in batch?.chunks(rows) {
+                let has_notes = gathered.notes.is_some();
+                if gathered.len + piece.len > rows || has_notes {
+                    context.pace(gathered.len).await?;
+                    yield std::mem::take(&mut gathered);
+                }
+                gathered.append(piece);
+            }
+        }
+        yield gathered;
+    })
+}
+
+/// Rows on disk, cut by a hash of some columns so that each part can be handled alone.
+struct Parts<'a> {
+    context: &'a Context,
+    vars: &'a [Var],
+    depth: u64,
+    buffers: Vec<Buffer>,
+}
+
+impl<'a> Parts<'a> {
+    fn new(context: &'a Context, vars: &'a [Var], depth: u64) -> Self {
+        Self { context, vars, depth, buffers: (0..SPILL_PARTS).map(|_| context.buffer()).collect() }
+    }
+
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        let hashes = hash_rows(&batch, self.vars, self.depth + 1);
+        let parts: Vec<u16> = hashes.into_iter().map(|hash| (hash % SPILL_PARTS as u64) as u16).collect();
+        batch
+            .split(SPILL_PARTS, &parts)
+            .into_iter()
+            .try_for_each(|(part, rows)| self.buffers[part].push_to_disk(&rows))
+    }
+
+    async fn fill(mut self, mut rows: Rows<'_>) -> Result<Vec<Arc<Buffer>>> {
+        while let Some(batch) = rows.try_next().await? {
+            self.push(batch)?;
+        }
+        Ok(self.finish())
+    }
+
+    fn finish(self) -> Vec<Arc<Buffer>> {
+        self.buffers.into_iter().inspect(|buffer| self.context.count_spill(buffer)).map(Arc::new).collect()
+    }
+}

@@ -1,0 +1,258 @@
+//! Everything that folds rows with equal keys into one: merging duplicates, `DISTINCT`, and `GROUP BY`.
+//!
+//! A *partial* reduction runs before rows are shipped. When its table is full it passes the table on and
+//! starts again, so a key may come out more than once. A *complete* one runs where all rows of a key have
+//! met. When its table is full it writes the table to parts on disk, and later reduces each part alone.
+
+use std::ops::Range;
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use hexad_model::{Error, Id, Result};
+use hexad_plan::Var;
+use hexad_sparql::{Accumulator, AggregateKind};
+use serde::{Deserialize, Serialize};
+
+use super::formula::Values;
+use super::{Parts, Rows, read, truth};
+use crate::rows::{Batch, Notes, Table};
+use crate::worker::Context;
+
+/// Each level cuts the rows sixteenfold, so beyond this it is one key that does not fit.
+const SPLITS_MAX: u64 = 6;
+/// A partial table larger than the processor's caches costs more than the shipping that it saves.
+const PARTIAL_KEYS_MAX: usize = 256 << 10;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Reduce {
+    pub keys: Vec<Var>,
+    pub fold: Fold,
+    pub complete: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Fold {
+    Nothing,
+    Weights,
+    /// Keeps the least sort key, which is `DISTINCT` after `ORDER BY`.
+    LeastNote,
+    /// Takes rows, or partial results as notes. With no keys, a complete one always gives a row.
+    Aggregates(Vec<Function>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Function {
+    pub var: Var,
+    pub kind: AggregateKind,
+    pub argument: Option<Var>,
+    /// False where another branch of the query feeds this function.
+    pub fed: bool,
+}
+
+pub(super) fn reduce<'a>(
+    context: &'a Context,
+    spec: &'a Reduce,
+    mut input: Rows<'a>,
+    depth: u64,
+) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let (mut groups, mut grant, mut parts) = (Groups::new(spec), context.grant(), None);
+        if spec.complete && spec.keys.is_empty() && matches!(spec.fold, Fold::Aggregates(_)) {
+            groups.number(&Batch::blank(1));
+        }
+        while let Some(batch) = input.try_next().await? {
+            let is_full = !grant.would_like(groups.bytes_with(&batch))
+                || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
+            if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
+                let full = std::mem::replace(&mut groups, Groups::new(spec));
+                for range in full.ranges(context) {
+                    if spec.complete {
+                        parts.get_or_insert_with(|| Parts::new(context, &spec.keys, depth)).push(full.partial(range))?;
+                    } else {
+                        yield full.partial(range);
+                    }
+                }
+            }
+            if is_full {
+                grant.need(groups.bytes_with(&batch), "grouping")?;
+            }
+            context.pace(batch.len).await?;
+            groups.add(context, &batch).await?;
+        }
+        for range in groups.ranges(context) {
+            match &mut parts {
+                Some(parts) => parts.push(groups.partial(range))?,
+                None if spec.complete => yield groups.finished(context, range).await?,
+                None => yield groups.partial(range),
+            }
+        }
+        drop((groups, grant));
+        for part in parts.map(Parts::finish).into_iter().flatten().filter(|part| part.rows > 0) {
+            for await batch in reduce(context, spec, read(context, part), depth + 1) {
+                yield batch?;
+            }
+        }
+    })
+}
+
+struct Groups<'a> {
+    spec: &'a Reduce,
+    table: Table,
+    weights: Vec<u64>,
+    notes: Vec<Box<[u8]>>,
+    /// For each group, one for each function.
+    accumulators: Vec<Accumulator>,
+    /// What the notes and accumulators hold beyond their fixed size.
+    heap_bytes: usize,
+}
+
+impl<'a> Groups<'a> {
+    fn new(spec: &'a Reduce) -> Self {
+        let (weights, notes, accumulators) = Default::default();
+        Self { spec, table: Table::new(&spec.keys), weights, notes, accumulators, heap_bytes: 0 }
+    }
+
+    fn functions(&self) -> &'a [Function] {
+        if let Fold::Aggregates(functions) = &self.spec.fold { functions } else { &[] }
+    }
+
+    fn bytes_with(&self, batch: &Batch) -> usize {
+        let rows = if self.spec.keys.is_empty() { 1 } else { batch.len };
+        let group_bytes = 16 + 2 * self.functions().len() * size_of::<Accumulator>();
+        let note_bytes = batch.notes.as_ref().map_or(0, |notes| notes.bytes.len());
+        self.table.bytes_with(rows) + (self.table.len() + rows) * group_bytes + self.heap_bytes + note_bytes
+    }
+
+    fn ranges(&self, context: &Context) -> impl Iterator<Item = Range<usize>> + use<> {
+        let (len, step) = (self.table.len(), context.batch_rows(self.table.len()));
+        (0..len).step_by(step).map(move |start| start..len.min(start + step))
+    }
+
+    fn number(&mut self, batch: &Batch) -> Vec<u32> {
+        let before = self.table.len();
+        let numbers = self.table.insert(batch);
+        for _ in before..self.table.len() {
+            self.accumulators
+                .extend(self.functions().iter().map(|function| Accumulator::new(&function.kind)));
+        }
+        numbers
+    }
+
+    async fn add(&mut self, context: &Context, batch: &Batch) -> Result<()> {
+        let numbers = self.number(batch);
+        let rows = numbers.iter().map(|&number| number as usize).enumerate();
+        match &self.spec.fold {
+            Fold::Nothing => {}
+            Fold::Weights => {
+                self.weights.resize(self.table.len(), 0);
+                for (row, group) in rows {
+                    let sum = self.weights[group].checked_add(batch.weight(row));
+                    self.weights[group] =
+                        sum.ok_or_else(|| Error::OverBudget("more than 2^64 solutions".into()))?;
+                }
+            }
+            Fold::LeastNote => {
+                for (row, group) in rows {
+                    let note = batch.note(row);
+                    if group == self.notes.len() {
+                        self.notes.push(Box::default());
+                    } else if *self.notes[group] <= *note {
+                        continue;
+                    }
+                    self.heap_bytes = self.heap_bytes + note.len() - self.notes[group].len();
+                    self.notes[group] = note.into();
+                }
+            }
+            Fold::Aggregates(functions) if batch.notes.is_some() => {
+                for (row, group) in rows {
+                    let partials: Vec<Accumulator> =
+                        postcard::from_bytes(batch.note(row)).map_err(|error| {
+                            Error::Internal(format!("a partial aggregate does not decode: {error}"))
+                        })?;
+                    for (function, partial) in partials.into_iter().enumerate() {
+                        self.change(group * functions.len() + function, |accumulator| {
+                            accumulator.merge(partial)
+                        })?;
+                    }
+                }
+            }
+            Fold::Aggregates(functions) => {
+                for position in (0..functions.len()).filter(|&position| functions[position].fed) {
+                    self.feed(context, batch, &numbers, position).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn feed(
+        &mut self,
+        context: &Context,
+        batch: &Batch,
+        groups: &[u32],
+        position: usize,
+    ) -> Result<()> {
+        let (function, width) = (&self.functions()[position], self.functions().len());
+        let anything = truth(true);
+        let ids = function.argument.map(|var| batch.column(var));
+        let vars: Vec<Var> = function.argument.filter(|_| function.kind.needs_terms()).into_iter().collect();
+        let mut start = 0;
+        while start < batch.len {
+            let terms = context.terms(batch, &vars, start).await?;
+            for row in terms.rows.clone() {
+                let id: Id = ids.as_ref().map_or(anything, |ids| ids[row]);
+                let term = vars.first().and_then(|&var| terms.get(var, row));
+                let slot = groups[row] as usize * width + position;
+                self.change(slot, |accumulator| accumulator.add(id, term, batch.weight(row)))?;
+            }
+            start = terms.rows.end;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn change(&mut self, slot: usize, change: impl FnOnce(&mut Accumulator) -> Result<()>) -> Result<()> {
+        let accumulator = &mut self.accumulators[slot];
+        let before = accumulator.size_bytes();
+        change(accumulator)?;
+        self.heap_bytes = (self.heap_bytes + accumulator.size_bytes()).saturating_sub(before);
+        Ok(())
+    }
+
+    /// Groups as rows that another reduction can take in.
+    fn partial(&self, groups: Range<usize>) -> Batch {
+        let (mut batch, mut notes) = (self.table.keys(groups.clone()), Notes::default());
+        match &self.spec.fold {
+            Fold::Nothing => return batch,
+            Fold::Weights => {
+                let weights = &self.weights[groups];
+                batch.weights = weights.iter().any(|weight| *weight != 1).then(|| weights.to_vec());
+                return batch;
+            }
+            Fold::LeastNote => self.notes[groups].iter().for_each(|note| notes.push(note)),
+            Fold::Aggregates(functions) => {
+                for group in groups {
+                    let accumulators = &self.accumulators[group * functions.len()..][..functions.len()];
+                    postcard::to_io(accumulators, &mut notes.bytes).expect("an accumulator can be encoded");
+                    notes.end_note();
+                }
+            }
+        }
+        Batch { notes: Some(notes), ..batch }
+    }
+
+    async fn finished(&self, context: &Context, groups: Range<usize>) -> Result<Batch> {
+        let Fold::Aggregates(functions) = &self.spec.fold else { return Ok(self.partial(groups)) };
+        let mut batch = self.table.keys(groups.clone());
+        for (position, function) in functions.iter().enumerate() {
+            let mut values = Values::default();
+            for group in groups.clone() {
+                if values.push(self.accumulators[group * functions.len() + position].finish()) {
+                    values.number(context).await?;
+                }
+            }
+            batch.columns.push((function.var, values.finish(context).await?));
+        }
+        Ok(batch)
+    }
+}

@@ -1,0 +1,125 @@
+//! The small operators, which pick rows or columns without looking at any term.
+
+use async_stream::try_stream;
+use futures::{StreamExt, TryStreamExt};
+use hexad_model::{Id, TermKind};
+use hexad_plan::Var;
+
+use super::{Operand, Rows};
+use crate::protocol::RelationId;
+use crate::rows::{Batch, Table};
+use crate::worker::Context;
+
+fn values(batch: &Batch, operand: Operand) -> Vec<Id> {
+    match operand {
+        Operand::Var(var) => batch.column(var).into_owned(),
+        Operand::Const(id) => vec![id; batch.len],
+    }
+}
+
+pub(super) fn assign(batch: Batch, var: Var, value: Operand) -> Batch {
+    let ids = values(&batch, value);
+    batch.bind([(var, ids)])
+}
+
+pub(super) fn keep_if(batch: Batch, var: Var, bound: bool) -> Batch {
+    let ids = values(&batch, Operand::Var(var));
+    let mut batch = batch.filter(|row| ids[row].is_bound() == bound);
+    if !bound {
+        batch.remove(var);
+    }
+    batch
+}
+
+pub(super) fn project(mut batch: Batch, vars: &[Var], counted: bool) -> Batch {
+    batch.columns.retain(|(var, _)| vars.contains(var));
+    Batch { weights: batch.weights.take().filter(|_| counted), ..batch }
+}
+
+/// `OFFSET` and `LIMIT`. The order is settled by now, so the sort keys go.
+pub(super) fn slice(mut offset: u64, limit: Option<u64>, mut input: Rows<'_>) -> Rows<'_> {
+    Box::pin(try_stream! {
+        let mut left = limit.unwrap_or(u64::MAX);
+        while left > 0 {
+            let Some(batch) = input.try_next().await? else { break };
+            let mut batch = Batch { notes: None, ..batch };
+            if offset == 0 && batch.weights.is_none() && batch.len as u64 <= left {
+                left -= batch.len as u64;
+                yield batch;
+                continue;
+            }
+            let mut weights: Vec<u64> = (0..batch.len).map(|row| batch.weight(row)).collect();
+            for weight in &mut weights {
+                let skipped = offset.min(*weight);
+                *weight = left.min(*weight - skipped);
+                (offset, left) = (offset - skipped, left - *weight);
+            }
+            batch.weights = weights.iter().any(|weight| *weight > 1).then(|| weights.clone());
+            yield batch.filter(|row| weights[row] > 0);
+        }
+    })
+}
+
+pub(super) fn truncate<'a>(context: &'a Context, rows_max: u64, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let mut rows = 0;
+        while let Some(batch) = input.try_next().await? {
+            if rows + batch.len as u64 > rows_max {
+                context.usage.lock().truncated = true;
+                yield batch.slice(0..(rows_max - rows) as usize);
+                break;
+            }
+            rows += batch.len as u64;
+            yield batch;
+        }
+    })
+}
+
+pub(super) fn unseen<'a>(
+    context: &'a Context,
+    set: RelationId,
+    vars: &'a [Var],
+    input: Rows<'a>,
+) -> Rows<'a> {
+    // The set exists from now on, even if no row comes.
+    context
+        .state
+        .seen
+        .lock()
+        .entry((set, context.shard))
+        .or_insert_with(|| (Table::new(vars), context.grant()));
+    let keep_new = move |batch: Batch| {
+        let mut seen = context.state.seen.lock();
+        let (table, grant) =
+            seen.get_mut(&(set, context.shard)).expect("it is removed only after the search");
+        grant.need(table.bytes_with(batch.len), "remembering where a path has been")?;
+        let before = table.len();
+        table.insert(&batch);
+        Ok(table.keys(before..table.len()))
+    };
+    input.map(move |batch| batch.and_then(keep_new)).boxed()
+}
+
+/// [Leaves out](https://www.w3.org/TR/sparql11-query/#construct) what is unbound or is no RDF triple.
+pub(super) fn instantiate<'a>(
+    triples: &'a [[Operand; 3]],
+    output: [Var; 3],
+    mut input: Rows<'a>,
+) -> Rows<'a> {
+    Box::pin(try_stream! {
+        while let Some(batch) = input.try_next().await? {
+            for triple in triples {
+                let [subject, predicate, object] = triple.map(|operand| values(&batch, operand));
+                let is_valid: Vec<bool> = (0..batch.len)
+                    .map(|row| {
+                        matches!(subject[row].kind(), Some(TermKind::Iri | TermKind::Blank))
+                            && predicate[row].kind() == Some(TermKind::Iri)
+                            && object[row].is_bound()
+                    })
+                    .collect();
+                let filled = Batch::blank(batch.len).bind(output.into_iter().zip([subject, predicate, object]));
+                yield filled.filter(|row| is_valid[row]);
+            }
+        }
+    })
+}

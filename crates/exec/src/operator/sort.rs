@@ -1,0 +1,213 @@
+//! `ORDER BY`. Each row gets its key as bytes, on the shard where it is; from then on sorting is `memcmp`.
+//!
+//! With a small `LIMIT`, keys are built one expression at a time, and rows that are already out of the race
+//! are dropped between them. "The newest 100, ties by name" thus reads names only for the newest year.
+
+use std::sync::Arc;
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use hexad_model::{Id, Inline, Result};
+use hexad_plan::Var;
+use hexad_sparql::{Computed, Evaluator, Expr, sort_key};
+
+use super::formula::{Row, evaluator};
+use super::{Rows, SPILL_PARTS};
+use crate::budget::Grant;
+use crate::rows::{Batch, Buffer, Notes};
+use crate::worker::Context;
+
+/// Keys can be long, so they are built for few rows at a time.
+const KEYED_ROWS_MAX: usize = 4_096;
+/// Sorted runs are merged [`SPILL_PARTS`] at a time, with one piece of each in memory.
+const RUN_PIECE_BYTES: usize = 32 << 10;
+
+struct Key {
+    evaluator: Evaluator,
+    /// A key that is a variable gives back an id of the row, whose text is then needed too.
+    vars: Vec<Var>,
+    descending: bool,
+}
+
+pub(super) fn with_keys<'a>(
+    context: &'a Context,
+    keys: &'a [(Expr, bool)],
+    top: Option<usize>,
+    mut input: Rows<'a>,
+) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let prepare = |(expr, descending): &(Expr, bool)| {
+            Ok(Key { evaluator: evaluator(context, expr)?, vars: expr.columns(), descending: *descending })
+        };
+        let mut keys: Vec<Key> = keys.iter().map(prepare).collect::<Result<_>>()?;
+        let (mut best, mut grant) = (Batch::default(), context.grant());
+        while let Some(batch) = input.try_next().await? {
+            for mut rows in batch.chunks(KEYED_ROWS_MAX) {
+                for key in &mut keys {
+                    context.pace(4 * rows.len).await?;
+                    rows.notes = Some(key.append(context, &rows, &mut grant, best.size_bytes()).await?);
+                    if let Some(top) = top {
+                        rows = contenders(rows, &best, top);
+                    }
+                }
+                let Some(top) = top else {
+                    yield rows;
+                    continue;
+                };
+                if !rows.is_empty() {
+                    best.append(rows);
+                    let order = by_note(&best);
+                    best = best.take(&order[..top.min(order.len())]);
+                }
+            }
+        }
+        yield best;
+    })
+}
+
+impl Key {
+    /// The rows' notes, each lengthened by this key.
+    async fn append(
+        &mut self,
+        context: &Context,
+        rows: &Batch,
+        grant: &mut Grant,
+        held_bytes: usize,
+    ) -> Result<Notes> {
+        let mut notes = Notes::default();
+        while notes.ends.len() < rows.len {
+            let terms = context.terms(rows, &self.vars, notes.ends.len()).await?;
+            for row in terms.rows.clone() {
+                notes.bytes.extend_from_slice(rows.note(row));
+                let start = notes.bytes.len();
+                match self.evaluator.value(&Row { batch: rows, terms: &terms, row })? {
+                    None => sort_key(Id::UNBOUND, None, &mut notes.bytes),
+                    Some(Computed::Id(id)) => {
+                        let source =
+                            self.vars.iter().find(|&&var| rows.get(var).is_some_and(|ids| ids[row] == id));
+                        sort_key(id, source.and_then(|&var| terms.get(var, row)), &mut notes.bytes);
+                    }
+                    Some(Computed::Term(term)) => {
+                        let term = term.as_ref();
+                        let id = Inline::id_of(term).unwrap_or(Id::temporary(term.kind(), 0, 0));
+                        sort_key(id, Some(term), &mut notes.bytes);
+                    }
+                }
+                if self.descending {
+                    notes.bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
+                }
+                notes.end_note();
+                if notes.bytes.len() - start > RUN_PIECE_BYTES {
+                    grant.need(2 * (held_bytes + notes.bytes.len()), "sorting")?;
+                }
+            }
+            grant.need(2 * (held_bytes + notes.bytes.len()), "sorting")?;
+        }
+        Ok(notes)
+    }
+}
+
+/// The rows that may still be among the `top` least, judging by the start of their keys.
+fn contenders(mut rows: Batch, best: &Batch, top: usize) -> Batch {
+    if best.len >= top && top > 0 {
+        let worst = best.note(top - 1);
+        let in_race: Vec<bool> = (0..rows.len).map(|row| rows.note(row) <= worst).collect();
+        rows = rows.filter(|row| in_race[row]);
+    }
+    if rows.len <= top {
+        return rows;
+    }
+    let mut notes: Vec<&[u8]> = (0..rows.len).map(|row| rows.note(row)).collect();
+    let bar = *notes.select_nth_unstable(top.saturating_sub(1)).1;
+    let kept: Vec<u32> = (0..rows.len as u32).filter(|&row| rows.note(row as usize) <= bar).collect();
+    rows.take(&kept)
+}
+
+fn by_note(rows: &Batch) -> Vec<u32> {
+    let mut order: Vec<(&[u8], u32)> = (0..rows.len).map(|row| (rows.note(row), row as u32)).collect();
+    order.sort_by_key(|(note, _)| *note);
+    order.into_iter().map(|(_, row)| row).collect()
+}
+
+pub(super) fn sort<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let (mut held, mut grant, mut runs) = (Batch::default(), context.grant(), Runs { context, levels: Vec::new() });
+        while let Some(batch) = input.try_next().await? {
+            // A vector may be twice its length, and sorting takes 32 bytes a row.
+            let bytes = 2 * (held.size_bytes() + batch.size_bytes()) + 32 * (held.len + batch.len);
+            held.append(batch);
+            if !grant.would_like(bytes) {
+                runs.add(in_order(context, std::mem::take(&mut held))).await?;
+                grant.release();
+            }
+        }
+        let mut sorted = in_order(context, held);
+        if !runs.levels.is_empty() {
+            runs.add(sorted).await?;
+            grant.release();
+            sorted = merge(context, runs.levels.concat());
+        }
+        for await batch in sorted {
+            yield batch?;
+        }
+    })
+}
+
+fn in_order(context: &Context, rows: Batch) -> Rows<'_> {
+    Box::pin(try_stream! {
+        for piece in by_note(&rows).chunks(context.batch_rows(rows.len)) {
+            context.pace(8 * piece.len()).await?;
+            yield rows.take(piece);
+        }
+    })
+}
+
+/// Sorted runs on disk. Whenever a level has [`SPILL_PARTS`] of them, they become one run of the next.
+struct Runs<'a> {
+    context: &'a Context,
+    levels: Vec<Vec<Arc<Buffer>>>,
+}
+
+impl<'a> Runs<'a> {
+    async fn add(&mut self, mut sorted: Rows<'a>) -> Result<()> {
+        for level in 0.. {
+            let mut run = self.context.buffer();
+            while let Some(batch) = sorted.try_next().await? {
+                let rows = (batch.len * RUN_PIECE_BYTES / batch.size_bytes()).max(1);
+                batch.chunks(rows).try_for_each(|piece| run.push_to_disk(&piece))?;
+            }
+            self.context.count_spill(&run);
+            self.levels.resize(self.levels.len().max(level + 1), Vec::new());
+            self.levels[level].push(Arc::new(run));
+            if self.levels[level].len() < SPILL_PARTS {
+                break;
+            }
+            sorted = merge(self.context, std::mem::take(&mut self.levels[level]));
+        }
+        Ok(())
+    }
+}
+
+/// No run can later give a key below the least of the last keys in hand, so all rows up to it are final.
+fn merge(context: &Context, runs: Vec<Arc<Buffer>>) -> Rows<'_> {
+    Box::pin(try_stream! {
+        let mut grant = context.grant();
+        grant.need(2 * runs.len() * RUN_PIECE_BYTES, "merging sorted rows")?;
+        let mut heads: Vec<_> = runs.into_iter().map(|run| (run.read(), Batch::default(), 0)).collect();
+        loop {
+            for (run, piece, done) in heads.iter_mut().filter(|(_, piece, done)| *done == piece.len) {
+                (*piece, *done) = (run.next().transpose()?.unwrap_or_default(), 0);
+            }
+            heads.retain(|(_, piece, _)| !piece.is_empty());
+            let Some(bar) = heads.iter().map(|(_, piece, _)| piece.note(piece.len - 1)).min().map(Vec::from) else { break };
+            let mut ready = Batch::default();
+            for (_, piece, done) in &mut heads {
+                let end = (*done..piece.len).find(|&row| *piece.note(row) > *bar).unwrap_or(piece.len);
+                ready.append(piece.slice(std::mem::replace(done, end)..end));
+            }
+            for await batch in in_order(context, ready) {
+                yield batch?;
+            }
+        }
+    })
+}

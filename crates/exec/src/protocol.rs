@@ -1,0 +1,250 @@
+//! The messages of a query.
+//!
+//! Every message names its attempt, and nothing is shared between attempts, so a late batch of an abandoned
+//! one cannot reach its successor. Within an attempt a batch is named by its task and sequence number, and a
+//! task starts only when it holds exactly the batches that were reported as sent to it.
+
+use std::sync::Arc;
+
+use hexad_model::{Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
+use hexad_plan::Var;
+use hexad_runtime::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::operator::Op;
+use crate::rows::Batch;
+
+/// A position in [`Header::routes`], or [`ENTRY`].
+pub(crate) type ShardIndex = u16;
+/// Stands for the node that took the request.
+pub(crate) const ENTRY: ShardIndex = ShardIndex::MAX;
+/// Names a set of rows that is spread over the shards.
+pub(crate) type RelationId = u32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct AttemptId {
+    pub entry: NodeId,
+    pub nonce: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub id: AttemptId,
+    pub commit: Commit,
+    pub layout_version: Commit,
+    /// Every shard, with the replica that this attempt uses.
+    pub routes: Vec<(ShardId, NodeId)>,
+    /// How long a peer may stay silent before the attempt gives up on it.
+    pub patience_ms: u32,
+    pub context: hexad_sparql::Context,
+    /// Whether to measure every message, for `explain=analyze`.
+    pub analyze: bool,
+}
+
+impl Header {
+    pub fn node(&self, shard: ShardIndex) -> NodeId {
+        self.routes.get(usize::from(shard)).map_or(self.id.entry, |(_, node)| *node)
+    }
+}
+
+/// One shard's part of a stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RunTask {
+    pub header: Arc<Header>,
+    pub shard: ShardIndex,
+    /// Unique within the attempt.
+    pub task: u32,
+    /// Earlier operations of the same update.
+    pub overlay: Option<Arc<ShardChanges>>,
+    pub source: Source,
+    /// Every relation that the source or an operator reads.
+    pub inputs: Vec<Input>,
+    pub pipeline: Arc<Pipeline>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Pipeline {
+    pub ops: Vec<Op>,
+    /// The most columns that a row has on its way.
+    pub width: usize,
+    pub route: Route,
+    pub output: RelationId,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Source {
+    Rows(Batch),
+    Relation(RelationId),
+    /// What [`Op::Unseen`] has let through.
+    Seen(RelationId),
+    /// The shard's named graphs.
+    Graphs(Var),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Input {
+    pub relation: RelationId,
+    pub due: Vec<Due>,
+    pub last_use: bool,
+}
+
+/// Batches `0..batches` of one task.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Due {
+    pub task: u32,
+    pub from: ShardIndex,
+    pub batches: u32,
+}
+
+/// Where a task's rows go.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Route {
+    Stay,
+    /// To the shard that owns the variable's value.
+    Home {
+        var: Var,
+        count_hubs: bool,
+    },
+    /// To wherever the value's incoming edges are: its home or, for a hub, every shard.
+    Object(Var),
+    /// To one of a few shards, each of which then serves its own share of the homes.
+    Relay {
+        var: Var,
+        window: Window,
+    },
+    Hash {
+        vars: Vec<Var>,
+        window: Window,
+    },
+    /// A copy to each.
+    To(Vec<ShardIndex>),
+}
+
+/// `width` neighbouring shards, wrapping around.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub first: ShardIndex,
+    pub width: u16,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub sent: Vec<Sent>,
+    /// The last rows for [`ENTRY`] ride with the report.
+    pub returned: Option<Batch>,
+    pub rows: u64,
+    pub hub_rows: u64,
+    pub usage: Usage,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Sent {
+    pub to: ShardIndex,
+    pub batches: u32,
+}
+
+/// What a task did besides producing rows.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    /// Whether [`Op::Truncate`] cut anything off.
+    pub truncated: bool,
+    /// The nodes whose state for this attempt it relied on. A node that loses that state, and so its
+    /// temporary terms, starts a new epoch.
+    pub epochs: Vec<(NodeId, u64)>,
+    pub rows_shipped: u64,
+    pub spilled_bytes: u64,
+    /// Only when the query is being analysed.
+    pub traffic: Vec<Transfer>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    pub to: NodeId,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Push {
+    pub attempt: AttemptId,
+    pub relation: RelationId,
+    pub to: ShardIndex,
+    pub task: u32,
+    pub sequence: u32,
+    pub batch: Batch,
+}
+
+/// One shard, at one attempt's snapshot.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub attempt: AttemptId,
+    pub shard: ShardId,
+    pub commit: Commit,
+}
+
+/// Answered with `None` if the terms take more than `max_bytes`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TermsOf {
+    pub target: Target,
+    /// One column.
+    pub ids: Batch,
+    pub max_bytes: usize,
+}
+
+/// Finds ids for terms, and makes up temporary ones for those that the dictionary lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Intern {
+    pub target: Target,
+    pub terms: TermList,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Interned {
+    pub ids: Vec<Id>,
+    /// Every replica that has applied this commit knows the stored ones.
+    pub known_by: Commit,
+}
+
+/// Asks for the entries under each prefix, and the distinct values of the next column.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Estimate {
+    pub target: Target,
+    pub prefixes: Vec<(Order, Vec<Id>)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Finish {
+    pub attempts: Vec<AttemptId>,
+    pub abandoned: bool,
+}
+
+/// Asks the entry node whether an attempt is still running.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct IsRunning(pub AttemptId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ping;
+
+/// A reply, with the epoch of the attempt's state if it was used.
+pub(crate) type WithEpoch<T> = (T, Option<u64>);
+
+macro_rules! messages {
+    ($($message:ident on $lane:ident -> $reply:ty, cancellable: $cancellable:literal;)*) => {$(
+        impl Message for $message {
+            const NAME: &'static str = concat!("query.", stringify!($message));
+            const LANE: Lane = Lane::$lane;
+            const CANCELLABLE: bool = $cancellable;
+            type Reply = $reply;
+        }
+    )*};
+}
+
+messages! {
+    RunTask on Query -> Report, cancellable: true;
+    Push on Query -> (), cancellable: false;
+    TermsOf on Query -> WithEpoch<Option<TermList>>, cancellable: true;
+    Intern on Query -> WithEpoch<Interned>, cancellable: true;
+    Estimate on Query -> Vec<(u64, u64)>, cancellable: true;
+    Finish on Query -> (), cancellable: false;
+    IsRunning on Control -> bool, cancellable: false;
+    Ping on Control -> (), cancellable: false;
+}

@@ -1,0 +1,138 @@
+//! Batches that wait for their turn: in memory while there is room, and in a file from then on.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hexad_model::{Error, Result};
+use hexad_runtime::File;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Batch;
+use crate::budget::{Budget, Grant, SPILL_DIR};
+
+/// A spilled batch's length and checksum.
+const HEADER_BYTES: usize = 16;
+
+/// Gives its batches back in the order in which they came.
+pub(crate) struct Buffer {
+    budget: Arc<Budget>,
+    held: VecDeque<Batch>,
+    held_bytes: usize,
+    grant: Grant,
+    spill: Option<SpillFile>,
+    pub rows: usize,
+    /// The size that all its batches would have in memory.
+    pub bytes: usize,
+}
+
+impl Buffer {
+    pub fn new(budget: &Arc<Budget>) -> Self {
+        let (budget, grant) = (budget.clone(), budget.grant());
+        Self { budget, held: VecDeque::new(), held_bytes: 0, grant, spill: None, rows: 0, bytes: 0 }
+    }
+
+    pub fn push(&mut self, batch: Batch) -> Result<()> {
+        let size = batch.size_bytes();
+        if self.spill.is_some() || !self.grant.would_like(self.held_bytes + size) {
+            return self.push_to_disk(&batch);
+        }
+        (self.rows, self.bytes, self.held_bytes) =
+            (self.rows + batch.len, self.bytes + size, self.held_bytes + size);
+        self.held.push_back(batch);
+        Ok(())
+    }
+
+    /// For an operator that is spilling in order to free memory.
+    pub fn push_to_disk(&mut self, batch: &Batch) -> Result<()> {
+        let spill = match &mut self.spill {
+            Some(spill) => spill,
+            None => self.spill.insert(SpillFile::create(&self.budget)?),
+        };
+        spill.write(batch)?;
+        (self.rows, self.bytes) = (self.rows + batch.len, self.bytes + batch.size_bytes());
+        Ok(())
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.spill.as_ref().map_or(0, |spill| spill.len)
+    }
+
+    /// Reads it once through. The only holder of a buffer takes its batches; any other copies them.
+    pub fn read(mut self: Arc<Self>) -> impl Iterator<Item = Result<Batch>> + Send {
+        let (mut next, mut offset) = (0, 0);
+        std::iter::from_fn(move || {
+            let held = match Arc::get_mut(&mut self) {
+                Some(own) if next == 0 => own.take_held(),
+                _ => self.held.get(next).cloned().inspect(|_| next += 1),
+            };
+            held.map(Ok).or_else(|| self.spill.as_ref()?.read(&mut offset).transpose())
+        })
+    }
+
+    fn take_held(&mut self) -> Option<Batch> {
+        let batch = self.held.pop_front()?;
+        self.held_bytes -= batch.size_bytes();
+        self.grant.would_like(self.held_bytes);
+        Some(batch)
+    }
+}
+
+struct SpillFile {
+    budget: Arc<Budget>,
+    path: String,
+    file: File,
+    len: u64,
+}
+
+impl SpillFile {
+    fn create(budget: &Arc<Budget>) -> Result<Self> {
+        let path = budget.next_spill_path();
+        budget.disk().create_dir(SPILL_DIR).map_err(cannot_spill)?;
+        let file = budget.disk().create(&path).map_err(cannot_spill)?;
+        Ok(Self { budget: budget.clone(), path, file, len: 0 })
+    }
+
+    fn write(&mut self, batch: &Batch) -> Result<()> {
+        let mut record = postcard::to_extend(batch, vec![0; HEADER_BYTES]).expect("a batch can be encoded");
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
+        header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
+        self.budget.take_spill(record.len() as u64)?;
+        self.len += record.len() as u64;
+        self.file.append(&record).map_err(cannot_spill)
+    }
+
+    fn read(&self, offset: &mut u64) -> Result<Option<Batch>> {
+        if *offset == self.len {
+            return Ok(None);
+        }
+        let damaged = || Error::Disk(format!("{} is damaged", self.path));
+        let mut header = [[0; 8]; 2];
+        self.file.read_at(*offset, header.as_flattened_mut())?;
+        let [size, checksum] = header.map(u64::from_le_bytes);
+        *offset += HEADER_BYTES as u64;
+        if size > self.len - *offset {
+            return Err(damaged());
+        }
+        let mut body = vec![0; size as usize];
+        self.file.read_at(*offset, &mut body)?;
+        *offset += size;
+        if xxh3_64(&body) != checksum {
+            return Err(damaged());
+        }
+        postcard::from_bytes(&body).map(Some).map_err(|_| damaged())
+    }
+}
+
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        self.budget.return_spill(self.len);
+        if let Err(error) = self.budget.disk().remove(&self.path) {
+            tracing::warn!(path = self.path, %error, "a spill file stays until the next start");
+        }
+    }
+}
+
+fn cannot_spill(error: Error) -> Error {
+    Error::OverBudget(format!("the query does not fit in memory, and cannot spill: {error}"))
+}

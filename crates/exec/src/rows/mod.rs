@@ -1,0 +1,12 @@
+//! Rows of ids, and the structures that hold many of them.
+
+mod batch;
+mod buffer;
+mod codec;
+mod order;
+mod table;
+
+pub(crate) use batch::{Batch, Notes, multiply};
+pub(crate) use buffer::Buffer;
+pub(crate) use order::sorted_rows;
+pub(crate) use table::{Table, hash_rows};

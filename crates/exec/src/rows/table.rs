@@ -1,0 +1,125 @@
+//! Numbers the distinct combinations of some columns, a batch at a time.
+//!
+//! A general hash map would need an allocation for each key, because the number of columns is known only at
+//! run time. Here the keys lie side by side in one vector, and the slots hold their numbers.
+
+use std::borrow::Cow;
+
+use hexad_model::Id;
+use hexad_plan::Var;
+
+use super::Batch;
+
+const EMPTY: u32 = u32::MAX;
+const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
+/// Small tables are kept very sparse: they are mostly filters, and a miss on an empty slot is cheapest.
+const SPARSE_KEYS_MAX: usize = 16 << 10;
+
+#[inline]
+fn mix(hash: u64, id: Id) -> u64 {
+    let product = u128::from(hash ^ id.0) * u128::from(MULTIPLIER);
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// A hash of each row. Different seeds cut the same rows in unrelated ways.
+pub(crate) fn hash_rows(batch: &Batch, vars: &[Var], seed: u64) -> Vec<u64> {
+    let mut hashes = vec![mix(MULTIPLIER, Id(seed)); batch.len];
+    for column in batch.columns_of(vars) {
+        hashes.iter_mut().zip(column.iter()).for_each(|(hash, &id)| *hash = mix(mix(*hash, id), Id(seed)));
+    }
+    hashes
+}
+
+pub(crate) struct Table {
+    vars: Vec<Var>,
+    keys: Vec<Id>,
+    len: usize,
+    slots: Vec<u32>,
+}
+
+impl Table {
+    pub fn new(vars: &[Var]) -> Self {
+        Self { vars: vars.to_vec(), keys: Vec::new(), len: 0, slots: vec![EMPTY; 2] }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// An upper bound on its size once it has taken `rows` more rows.
+    pub fn bytes_with(&self, rows: usize) -> usize {
+        let len = self.len + rows;
+        4 * slots_for(len) + 2 * 8 * len * self.vars.len()
+    }
+
+    /// The number of each row's key. New keys get the next numbers.
+    pub fn insert(&mut self, batch: &Batch) -> Vec<u32> {
+        self.make_room(batch.len);
+        let columns = batch.columns_of(&self.vars);
+        let mut numbers = Vec::with_capacity(batch.len);
+        for row in 0..batch.len {
+            let slot = self.slot(&columns, row);
+            if self.slots[slot] == EMPTY {
+                self.slots[slot] = self.len as u32;
+                self.keys.extend(columns.iter().map(|column| column[row]));
+                self.len += 1;
+            }
+            numbers.push(self.slots[slot]);
+        }
+        numbers
+    }
+
+    /// The rows whose key it has, each with the key's number.
+    pub fn find(&self, batch: &Batch) -> Vec<(u32, u32)> {
+        let columns = batch.columns_of(&self.vars);
+        let numbers = (0..batch.len).map(|row| (row as u32, self.slots[self.slot(&columns, row)]));
+        numbers.filter(|(_, number)| *number != EMPTY).collect()
+    }
+
+    pub fn keys(&self, numbers: std::ops::Range<usize>) -> Batch {
+        let width = self.vars.len();
+        let column = |position| numbers.clone().map(|number| self.keys[number * width + position]).collect();
+        let columns = self.vars.iter().enumerate().map(|(position, &var)| (var, column(position))).collect();
+        Batch { columns, ..Batch::blank(numbers.len()) }
+    }
+
+    /// The slot that holds the row's key, or the empty one where it belongs.
+    #[inline(always)]
+    fn slot(&self, columns: &[Cow<'_, [Id]>], row: usize) -> usize {
+        if let [column] = columns {
+            let id = column[row];
+            return self.probe(mix(0, id), |number| self.keys[number] == id);
+        }
+        let hash = columns.iter().fold(0, |hash, column| mix(hash, column[row]));
+        self.probe(hash, |number| {
+            columns.iter().zip(&self.keys[number * columns.len()..]).all(|(column, key)| column[row] == *key)
+        })
+    }
+
+    #[inline(always)]
+    fn probe(&self, hash: u64, is_match: impl Fn(usize) -> bool) -> usize {
+        let mask = self.slots.len() - 1;
+        let mut slot = hash as usize & mask;
+        while self.slots[slot] != EMPTY && !is_match(self.slots[slot] as usize) {
+            slot = (slot + 1) & mask;
+        }
+        slot
+    }
+
+    fn make_room(&mut self, rows: usize) {
+        let (width, slots) = (self.vars.len(), slots_for(self.len + rows));
+        if slots <= self.slots.len() {
+            return;
+        }
+        self.slots = vec![EMPTY; slots];
+        for number in 0..self.len {
+            let hash = self.keys[number * width..][..width].iter().fold(0, |hash, &id| mix(hash, id));
+            let slot = self.probe(hash, |_| false);
+            self.slots[slot] = number as u32;
+        }
+    }
+}
+
+fn slots_for(keys: usize) -> usize {
+    (8 * keys.min(SPARSE_KEYS_MAX)).max(2 * keys + 1).next_power_of_two()
+}

@@ -1,0 +1,220 @@
+//! What every operator of one task shares: the snapshot, the way to other shards, and its working memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{BUCKETS, Bucket, Error, Id, NodeId, Result, ShardId};
+use hexad_runtime::Message;
+use hexad_store::Snapshot;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use super::{AttemptState, Engine};
+use crate::budget::Grant;
+use crate::protocol::{Header, Input, RelationId, ShardIndex, Target, Transfer, Usage};
+use crate::rows::Buffer;
+
+/// Every task is sure of batches this large. Larger ones are faster, and are granted if there is room.
+const BATCH_ROWS_MIN: usize = 512;
+/// A task lets others run after about this many rows.
+const TURN_ROWS: usize = 32 << 10;
+/// A task that has handled this many rows is long, and queues for its turns.
+const LONG_TASK_ROWS: usize = 2 << 20;
+
+/// Finds the shard of an id without a search.
+pub(crate) struct Router(Vec<ShardIndex>);
+
+impl Router {
+    fn new(routes: &[(ShardId, NodeId)]) -> Self {
+        let mut shards = Vec::with_capacity(BUCKETS);
+        for (index, (shard, _)) in routes.iter().enumerate() {
+            shards.resize(usize::from(shard.end), index as ShardIndex);
+        }
+        Self(shards)
+    }
+
+    #[inline]
+    pub fn home(&self, id: Id) -> ShardIndex {
+        self.owner(id.bucket())
+    }
+
+    #[inline]
+    pub fn owner(&self, bucket: Bucket) -> ShardIndex {
+        self.0[usize::from(bucket)]
+    }
+}
+
+pub(crate) struct Context {
+    pub engine: Arc<Engine>,
+    pub header: Arc<Header>,
+    pub state: Arc<AttemptState>,
+    pub shard: ShardIndex,
+    pub task: u32,
+    pub router: Router,
+    /// `None` on the entry node.
+    pub snapshot: Option<Snapshot>,
+    pub usage: Mutex<Usage>,
+    inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
+    working: Mutex<Working>,
+}
+
+struct Working {
+    grant: Grant,
+    /// What one more row in each batch of the pipeline costs.
+    row_bytes: usize,
+    batch_rows: usize,
+    handled_rows: usize,
+    /// Whether it holds one of the turns for long tasks.
+    has_turn: bool,
+}
+
+impl Context {
+    /// `cells` is how many ids the pipeline holds at once for each row of its batch size.
+    pub fn new(
+        engine: Arc<Engine>,
+        header: Arc<Header>,
+        shard: ShardIndex,
+        task: u32,
+        cells: usize,
+    ) -> Result<Self> {
+        let row_bytes = 8 * cells;
+        let batch_rows = BATCH_ROWS_MIN.min(engine.budget.limits.batch_rows).min((1 << 20) / row_bytes + 1);
+        let mut grant = engine.budget.grant();
+        grant.need(row_bytes * batch_rows, "a task")?;
+        let state = engine.state(header.id)?;
+        Ok(Self {
+            usage: Mutex::new(Usage { epochs: vec![(engine.env.node, state.epoch)], ..Usage::default() }),
+            router: Router::new(&header.routes),
+            snapshot: None,
+            inputs: Mutex::default(),
+            working: Mutex::new(Working { grant, row_bytes, batch_rows, handled_rows: 0, has_turn: false }),
+            engine,
+            header,
+            state,
+            shard,
+            task,
+        })
+    }
+
+    pub fn shards(&self) -> usize {
+        self.header.routes.len()
+    }
+
+    pub fn snapshot(&self) -> &Snapshot {
+        self.snapshot.as_ref().expect("only shards read indexes")
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.engine.budget.grant()
+    }
+
+    pub fn buffer(&self) -> Buffer {
+        Buffer::new(&self.engine.budget)
+    }
+
+    /// How many rows a batch may have. It grows towards `wanted` if there is memory to spare.
+    pub fn batch_rows(&self, wanted: usize) -> usize {
+        let working = &mut *self.working.lock();
+        let mut rows = wanted.min(self.engine.budget.limits.batch_rows);
+        while rows > working.batch_rows && !working.grant.would_like(rows * working.row_bytes) {
+            rows /= 2;
+        }
+        working.batch_rows = working.batch_rows.max(rows);
+        working.batch_rows
+    }
+
+    /// To be called as work gets done. Long tasks take turns on fewer threads than there are, so that short
+    /// ones always find a free thread.
+    pub async fn pace(&self, rows: usize) -> Result<()> {
+        let turns = &self.engine.budget.long_task_turns;
+        let is_long = {
+            let mut working = self.working.lock();
+            let before = working.handled_rows;
+            working.handled_rows += rows + 1;
+            if before / TURN_ROWS == working.handled_rows / TURN_ROWS {
+                return Ok(());
+            }
+            turns.add_permits(std::mem::take(&mut working.has_turn).into());
+            working.handled_rows > LONG_TASK_ROWS
+        };
+        if self.state.is_closed() {
+            return Err(self.engine.cannot("the attempt was abandoned"));
+        }
+        tokio::task::yield_now().await;
+        if is_long {
+            turns.acquire().await.expect("the semaphore is never closed").forget();
+            turns.add_permits(std::mem::replace(&mut self.working.lock().has_turn, true).into());
+        }
+        Ok(())
+    }
+
+    fn end_turn(&self) {
+        if std::mem::take(&mut self.working.lock().has_turn) {
+            self.engine.budget.long_task_turns.add_permits(1);
+        }
+    }
+
+    pub async fn await_input(&self, input: &Input) -> Result<()> {
+        let buffer = self.state.collect(&self.engine.budget, &self.header, self.shard, input).await?;
+        self.count_spill(&buffer);
+        self.inputs.lock().insert(input.relation, buffer);
+        Ok(())
+    }
+
+    pub fn take_input(&self, relation: RelationId) -> Result<Arc<Buffer>> {
+        self.inputs.lock().remove(&relation).ok_or_else(|| Error::Internal("a task lacks an input".into()))
+    }
+
+    pub fn count_spill(&self, buffer: &Buffer) {
+        self.usage.lock().spilled_bytes += buffer.spilled_bytes();
+    }
+
+    pub fn target(&self, shard: ShardIndex) -> Target {
+        Target {
+            attempt: self.header.id,
+            shard: self.header.routes[usize::from(shard)].0,
+            commit: self.header.commit,
+        }
+    }
+
+    pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
+        let (me, node) = (self.engine.env.node, self.header.node(shard));
+        if node != me {
+            self.end_turn();
+            self.measure(node, &message);
+        }
+        let patience = Duration::from_millis(self.header.patience_ms.into());
+        let reply = self.engine.peers.call(node, message, patience).await?;
+        if node != me {
+            self.measure(me, &reply);
+        }
+        Ok(reply)
+    }
+
+    pub fn send<M: Message>(&self, node: NodeId, message: M) {
+        self.measure(node, &message);
+        self.engine.env.net.send(node, message);
+    }
+
+    fn measure(&self, to: NodeId, message: &impl Serialize) {
+        if self.header.analyze {
+            let bytes = postcard::experimental::serialized_size(message).unwrap_or(0) as u64;
+            self.usage.lock().traffic.push(Transfer { to, bytes });
+        }
+    }
+
+    pub fn note_epoch(&self, shard: ShardIndex, epoch: Option<u64>) {
+        let Some(epoch) = epoch else { return };
+        let (entry, epochs) = ((self.header.node(shard), epoch), &mut self.usage.lock().epochs);
+        if !epochs.contains(&entry) {
+            epochs.push(entry);
+        }
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        self.end_turn();
+    }
+}

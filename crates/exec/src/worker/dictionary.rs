@@ -1,0 +1,86 @@
+//! A shard's dictionary, as queries see it: the stored terms, and the attempt's temporary ones.
+//!
+//! A term that a query computes gets its id from the shard that would own it. So two equal terms have one
+//! id wherever they were computed, and joins, `DISTINCT` and grouping never need to look at text.
+
+use std::sync::Arc;
+
+use hexad_model::{Error, Id, Result, TermList, TermRef};
+use hexad_store::Snapshot;
+use rustc_hash::FxHashMap;
+
+use super::Engine;
+use crate::budget::Grant;
+use crate::protocol::{Intern, Interned, TermsOf, WithEpoch};
+
+/// Terms are read in growing groups, so that very long ones are noticed before many are in memory.
+const READ_GROUP_MIN: usize = 16;
+const READ_GROUP_MAX: usize = 4_096;
+/// A map entry, a list entry, and room for both to double.
+const TEMPORARY_TERM_BYTES: usize = 112;
+
+pub(crate) struct TemporaryTerms {
+    ids: FxHashMap<Arc<str>, Id>,
+    terms: Vec<Arc<str>>,
+    bytes: usize,
+    grant: Grant,
+}
+
+impl TemporaryTerms {
+    pub fn new(grant: Grant) -> Self {
+        Self { ids: FxHashMap::default(), terms: Vec::new(), bytes: 0, grant }
+    }
+
+    /// A temporary id wins over a stored one: the term may have been written since it was given out.
+    fn id(&mut self, term: TermRef<'_>, stored: Option<Id>) -> Result<Id> {
+        if let Some(id) = self.ids.get(term.encoded()).copied().or(stored) {
+            return Ok(id);
+        }
+        self.bytes += term.encoded().len() + TEMPORARY_TERM_BYTES;
+        self.grant.need(self.bytes, "keeping the terms that the query computes")?;
+        let id = Id::temporary(term.kind(), term.bucket(), self.terms.len() as u64);
+        self.terms.push(term.encoded().into());
+        self.ids.insert(self.terms[self.terms.len() - 1].clone(), id);
+        Ok(id)
+    }
+}
+
+pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithEpoch<Interned>> {
+    let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
+    let (stored, known_by) = engine.read(request.target, read).await?;
+    let state = engine.state(request.target.attempt)?;
+    let mut temporary = state.temporary_terms.lock();
+    let ids = request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored));
+    Ok((Interned { ids: ids.collect::<Result<_>>()?, known_by }, Some(state.epoch)))
+}
+
+pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<WithEpoch<Option<TermList>>> {
+    let ids = request.ids.column(0);
+    let state =
+        ids.iter().any(|id| id.is_temporary()).then(|| engine.state(request.target.attempt)).transpose()?;
+    let read = |snapshot: &Snapshot| {
+        let (mut terms, mut rest) = (TermList::default(), &ids[..]);
+        while let Some(first) = rest.first() {
+            let group = &rest[..rest.len().min(terms.len().clamp(READ_GROUP_MIN, READ_GROUP_MAX))];
+            let stored = group.iter().take_while(|id| !id.is_temporary()).count();
+            match &state {
+                Some(state) if stored == 0 => {
+                    let temporary = state.temporary_terms.lock();
+                    let term = temporary.terms.get(first.counter() as usize).ok_or_else(|| lost(&engine))?;
+                    terms.push(TermRef::from_encoded(term));
+                }
+                _ => snapshot.terms_of(&group[..stored], &mut terms)?,
+            }
+            if terms.size_bytes() > request.max_bytes {
+                return Ok(None);
+            }
+            rest = &rest[stored.max(1)..];
+        }
+        Ok(Some(terms))
+    };
+    Ok((engine.read(request.target, read).await?, state.as_ref().map(|state| state.epoch)))
+}
+
+fn lost(engine: &Engine) -> Error {
+    engine.cannot("the terms that the query computed were lost")
+}

@@ -1,0 +1,126 @@
+//! What one node holds for one attempt: the batches sent to its shards, and what must outlive a task.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hexad_model::{Error, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use super::dictionary::TemporaryTerms;
+use crate::budget::{Budget, Grant};
+use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex};
+use crate::rows::{Buffer, Table};
+
+/// A sender reports a batch as soon as it is queued, and it may be queued behind other queries' rows.
+const BATCH_PATIENCE_FACTOR: u32 = 4;
+
+/// One shard's part of a relation.
+type Part = (RelationId, ShardIndex);
+
+pub(crate) struct AttemptState {
+    pub epoch: u64,
+    pub started_at: Instant,
+    pub temporary_terms: Mutex<TemporaryTerms>,
+    /// The rows that each closure has reached.
+    pub seen: Mutex<FxHashMap<Part, (Table, Grant)>>,
+    inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
+    arrival: Notify,
+    closed: AtomicBool,
+}
+
+struct Inbox {
+    /// The task and sequence number of each batch.
+    received: BTreeSet<(u32, u32)>,
+    buffer: Arc<Buffer>,
+    /// Why a batch could not be kept. Its sender may not have waited to hear.
+    failure: Option<Error>,
+}
+
+impl Inbox {
+    fn first_missing<'a>(&self, due: &'a [Due]) -> Option<&'a Due> {
+        due.iter().find(|due| {
+            self.received.range((due.task, 0)..(due.task, due.batches)).count() < due.batches as usize
+        })
+    }
+}
+
+impl AttemptState {
+    pub fn new(epoch: u64, budget: &Arc<Budget>) -> Self {
+        Self {
+            epoch,
+            started_at: Instant::now(),
+            temporary_terms: Mutex::new(TemporaryTerms::new(budget.grant())),
+            seen: Mutex::default(),
+            inboxes: Mutex::default(),
+            arrival: Notify::new(),
+            closed: AtomicBool::new(false),
+        }
+    }
+
+    pub fn close(&self) {
+        self.closed.store(true, Relaxed);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
+    }
+
+    fn inbox(&self, budget: &Arc<Budget>, relation: RelationId, shard: ShardIndex) -> Arc<Mutex<Inbox>> {
+        let new =
+            || Inbox { received: BTreeSet::new(), buffer: Arc::new(Buffer::new(budget)), failure: None };
+        self.inboxes.lock().entry((relation, shard)).or_insert_with(|| Arc::new(Mutex::new(new()))).clone()
+    }
+
+    pub fn accept(&self, budget: &Arc<Budget>, push: Push) -> Result<()> {
+        let inbox = self.inbox(budget, push.relation, push.to);
+        let mut inbox = inbox.lock();
+        if inbox.failure.is_none() && inbox.received.insert((push.task, push.sequence)) {
+            inbox.failure = match Arc::get_mut(&mut inbox.buffer) {
+                Some(buffer) => buffer.push(push.batch).err(),
+                None => Some(Error::Internal("a batch that nobody reported came after reading began".into())),
+            };
+        }
+        self.arrival.notify_waiters();
+        inbox.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Waits until exactly the batches that are due have come.
+    pub async fn collect(
+        &self,
+        budget: &Arc<Budget>,
+        header: &Header,
+        shard: ShardIndex,
+        input: &Input,
+    ) -> Result<Arc<Buffer>> {
+        let inbox = self.inbox(budget, input.relation, shard);
+        let patience = Duration::from_millis(header.patience_ms.into()) * BATCH_PATIENCE_FACTOR;
+        loop {
+            let mut arrival = pin!(self.arrival.notified());
+            arrival.as_mut().enable();
+            let sender = {
+                let inbox = inbox.lock();
+                inbox.failure.clone().map_or(Ok(()), Err)?;
+                let Some(missing) = inbox.first_missing(&input.due) else { break };
+                header.node(missing.from)
+            };
+            if timeout(patience, arrival).await.is_err() {
+                return Err(Error::Unreachable { node: sender, reason: "its rows did not arrive".into() });
+            }
+        }
+        if input.last_use {
+            self.inboxes.lock().remove(&(input.relation, shard));
+        }
+        let inbox = inbox.lock();
+        if inbox.received.len() != input.due.iter().map(|due| due.batches as usize).sum::<usize>() {
+            return Err(Error::Internal("a shard holds more batches than were sent to it".into()));
+        }
+        Ok(inbox.buffer.clone())
+    }
+}

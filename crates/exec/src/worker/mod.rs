@@ -1,0 +1,199 @@
+//! One node's side of running queries: it takes in batches, runs tasks, and forgets attempts that have ended.
+
+mod context;
+mod dictionary;
+mod exchange;
+mod inbox;
+mod task;
+mod terms;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
+use hexad_runtime::{Env, Message};
+use hexad_store::Snapshot;
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{Instant, sleep, timeout};
+
+pub(crate) use self::context::Context;
+pub(crate) use self::inbox::AttemptState;
+pub(crate) use self::terms::Terms;
+use crate::budget::{Budget, Limits};
+use crate::coordinator::Caches;
+use crate::peers::Peers;
+use crate::protocol::{AttemptId, Finish, IsRunning, Push, Target};
+
+/// Attempts that ended well have little left to free, so their ends are announced in batches.
+const FINISH_DELAY: Duration = Duration::from_millis(20);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long without a word from the entry node, its attempt is dropped.
+const ENTRY_SILENCE: Duration = Duration::from_secs(3);
+const ABANDONED_REMEMBERED: usize = 256;
+
+/// What the engine needs from the node around it.
+pub trait Host: Send + Sync + 'static {
+    /// Waits until this node's replica has applied `at`.
+    fn snapshot(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>>;
+    /// A layout at least as new as `version`.
+    fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;
+    fn report_corrupt(&self, shard: ShardId, error: &Error);
+}
+
+pub struct Engine {
+    pub(crate) env: Env,
+    pub(crate) budget: Arc<Budget>,
+    pub(crate) caches: Caches,
+    pub peers: Arc<Peers>,
+    host: Box<dyn Host>,
+    attempts: Mutex<Attempts>,
+    tasks_running: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Attempts {
+    states: FxHashMap<AttemptId, Arc<AttemptState>>,
+    abandoned: VecDeque<AttemptId>,
+    /// Those that this node coordinates.
+    running: FxHashSet<AttemptId>,
+    unannounced: FxHashMap<NodeId, Vec<AttemptId>>,
+}
+
+impl Engine {
+    pub fn start(env: &Env, host: impl Host, limits: Limits) -> Result<Arc<Self>> {
+        let engine = Arc::new(Self {
+            env: env.clone(),
+            budget: Budget::new(env, limits)?,
+            caches: Caches::new(env),
+            peers: Peers::new(env),
+            host: Box::new(host),
+            attempts: Mutex::default(),
+            tasks_running: AtomicUsize::new(0),
+        });
+        engine.serve(task::run);
+        engine.serve(dictionary::terms_of);
+        engine.serve(dictionary::intern);
+        engine.serve(task::estimate);
+        engine.serve(
+            |engine, push: Push| async move { engine.state(push.attempt)?.accept(&engine.budget, push) },
+        );
+        engine.serve(|engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains(&id)) });
+        engine.serve(|engine, Finish { attempts, abandoned }| async move {
+            attempts.into_iter().for_each(|id| engine.forget(id, abandoned));
+            Ok(())
+        });
+        env.tasks.spawn(engine.clone().sweep()).detach();
+        Ok(engine)
+    }
+
+    pub fn tasks_running(&self) -> usize {
+        self.tasks_running.load(Relaxed)
+    }
+
+    fn serve<M: Message, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, M) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<M::Reply>> + Send + 'static,
+    {
+        let engine = self.clone();
+        self.env.net.handle(move |_, message| handler(engine.clone(), message));
+    }
+
+    pub(crate) fn state(&self, id: AttemptId) -> Result<Arc<AttemptState>> {
+        let mut attempts = self.attempts.lock();
+        if let Some(state) = attempts.states.get(&id) {
+            return Ok(state.clone());
+        }
+        if attempts.abandoned.contains(&id) {
+            return Err(self.cannot("the attempt was abandoned"));
+        }
+        let state = Arc::new(AttemptState::new(self.env.random.u64(), &self.budget));
+        attempts.states.insert(id, state.clone());
+        Ok(state)
+    }
+
+    /// A failure that another replica would not have.
+    pub(crate) fn cannot(&self, reason: impl Into<String>) -> Error {
+        Error::Unreachable { node: self.env.node, reason: reason.into() }
+    }
+
+    /// Turns a failure of this node's disk into a reason to try another replica.
+    fn blame_disk(&self, shard: ShardId, error: Error) -> Error {
+        if matches!(error, Error::Corrupt(_)) {
+            self.host.report_corrupt(shard, &error);
+        }
+        if matches!(error, Error::Corrupt(_) | Error::Disk(_)) {
+            self.cannot(error.to_string())
+        } else {
+            error
+        }
+    }
+
+    async fn read<T>(&self, target: Target, read: impl FnOnce(&Snapshot) -> Result<T>) -> Result<T> {
+        let snapshot = self.host.snapshot(target.shard, target.commit).await?;
+        read(&snapshot).map_err(|error| self.blame_disk(target.shard, error))
+    }
+
+    pub(crate) fn begin(&self) -> AttemptId {
+        let id = AttemptId { entry: self.env.node, nonce: self.env.random.u64() };
+        self.attempts.lock().running.insert(id);
+        id
+    }
+
+    /// Ends an attempt that this node coordinates, here and on `nodes`.
+    pub(crate) fn end(self: &Arc<Self>, id: AttemptId, nodes: impl Iterator<Item = NodeId>, abandoned: bool) {
+        self.forget(id, abandoned);
+        let others = nodes.filter(|node| *node != self.env.node);
+        if abandoned {
+            return others.for_each(|node| self.env.net.send(node, Finish { attempts: vec![id], abandoned }));
+        }
+        let unannounced = &mut self.attempts.lock().unannounced;
+        let was_empty = unannounced.is_empty();
+        others.for_each(|node| unannounced.entry(node).or_default().push(id));
+        if was_empty && !unannounced.is_empty() {
+            self.env.tasks.spawn(self.clone().announce_ends()).detach();
+        }
+    }
+
+    async fn announce_ends(self: Arc<Self>) {
+        sleep(FINISH_DELAY).await;
+        let unannounced = std::mem::take(&mut self.attempts.lock().unannounced);
+        for (node, attempts) in unannounced {
+            self.env.net.send(node, Finish { attempts, abandoned: false });
+        }
+    }
+
+    fn forget(&self, id: AttemptId, abandoned: bool) {
+        let mut attempts = self.attempts.lock();
+        attempts.running.remove(&id);
+        let state = attempts.states.remove(&id);
+        if abandoned {
+            attempts.abandoned.truncate(ABANDONED_REMEMBERED - 1);
+            attempts.abandoned.push_front(id);
+        }
+        drop(attempts);
+        state.inspect(|state| state.close());
+    }
+
+    /// Frees what is left when an entry node dies, or its [`Finish`] is lost.
+    async fn sweep(self: Arc<Self>) {
+        loop {
+            let cutoff = Instant::now();
+            sleep(SWEEP_INTERVAL).await;
+            let old: Vec<AttemptId> = {
+                let states = &self.attempts.lock().states;
+                states.iter().filter(|(_, state)| state.started_at <= cutoff).map(|(id, _)| *id).collect()
+            };
+            let check = async |id: AttemptId| {
+                if timeout(ENTRY_SILENCE, self.env.net.call(id.entry, IsRunning(id))).await != Ok(Ok(true)) {
+                    self.forget(id, true);
+                }
+            };
+            join_all(old.into_iter().map(check)).await;
+        }
+    }
+}

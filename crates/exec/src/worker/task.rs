@@ -1,0 +1,88 @@
+//! Runs one shard's part of a stage: source, operators, exchange.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::{StreamExt, TryStreamExt};
+use hexad_model::{Error, Result};
+
+use super::exchange::Exchange;
+use super::{Context, Engine};
+use crate::operator::{self, Op, Rows};
+use crate::protocol::{Estimate, Report, RunTask, Source};
+use crate::rows::Batch;
+
+pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
+    let Some(&(shard, _)) = task.header.routes.get(usize::from(task.shard)) else {
+        return Err(Error::Internal("a task for a shard that is not in the attempt".into()));
+    };
+    engine.tasks_running.fetch_add(1, Relaxed);
+    let running = Running(engine.clone());
+    run_counted(engine, task).await.map_err(|error| running.0.blame_disk(shard, error))
+}
+
+struct Running(Arc<Engine>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.tasks_running.fetch_sub(1, Relaxed);
+    }
+}
+
+async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
+    let RunTask { header, shard, task, overlay, source, inputs, pipeline } = task;
+    let snapshot = engine.host.snapshot(header.routes[usize::from(shard)].0, header.commit).await?;
+    let hubs = engine.host.layout(header.layout_version).await?.hubs.clone();
+
+    // The source and the exchange each hold a batch too.
+    let cells = (pipeline.width + 1) * (pipeline.ops.len() + 2)
+        + pipeline.ops.iter().map(Op::scratch_cells).sum::<usize>();
+    let mut context = Context::new(engine, header, shard, task, cells)?;
+    context.snapshot = Some(match overlay {
+        Some(changes) => snapshot.with_overlay(&changes),
+        None => snapshot,
+    });
+    for input in &inputs {
+        context.await_input(input).await?;
+    }
+
+    let mut rows = operator::pipeline(&context, &pipeline.ops, open(&context, source)?);
+    let mut exchange = Exchange::new(&context, &pipeline, &hubs);
+    while let Some(batch) = rows.try_next().await? {
+        exchange.push(batch).await?;
+    }
+    let report = exchange.finish().await?;
+    Ok(Report { usage: std::mem::take(&mut context.usage.lock()), ..report })
+}
+
+fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
+    Ok(match source {
+        Source::Rows(batch) => operator::once(context, batch),
+        Source::Relation(relation) => operator::read(context, context.take_input(relation)?),
+        Source::Graphs(var) => {
+            let graphs = context.snapshot().graphs()?;
+            operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]))
+        }
+        Source::Seen(set) => {
+            let seen = context.state.seen.lock().remove(&(set, context.shard));
+            let seen =
+                seen.ok_or_else(|| context.engine.cannot("the nodes that a path reached were lost"))?;
+            let (len, step) = (seen.0.len(), context.batch_rows(seen.0.len()));
+            let batches = (0..len).step_by(step).map(move |start| {
+                let (table, _grant) = &seen;
+                Ok(table.keys(start..len.min(start + step)))
+            });
+            futures::stream::iter(batches).boxed()
+        }
+    })
+}
+
+pub(super) async fn estimate(engine: Arc<Engine>, request: Estimate) -> Result<Vec<(u64, u64)>> {
+    let read = |snapshot: &hexad_store::Snapshot| {
+        let estimates = request.prefixes.iter().map(|(order, prefix)| snapshot.estimate(*order, prefix));
+        estimates
+            .map(|estimate| estimate.map(|estimate| (estimate.entries, estimate.distinct_next)))
+            .collect()
+    };
+    engine.read(request.target, read).await
+}

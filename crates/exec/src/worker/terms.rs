@@ -1,0 +1,176 @@
+//! Between ids and terms, for whole batches, wherever the terms live.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use hexad_model::{AnswerRows, Commit, Error, Id, Inline, Result, TermList, TermRef};
+use hexad_plan::Var;
+use hexad_runtime::Message;
+
+use super::Context;
+use crate::budget::Grant;
+use crate::protocol::{Intern, ShardIndex, TermsOf};
+use crate::rows::{Batch, sorted_rows};
+
+/// The room that a term is given before the rows are fetched in smaller groups.
+const TERM_BYTES_EXPECTED: usize = 96;
+const FETCH_BYTES_MIN: usize = 32 << 10;
+const NO_TERM: u32 = AnswerRows::UNBOUND;
+
+/// The terms of some columns, for a range of rows. Inline and unbound ids have none.
+pub(crate) struct Terms {
+    pub rows: Range<usize>,
+    pub list: TermList,
+    /// For each column and each row of the range, a position in `list`.
+    pub columns: Vec<(Var, Vec<u32>)>,
+    _grant: Grant,
+}
+
+impl Terms {
+    #[inline]
+    pub fn get(&self, var: Var, row: usize) -> Option<TermRef<'_>> {
+        let (_, cells) = self.columns.iter().find(|(name, _)| *name == var)?;
+        let cell = cells[row - self.rows.start];
+        (cell != NO_TERM).then(|| self.list.get(cell as usize))
+    }
+}
+
+impl Context {
+    /// The terms of the rows from `start` on, or of as many of them as fit in memory.
+    pub async fn terms(&self, batch: &Batch, vars: &[Var], start: usize) -> Result<Terms> {
+        let (mut grant, mut rows) = (self.grant(), batch.len - start);
+        let needs_text =
+            |var: &Var| batch.get(*var).is_some_and(|ids| ids[start..].iter().any(|id| has_text(*id)));
+        let vars: Vec<Var> = vars.iter().copied().filter(needs_text).collect();
+        if vars.is_empty() {
+            return Ok(Terms {
+                rows: start..batch.len,
+                list: TermList::default(),
+                columns: Vec::new(),
+                _grant: grant,
+            });
+        }
+        // Each term is held twice for a moment: in a shard's reply, and in the list.
+        let mut max_bytes = (rows * vars.len() * TERM_BYTES_EXPECTED).max(FETCH_BYTES_MIN);
+        while max_bytes > FETCH_BYTES_MIN && !grant.would_like(2 * max_bytes) {
+            (rows, max_bytes) = (rows.div_ceil(2), max_bytes / 2);
+        }
+        loop {
+            let range = start..start + rows;
+            let limit = if rows == 1 { usize::MAX } else { max_bytes };
+            if let Some((list, columns)) = self.fetch(batch, &vars, range.clone(), limit).await? {
+                grant.need(list.size_bytes(), "reading terms")?;
+                return Ok(Terms { rows: range, list, columns, _grant: grant });
+            }
+            if grant.would_like(8 * max_bytes) {
+                max_bytes *= 4;
+            } else {
+                rows = rows.div_ceil(4);
+            }
+        }
+    }
+
+    async fn fetch(
+        &self,
+        batch: &Batch,
+        vars: &[Var],
+        rows: Range<usize>,
+        max_bytes: usize,
+    ) -> Result<Option<(TermList, Vec<(Var, Vec<u32>)>)>> {
+        // First each cell is a position in its shard's request.
+        let mut wanted: Vec<Vec<Id>> = vec![Vec::new(); self.shards()];
+        let mut columns = Vec::new();
+        for &var in vars {
+            let (ids, mut cells) = (&batch.column(var)[rows.clone()], vec![NO_TERM; rows.len()]);
+            for row in sorted_rows(ids).into_iter().map(|row| row as usize).filter(|&row| has_text(ids[row]))
+            {
+                let request = &mut wanted[usize::from(self.router.home(ids[row]))];
+                if request.last() != Some(&ids[row]) {
+                    request.push(ids[row]);
+                }
+                cells[row] = request.len() as u32 - 1;
+            }
+            columns.push((var, cells));
+        }
+
+        let total: usize = wanted.iter().map(Vec::len).sum();
+        let asked = wanted.into_iter().enumerate().filter(|(_, ids)| !ids.is_empty());
+        let replies = self.call_each(
+            asked
+                .map(|(shard, ids)| {
+                    let share =
+                        (max_bytes / total).saturating_mul(ids.len()).max(FETCH_BYTES_MIN.min(max_bytes));
+                    let ids = Batch::blank(ids.len()).bind([(0, ids)]);
+                    (
+                        shard as ShardIndex,
+                        TermsOf { target: self.target(shard as ShardIndex), ids, max_bytes: share },
+                    )
+                })
+                .collect(),
+        );
+        let (mut list, mut offsets) = (TermList::default(), vec![0; self.shards()]);
+        for (shard, (terms, epoch)) in replies.await? {
+            self.note_epoch(shard, epoch);
+            let Some(terms) = terms else { return Ok(None) };
+            offsets[usize::from(shard)] = list.len() as u32;
+            list.append(terms);
+        }
+        for (var, cells) in &mut columns {
+            for (cell, id) in
+                cells.iter_mut().zip(&batch.column(*var)[rows.clone()]).filter(|(cell, _)| **cell != NO_TERM)
+            {
+                *cell += offsets[usize::from(self.router.home(*id))];
+            }
+        }
+        Ok(Some((list, columns)))
+    }
+
+    /// An id for each term, with a commit by which every replica knows it if it is a stored one.
+    pub async fn intern(&self, terms: &[TermRef<'_>]) -> Result<Vec<(Id, Commit)>> {
+        let mut requests: BTreeMap<ShardIndex, (TermList, Vec<usize>)> = BTreeMap::new();
+        let mut found = Vec::new();
+        for &term in terms {
+            let inline = Inline::id_of(term);
+            if inline.is_none() {
+                let (list, positions) = requests.entry(self.router.owner(term.bucket())).or_default();
+                list.push(term);
+                positions.push(found.len());
+            }
+            found.push((inline.unwrap_or_default(), 0));
+        }
+        let calls = requests.iter_mut().map(|(&shard, (terms, _))| {
+            (shard, Intern { target: self.target(shard), terms: std::mem::take(terms) })
+        });
+        for (shard, (interned, epoch)) in self.call_each(calls.collect()).await? {
+            self.note_epoch(shard, epoch);
+            let positions = &requests[&shard].1;
+            if positions.len() != interned.ids.len() {
+                return Err(Error::Internal("a shard numbered the wrong number of terms".into()));
+            }
+            positions
+                .iter()
+                .zip(interned.ids)
+                .for_each(|(&position, id)| found[position] = (id, interned.known_by));
+        }
+        Ok(found)
+    }
+
+    /// Makes the calls at once. Those to other nodes go first, so that they overlap with the local work.
+    pub async fn call_each<M: Message>(
+        &self,
+        mut calls: Vec<(ShardIndex, M)>,
+    ) -> Result<Vec<(ShardIndex, M::Reply)>> {
+        calls.sort_by_key(|(shard, _)| self.header.node(*shard) == self.engine.env.node);
+        try_join_all(
+            calls
+                .into_iter()
+                .map(move |(shard, message)| async move { Ok((shard, self.call(shard, message).await?)) }),
+        )
+        .await
+    }
+}
+
+fn has_text(id: Id) -> bool {
+    id.is_bound() && !id.is_inline()
+}

@@ -1,0 +1,177 @@
+//! Takes a query from its algebra to its answer, whatever fails on the way.
+//!
+//! A query is admitted, gets a snapshot from the log, and is then attempted on one replica of each shard.
+//! An attempt either gives the whole answer or names a node that let it down. The next attempt starts from
+//! nothing, with a new sink, at the same snapshot, and without that node. No rows of two attempts ever
+//! meet, which is why retries cannot change an answer.
+
+mod admission;
+mod routes;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Host, Limits, Overlay};
+use hexad_log::{Log, ReadPoint};
+use hexad_model::{Commit, Error, Layout, Result, ShardId};
+use hexad_plan::Program;
+use hexad_runtime::Env;
+use hexad_store::Snapshot;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use self::admission::Admission;
+use self::routes::{Failures, Zones};
+use crate::{Node, Replicas, Settings};
+
+pub struct QueryRequest {
+    pub query: Arc<spargebra::Query>,
+    pub union_default_graph: bool,
+    pub deadline: Instant,
+    pub explain: Explain,
+    /// False if the sink passes rows on at once. A failure after its first rows is then final.
+    pub restartable: bool,
+    pub client: String,
+    /// The snapshot to read, if not the latest.
+    pub at: Option<ReadPoint>,
+    pub overlay: Option<Arc<Overlay>>,
+}
+
+pub struct Answer<S> {
+    pub sink: S,
+    pub commit: Commit,
+    pub explain: Option<serde_json::Value>,
+}
+
+pub(crate) struct Queries {
+    engine: Arc<Engine>,
+    admission: Admission,
+    zones: Zones,
+}
+
+struct NodeHost {
+    log: Log,
+    replicas: Replicas,
+}
+
+impl Host for NodeHost {
+    fn snapshot(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+        Box::pin(self.replicas.snapshot(shard, at))
+    }
+
+    fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
+        Box::pin(self.log.layout_at_least(version))
+    }
+
+    fn report_corrupt(&self, shard: ShardId, error: &Error) {
+        self.replicas.report_corrupt(shard, error);
+    }
+}
+
+impl Queries {
+    pub fn start(env: &Env, settings: &Settings, log: &Log, replicas: &Replicas) -> Result<Self> {
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let limits = Limits {
+            operator_bytes: settings.operator_bytes_max,
+            batch_rows: settings.batch_rows_max,
+            spill_bytes: settings.spill_bytes_max,
+            long_tasks: threads / 2,
+        };
+        let engine = Engine::start(env, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
+        Ok(Self { engine, admission: Admission::new(threads), zones: Zones::new(threads) })
+    }
+}
+
+/// Notes whether any rows have been passed on.
+struct Watched<S> {
+    sink: S,
+    has_rows: bool,
+}
+
+impl<S: AnswerSink> AnswerSink for Watched<S> {
+    fn rows(&mut self, rows: hexad_model::AnswerRows) -> impl Future<Output = Result<()>> + Send {
+        self.has_rows = true;
+        self.sink.rows(rows)
+    }
+}
+
+impl Node {
+    /// Dropping the future cancels the query on every node.
+    pub async fn query<S: AnswerSink>(
+        &self,
+        request: QueryRequest,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<Answer<S>> {
+        let program = hexad_plan::lower(&request.query)?;
+        let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
+        let admitted = self
+            .queries
+            .admission
+            .run(&request.client, Box::pin(self.attempts(&request, &program, new_sink)));
+        timeout_at(deadline, admitted)
+            .await
+            .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
+    }
+
+    /// The tasks of queries, from any node, that are running here.
+    pub fn tasks_running(&self) -> usize {
+        self.queries.engine.tasks_running()
+    }
+
+    async fn attempts<S: AnswerSink>(
+        &self,
+        request: &QueryRequest,
+        program: &Program,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<Answer<S>> {
+        let Queries { engine, zones, .. } = &self.queries;
+        let read_point = async || match request.at {
+            Some(point) => Ok(point),
+            None => self.log().read_commit().await,
+        };
+        let mut point = read_point().await?;
+        let mut layout = self.log().layout_at_least(point.layout_version).await?;
+        let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64);
+        let (zone, mut failures) =
+            (zones.enter(&layout.placement, &self.config().me.zone), Failures::default());
+        loop {
+            let is_avoided = |node| engine.peers.is_shunned(node) || self.health().is_suspect(node);
+            let replicas = failures.choose(&layout.placement, zone.name(), is_avoided)?;
+            let attempt = Attempt {
+                program,
+                commit: point.commit,
+                layout: layout.clone(),
+                patience: failures.patience(engine.peers.patience(), &layout.placement, &replicas),
+                replicas,
+                union_default_graph: request.union_default_graph,
+                overlay: request.overlay.as_deref(),
+                explain: request.explain,
+                now_unix_ms,
+            };
+            let mut watched = Watched { sink: new_sink()?, has_rows: false };
+            let (node, reason) = match engine.run(attempt, &mut watched).await {
+                Ok(explain) => return Ok(Answer { sink: watched.sink, commit: point.commit, explain }),
+                Err(Error::Unreachable { node, reason }) => (node, reason),
+                Err(error) => return Err(error),
+            };
+            tracing::debug!(node, reason, commit = point.commit, "an attempt failed");
+            engine.peers.shun(node);
+            self.health().report_failure(node);
+            if watched.has_rows && !request.restartable {
+                return Err(Error::Unavailable(format!(
+                    "node {node} failed while the answer was being sent: {reason}"
+                )));
+            }
+            drop(watched);
+            let pause: Duration = failures.add(&layout.placement, node, &reason)?;
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            // A replica that has moved, split or been rebuilt has no history from before then.
+            if !pause.is_zero() || self.log().layout().placement != layout.placement {
+                point = read_point().await?;
+            }
+            layout = self.log().layout_at_least(point.layout_version).await?;
+        }
+    }
+}

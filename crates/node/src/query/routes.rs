@@ -1,0 +1,135 @@
+//! Which replica of each shard an attempt uses.
+
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId, Placement, Result, Shard};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+/// How long a query goes on trying a shard all of whose replicas have failed it.
+const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
+const RETRY_GAP: Duration = Duration::from_millis(100);
+/// Giving up early on a replica is of no use if there is no other to go to.
+const LAST_RESORT_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_MAX: Duration = Duration::from_secs(5);
+
+/// Counts this node's running queries by the zone that they run in.
+///
+/// A query stays within one zone, which holds a whole copy of the graph. That is normally this node's own, but
+/// when clients favour a few nodes, their queries overflow into the other zones.
+pub(super) struct Zones {
+    running: Mutex<Vec<(String, usize)>>,
+    /// How many more queries the own zone must have before another is used.
+    own_bias: usize,
+}
+
+pub(super) struct InZone<'a> {
+    zones: &'a Zones,
+    name: String,
+}
+
+impl Zones {
+    pub fn new(threads: usize) -> Self {
+        Self { running: Mutex::default(), own_bias: threads }
+    }
+
+    pub fn enter(&self, placement: &Placement, own: &str) -> InZone<'_> {
+        let mut running = self.running.lock();
+        let replicas =
+            placement.shards()[0].replicas.iter().filter_map(|replica| placement.member(replica.node));
+        for zone in replicas.map(|member| member.zone.as_str()).chain([own]) {
+            if running.iter().all(|(name, _)| name != zone) {
+                running.push((zone.to_owned(), 0));
+            }
+        }
+        let load = |(name, count): &&mut (String, usize)| count + if name == own { 0 } else { self.own_bias };
+        let (name, count) = running.iter_mut().min_by_key(load).expect("the own zone is listed");
+        *count += 1;
+        InZone { zones: self, name: name.clone() }
+    }
+}
+
+impl InZone<'_> {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+}
+
+impl Drop for InZone<'_> {
+    fn drop(&mut self) {
+        let mut running = self.zones.running.lock();
+        running.iter_mut().filter(|(name, _)| *name == self.name).for_each(|(_, count)| *count -= 1);
+    }
+}
+
+/// The nodes that have failed one query.
+#[derive(Default)]
+pub(super) struct Failures {
+    counts: FxHashMap<NodeId, u32>,
+    attempts: u32,
+    cornered_since: Option<Instant>,
+}
+
+fn serving(shard: &Shard) -> impl Iterator<Item = NodeId> {
+    shard.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node)
+}
+
+impl Failures {
+    fn count(&self, node: NodeId) -> u32 {
+        self.counts.get(&node).copied().unwrap_or(0)
+    }
+
+    /// A shard with no good replica still gets one: the query may never need that shard.
+    pub fn choose(
+        &self,
+        placement: &Placement,
+        zone: &str,
+        is_avoided: impl Fn(NodeId) -> bool,
+    ) -> Result<Vec<NodeId>> {
+        let is_far = |node| placement.member(node).is_none_or(|member| member.zone != zone);
+        let best = |shard: &Shard| {
+            let usual =
+                serving(shard).find(|&node| !is_far(node) && self.count(node) == 0 && !is_avoided(node));
+            let best = usual.or_else(|| {
+                serving(shard).min_by_key(|&node| (self.count(node), is_avoided(node), is_far(node)))
+            });
+            best.ok_or_else(|| Error::Unavailable(format!("shard {} has no replica", shard.id)))
+        };
+        placement.shards().iter().map(best).collect()
+    }
+
+    /// Grows with every failure, so that a cluster that is merely overloaded is waited for.
+    pub fn patience(&self, first: Duration, placement: &Placement, chosen: &[NodeId]) -> Duration {
+        let has_spare = |(shard, chosen): (&Shard, &NodeId)| {
+            serving(shard).any(|node| node != *chosen && self.count(node) == 0)
+        };
+        let least = if placement.shards().iter().zip(chosen).all(has_spare) {
+            first
+        } else {
+            first.max(LAST_RESORT_PATIENCE)
+        };
+        (first * 2u32.pow(self.attempts.min(4))).max(least).min(PATIENCE_MAX)
+    }
+
+    /// Gives the time to wait before the next attempt, or fails if a shard is out of reach.
+    pub fn add(&mut self, placement: &Placement, node: NodeId, reason: &str) -> Result<Duration> {
+        self.attempts += 1;
+        *self.counts.entry(node).or_default() += 1;
+        let is_lost = |shard: &&Shard| {
+            serving(shard).any(|other| other == node) && serving(shard).all(|other| self.count(other) > 0)
+        };
+        let lost: Vec<String> =
+            placement.shards().iter().filter(is_lost).map(|shard| shard.id.to_string()).collect();
+        if lost.is_empty() && self.count(node) == 1 {
+            return Ok(Duration::ZERO);
+        }
+        if self.cornered_since.get_or_insert_with(Instant::now).elapsed() < UNAVAILABLE_AFTER {
+            return Ok(RETRY_GAP);
+        }
+        Err(Error::Unavailable(match lost.join(" or ") {
+            shards if shards.is_empty() => format!("node {node} cannot take part in the query: {reason}"),
+            shards => format!("no replica of shard {shards} can be reached (node {node}: {reason})"),
+        }))
+    }
+}

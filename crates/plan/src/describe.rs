@@ -1,0 +1,95 @@
+//! A [`Program`] as JSON, for `explain`.
+
+use std::cell::RefCell;
+
+use serde_json::{Value, json};
+
+use crate::{Formula, Group, Kind, Plan, Program, Select, Slot, Triple, Var};
+
+impl Program {
+    /// The tree, and its groups in the order in which it numbers them. Only the engine has the statistics to
+    /// say how each will be joined.
+    pub fn describe(&self) -> (Value, Vec<&Group>) {
+        let describer = Describer { program: self, groups: RefCell::default() };
+        (describer.select(&self.select), describer.groups.into_inner())
+    }
+
+    pub fn var_text(&self, var: Var) -> String {
+        match self.names.get(var) {
+            Some(name) if !name.is_empty() => format!("?{name}"),
+            _ => format!("?_{var}"),
+        }
+    }
+
+    fn slot_text(&self, slot: Slot) -> String {
+        match slot {
+            Slot::Var(var) => self.var_text(var),
+            Slot::Const(constant) => self.constants[constant].as_ref().to_rdf().to_string(),
+        }
+    }
+
+    pub fn triple_text(&self, triple: &Triple) -> String {
+        [triple.subject, triple.predicate, triple.object].map(|slot| self.slot_text(slot)).join(" ")
+    }
+}
+
+struct Describer<'a> {
+    program: &'a Program,
+    groups: RefCell<Vec<&'a Group>>,
+}
+
+impl<'a> Describer<'a> {
+    fn vars(&self, vars: impl IntoIterator<Item = Var>) -> Value {
+        vars.into_iter().map(|var| self.program.var_text(var)).collect()
+    }
+
+    fn select(&self, select: &'a Select) -> Value {
+        json!({
+            "operator": "select",
+            "columns": self.vars(select.columns.iter().copied()),
+            "distinct": select.distinct,
+            "order": select.order.iter().map(|key| self.formula(&key.formula)).collect::<Value>(),
+            "offset": select.offset,
+            "limit": select.limit,
+            "inputs": [self.plan(&select.input)],
+        })
+    }
+
+    fn formula(&self, formula: &'a Formula) -> Value {
+        let tests: Value = formula.tests.iter().map(|(_, pattern)| self.plan(pattern)).collect();
+        json!({ "reads": self.vars(formula.mentions().iter()), "exists": tests })
+    }
+
+    fn plan(&self, plan: &'a Plan) -> Value {
+        let (operator, detail, inputs): (_, _, Vec<&Plan>) = match &plan.kind {
+            Kind::Select(select) => return self.select(select),
+            Kind::Group(group) => {
+                self.groups.borrow_mut().push(group);
+                ("join", json!({ "join": self.groups.borrow().len() - 1 }), group.members.iter().collect())
+            }
+            Kind::Values { rows, .. } => ("values", json!({ "rows": rows.len() }), Vec::new()),
+            Kind::Closure(closure) => {
+                let ends = [closure.subject, closure.object].map(|end| self.program.slot_text(end));
+                ("closure", json!({ "ends": ends }), vec![&closure.step])
+            }
+            Kind::Union(branches) => ("union", Value::Null, branches.iter().collect()),
+            Kind::Optional { left, right, condition } => (
+                "optional",
+                condition.as_ref().map(|formula| self.formula(formula)).into(),
+                vec![left, right],
+            ),
+            Kind::Minus { left, right } => ("minus", Value::Null, vec![left, right]),
+            Kind::Filter { input, formula } => ("filter", self.formula(formula), vec![input]),
+            Kind::Extend { input, formula, .. } => ("bind", self.formula(formula), vec![input]),
+            Kind::Aggregate { input, keys, .. } => {
+                ("group", json!({ "keys": self.vars(keys.iter().copied()) }), vec![input])
+            }
+            Kind::EachGraph { name, inner } => {
+                ("graph", json!({ "name": self.program.slot_text(*name) }), vec![inner])
+            }
+            Kind::Construct { input, .. } => ("construct", Value::Null, vec![input]),
+        };
+        let inputs: Value = inputs.into_iter().map(|input| self.plan(input)).collect();
+        json!({ "operator": operator, "binds": self.vars(plan.vars.iter()), "detail": detail, "inputs": inputs })
+    }
+}

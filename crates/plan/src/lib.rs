@@ -1,0 +1,19 @@
+//! From SPARQL algebra to a plan. Pure functions: no I/O, and no ids yet.
+//!
+//! Planning has two halves. [`lower`] runs once, before anything is known about the data: it numbers the
+//! variables, flattens joins into [`Group`]s and pushes filters into them. The order of a group's joins is
+//! left open. [`order`] then picks one join at a time *while the query runs*, so each choice sees the real
+//! sizes of all that came before it.
+
+mod describe;
+mod lower;
+pub mod order;
+mod tree;
+mod vars;
+
+pub use lower::lower;
+pub use tree::{
+    Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Select, Slot, SortKey, Template,
+    Triple,
+};
+pub use vars::{Var, VarSet};

@@ -1,0 +1,231 @@
+//! From the parser's algebra to a [`Program`].
+//!
+//! This file handles query forms, scopes and solution modifiers; `pattern` the graph patterns, `path` the
+//! property paths, and `rewrite` the rules that move joins and filters to where they are cheapest.
+
+mod path;
+mod pattern;
+mod rewrite;
+
+use hexad_model::{Error, Result, Term};
+use hexad_sparql::{Expr, Scope};
+use oxrdf::{BlankNode, NamedNode, Variable};
+use rustc_hash::FxHashMap;
+use spargebra::Query;
+use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
+use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+
+use crate::{Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, Triple, Var};
+
+/// Rows are as wide as their variables, and planning takes time that grows faster than their number.
+const VARIABLES_MAX: usize = 2_048;
+
+pub fn lower(query: &Query) -> Result<Program> {
+    let mut lowering = Lowering {
+        scope: FxHashMap::default(),
+        blanks: FxHashMap::default(),
+        names: Vec::new(),
+        constants: Vec::new(),
+        constant_numbers: FxHashMap::default(),
+        graph: Graph::Default,
+    };
+    let (Query::Select { dataset, pattern, base_iri }
+    | Query::Ask { dataset, pattern, base_iri }
+    | Query::Describe { dataset, pattern, base_iri }
+    | Query::Construct { dataset, pattern, base_iri, .. }) = query;
+
+    let mut select = lowering.select(pattern)?;
+    match query {
+        Query::Select { .. } => {
+            select.columns =
+                hexad_sparql::variables(query).iter().map(|name| lowering.variable(name)).collect();
+        }
+        Query::Ask { .. } => select = Select { limit: Some(1), ..plain_select(subquery(select), Vec::new()) },
+        Query::Construct { template, .. } => select = lowering.construct(subquery(select), template)?,
+        Query::Describe { .. } => select = lowering.describe(select),
+    }
+    let dataset = dataset.as_ref().map_or_else(Dataset::default, |dataset| {
+        let mut numbers =
+            |graphs: &[NamedNode]| graphs.iter().map(|graph| lowering.constant(graph)).collect();
+        Dataset { default: Some(numbers(&dataset.default)), named: dataset.named.as_deref().map(numbers) }
+    });
+    lowering.check_size()?;
+    let Lowering { constants, names, .. } = lowering;
+    Ok(Program { select, constants, names, dataset, base_iri: base_iri.as_ref().map(|iri| iri.to_string()) })
+}
+
+struct Lowering {
+    scope: FxHashMap<Variable, Var>,
+    blanks: FxHashMap<BlankNode, Var>,
+    names: Vec<String>,
+    constants: Vec<Term>,
+    constant_numbers: FxHashMap<Term, usize>,
+    /// The active graph.
+    graph: Graph,
+}
+
+fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
+    Select { input, order: Vec::new(), columns, distinct: false, offset: 0, limit: None }
+}
+
+/// Renaming has already hidden what a subquery does not project, and its order matters only to a slice.
+fn subquery(mut select: Select) -> Plan {
+    if select.offset == 0 && select.limit.is_none() {
+        if !select.distinct {
+            return select.input;
+        }
+        select.order.clear();
+    }
+    Plan::new(Kind::Select(Box::new(select)))
+}
+
+impl Lowering {
+    fn check_size(&self) -> Result<()> {
+        if self.names.len() > VARIABLES_MAX {
+            return Err(Error::Invalid(format!("the query needs more than {VARIABLES_MAX} variables")));
+        }
+        Ok(())
+    }
+
+    fn fresh(&mut self) -> Var {
+        self.names.push(String::new());
+        self.names.len() - 1
+    }
+
+    fn variable(&mut self, variable: &Variable) -> Var {
+        if let Some(&var) = self.scope.get(variable) {
+            return var;
+        }
+        let var = self.fresh();
+        self.names[var] = variable.as_str().to_owned();
+        self.scope.insert(variable.clone(), var);
+        var
+    }
+
+    fn constant<'a>(&mut self, term: impl Into<oxrdf::TermRef<'a>>) -> usize {
+        *self.constant_numbers.entry(Term::from_rdf(term)).or_insert_with_key(|term| {
+            self.constants.push(term.clone());
+            self.constants.len() - 1
+        })
+    }
+
+    fn slot(&mut self, term: &TermPattern) -> Slot {
+        match term {
+            TermPattern::NamedNode(iri) => Slot::Const(self.constant(iri)),
+            TermPattern::Literal(literal) => Slot::Const(self.constant(literal)),
+            TermPattern::Variable(variable) => Slot::Var(self.variable(variable)),
+            TermPattern::BlankNode(blank) => {
+                let var = self.blanks.get(blank).copied().unwrap_or_else(|| self.fresh());
+                self.blanks.insert(blank.clone(), var);
+                Slot::Var(var)
+            }
+        }
+    }
+
+    fn name_slot(&mut self, name: &NamedNodePattern) -> Slot {
+        match name {
+            NamedNodePattern::NamedNode(iri) => Slot::Const(self.constant(iri)),
+            NamedNodePattern::Variable(variable) => Slot::Var(self.variable(variable)),
+        }
+    }
+
+    fn slots(&mut self, triple: &TriplePattern) -> [Slot; 3] {
+        [self.slot(&triple.subject), self.name_slot(&triple.predicate), self.slot(&triple.object)]
+    }
+
+    fn formula(&mut self, expression: &Expression) -> Result<Formula> {
+        let mut scope = FormulaScope { lowering: self, tests: Vec::new() };
+        let expr = Expr::compile(expression, &mut scope)?;
+        Ok(Formula { expr, tests: scope.tests })
+    }
+
+    /// Peels off the [solution modifiers](https://www.w3.org/TR/sparql11-query/#solutionModifiers).
+    fn select(&mut self, mut pattern: &GraphPattern) -> Result<Select> {
+        let (mut offset, mut limit, mut distinct) = (0, None, false);
+        if let GraphPattern::Slice { inner, start, length } = pattern {
+            (offset, limit, pattern) = (*start as u64, length.map(|length| length as u64), inner);
+        }
+        if let GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } = pattern {
+            (distinct, pattern) = (matches!(pattern, GraphPattern::Distinct { .. }), inner);
+        }
+        let projected = match pattern {
+            GraphPattern::Project { inner, variables } => {
+                pattern = inner;
+                variables.clone()
+            }
+            _ => in_scope(pattern),
+        };
+        let columns: Vec<Var> = projected.iter().map(|variable| self.variable(variable)).collect();
+        let outer = std::mem::replace(&mut self.scope, projected.into_iter().zip(columns.clone()).collect());
+        let mut order = Vec::new();
+        if let GraphPattern::OrderBy { inner, expression } = pattern {
+            pattern = inner;
+            for key in expression {
+                let (OrderExpression::Asc(expression) | OrderExpression::Desc(expression)) = key;
+                let descending = matches!(key, OrderExpression::Desc(_));
+                order.push(SortKey { formula: self.formula(expression)?, descending });
+            }
+        }
+        let input = self.pattern(pattern)?;
+        self.scope = outer;
+        Ok(Select { input, order, columns, distinct, offset, limit })
+    }
+
+    fn construct(&mut self, mut input: Plan, triples: &[TriplePattern]) -> Result<Select> {
+        self.blanks.clear();
+        let triples = triples.iter().map(|triple| self.slots(triple)).collect();
+        self.check_size()?;
+        let mut blanks: Vec<Var> = self.blanks.values().copied().collect();
+        blanks.sort_unstable();
+        for var in blanks {
+            let formula = self.formula(&Expression::FunctionCall(Function::BNode, Vec::new()))?;
+            input = Plan::new(Kind::Extend { input: Box::new(input), var, formula });
+        }
+        let output = [self.fresh(), self.fresh(), self.fresh()];
+        let input =
+            Plan::new(Kind::Construct { input: Box::new(input), template: Template { triples, output } });
+        Ok(Select { distinct: true, ..plain_select(input, output.to_vec()) })
+    }
+
+    /// A resource is described by the triples that have it as their subject.
+    fn describe(&mut self, select: Select) -> Select {
+        let [resource, predicate, object] = [self.fresh(), self.fresh(), self.fresh()];
+        // The template keeps only valid triples, which drops unbound and literal resources.
+        let any_iri = Slot::Const(self.constant(oxrdf::vocab::rdf::TYPE));
+        let triples = select.columns.iter().map(|&column| [Slot::Var(column), any_iri, any_iri]).collect();
+        let template = Template { triples, output: [resource, self.fresh(), self.fresh()] };
+        let resources = Plan::new(Kind::Construct { input: Box::new(subquery(select)), template });
+        let resources = subquery(Select { distinct: true, ..plain_select(resources, vec![resource]) });
+        let triples = self.triple([resource, predicate, object].map(Slot::Var));
+        plain_select(rewrite::join(resources, triples), vec![resource, predicate, object])
+    }
+
+    fn triple(&self, [subject, predicate, object]: [Slot; 3]) -> Plan {
+        rewrite::triples(vec![Triple { subject, predicate, object, graph: self.graph }])
+    }
+}
+
+fn in_scope(pattern: &GraphPattern) -> Vec<Variable> {
+    let mut variables = Vec::new();
+    pattern.on_in_scope_variable(|variable| variables.push(variable.clone()));
+    variables.sort_unstable();
+    variables.dedup();
+    variables
+}
+
+struct FormulaScope<'a> {
+    lowering: &'a mut Lowering,
+    tests: Vec<(Var, Plan)>,
+}
+
+impl Scope for FormulaScope<'_> {
+    fn variable(&mut self, variable: &Variable) -> Option<usize> {
+        Some(self.lowering.variable(variable))
+    }
+
+    fn exists(&mut self, pattern: &GraphPattern) -> Result<usize> {
+        let outcome = self.lowering.fresh();
+        self.tests.push((outcome, self.lowering.pattern(pattern)?));
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,59 @@
+//! Lowers [property paths](https://www.w3.org/TR/sparql11-query/#propertypaths) to joins, unions and closures.
+
+use hexad_model::Result;
+use oxrdf::Variable;
+use spargebra::algebra::{Expression, PropertyPathExpression as Path};
+
+use super::{Lowering, rewrite};
+use crate::{Closure, Kind, Plan, Slot};
+
+impl Lowering {
+    pub(super) fn path(&mut self, subject: Slot, path: &Path, object: Slot) -> Result<Plan> {
+        self.check_size()?;
+        Ok(match path {
+            Path::NamedNode(iri) => {
+                let predicate = Slot::Const(self.constant(iri));
+                self.triple([subject, predicate, object])
+            }
+            Path::Reverse(inner) => self.path(object, inner, subject)?,
+            Path::Sequence(first, second) => {
+                let middle = Slot::Var(self.fresh());
+                rewrite::join(self.path(subject, first, middle)?, self.path(middle, second, object)?)
+            }
+            Path::Alternative(a, b) => {
+                rewrite::union(self.path(subject, a, object)?, self.path(subject, b, object)?)
+            }
+            Path::NegatedPropertySet(excluded) => {
+                // No query can spell a variable with a space in its name.
+                let name = Variable::new_unchecked(format!("predicate {}", self.names.len()));
+                let predicate = Slot::Var(self.variable(&name));
+                let excluded = excluded.iter().cloned().map(Expression::NamedNode).collect();
+                let test = Expression::Not(Box::new(Expression::In(Box::new(name.into()), excluded)));
+                self.filter(self.triple([subject, predicate, object]), &test)?
+            }
+            Path::ZeroOrMore(inner) | Path::OneOrMore(inner) | Path::ZeroOrOne(inner) => {
+                let (from, to) = (self.fresh(), self.fresh());
+                Plan::new(Kind::Closure(Box::new(Closure {
+                    subject,
+                    object,
+                    graph: self.graph,
+                    step: self.path(Slot::Var(from), inner, Slot::Var(to))?,
+                    from,
+                    to,
+                    zero_steps: !matches!(path, Path::OneOrMore(_)),
+                    ends_are_nodes: false,
+                    many_steps: !matches!(path, Path::ZeroOrOne(_)),
+                })))
+            }
+        })
+    }
+}
+
+pub(super) fn has_closure(path: &Path) -> bool {
+    match path {
+        Path::NamedNode(_) | Path::NegatedPropertySet(_) => false,
+        Path::Reverse(inner) => has_closure(inner),
+        Path::Sequence(a, b) | Path::Alternative(a, b) => has_closure(a) || has_closure(b),
+        Path::ZeroOrMore(_) | Path::OneOrMore(_) | Path::ZeroOrOne(_) => true,
+    }
+}

@@ -1,0 +1,207 @@
+//! Lowers [graph patterns](https://www.w3.org/TR/sparql11-query/#GraphPattern).
+
+use hexad_model::{Error, Result};
+use hexad_sparql::{AggregateKind, Expr, Scope};
+use oxrdf::Variable;
+use spargebra::algebra::{AggregateExpression, Expression, GraphPattern};
+use spargebra::term::{GroundTerm, NamedNodePattern};
+
+use super::{Lowering, in_scope, path, rewrite, subquery};
+use crate::{Aggregate, Graph, Kind, Plan, Triple, Var};
+
+impl Lowering {
+    pub(super) fn pattern(&mut self, pattern: &GraphPattern) -> Result<Plan> {
+        self.check_size()?;
+        Ok(match pattern {
+            GraphPattern::Bgp { patterns } => {
+                let graph = self.graph;
+                let triples = patterns.iter().map(|triple| self.slots(triple));
+                rewrite::triples(
+                    triples
+                        .map(|[subject, predicate, object]| Triple { subject, predicate, object, graph })
+                        .collect(),
+                )
+            }
+            GraphPattern::Path { subject, path, object } => {
+                let (subject, object) = (self.slot(subject), self.slot(object));
+                self.path(subject, path, object)?
+            }
+            GraphPattern::Join { left, right } => rewrite::join(self.pattern(left)?, self.pattern(right)?),
+            GraphPattern::Union { left, right } => rewrite::union(self.pattern(left)?, self.pattern(right)?),
+            GraphPattern::LeftJoin { left, right, expression } => Plan::new(Kind::Optional {
+                left: Box::new(self.pattern(left)?),
+                right: Box::new(self.pattern(right)?),
+                condition: expression.as_ref().map(|expression| self.formula(expression)).transpose()?,
+            }),
+            GraphPattern::Minus { left, right } => Plan::new(Kind::Minus {
+                left: Box::new(self.pattern(left)?),
+                right: Box::new(self.pattern(right)?),
+            }),
+            GraphPattern::Filter { expr, inner } => {
+                let input = self.pattern(inner)?;
+                self.filter(input, expr)?
+            }
+            GraphPattern::Extend { inner, variable, expression } => Plan::new(Kind::Extend {
+                input: Box::new(self.pattern(inner)?),
+                var: self.variable(variable),
+                formula: self.formula(expression)?,
+            }),
+            GraphPattern::Values { variables, bindings } => Plan::new(Kind::Values {
+                vars: variables.iter().map(|variable| self.variable(variable)).collect(),
+                rows: bindings.iter().map(|row| row.iter().map(|term| self.ground(term)).collect()).collect(),
+            }),
+            GraphPattern::Graph { name, inner } => self.graph(name, inner)?,
+            GraphPattern::Group { inner, variables, aggregates } => {
+                self.aggregate(inner, variables, aggregates)?
+            }
+            GraphPattern::Project { .. }
+            | GraphPattern::Distinct { .. }
+            | GraphPattern::Reduced { .. }
+            | GraphPattern::Slice { .. }
+            | GraphPattern::OrderBy { .. } => subquery(self.select(pattern)?),
+            GraphPattern::Service { .. } => return Err(Error::Invalid("SERVICE is not supported".into())),
+        })
+    }
+
+    fn ground(&mut self, term: &Option<GroundTerm>) -> Option<usize> {
+        Some(match term.as_ref()? {
+            GroundTerm::NamedNode(iri) => self.constant(iri),
+            GroundTerm::Literal(literal) => self.constant(literal),
+        })
+    }
+
+    pub(super) fn filter(&mut self, input: Plan, expression: &Expression) -> Result<Plan> {
+        if let Expression::And(left, right) = expression {
+            let input = self.filter(input, left)?;
+            return self.filter(input, right);
+        }
+        // `FILTER(?x = <iri>)` is a join with constants, and the best place to start from.
+        if let Some((variable, iris)) = choice_of_iris(expression) {
+            let var = self.variable(variable);
+            if input.certain.contains(var) {
+                let mut rows: Vec<_> = iris.into_iter().map(|iri| vec![Some(self.constant(iri))]).collect();
+                rows.sort_unstable();
+                rows.dedup();
+                return Ok(rewrite::join(input, Plan::new(Kind::Values { vars: vec![var], rows })));
+            }
+        }
+        Ok(rewrite::filter(input, self.formula(expression)?))
+    }
+
+    fn graph(&mut self, name: &NamedNodePattern, inner: &GraphPattern) -> Result<Plan> {
+        let slot = self.name_slot(name);
+        let graph = match name {
+            NamedNodePattern::Variable(variable) if !graph_is_a_column(inner, variable) => Graph::Current,
+            _ => Graph::Named(slot),
+        };
+        let outer = std::mem::replace(&mut self.graph, graph);
+        let inner = self.pattern(inner)?;
+        self.graph = outer;
+        if graph != Graph::Current && inner.needs_data(graph) {
+            return Ok(inner);
+        }
+        Ok(Plan::new(Kind::EachGraph { name: slot, inner: Box::new(inner) }))
+    }
+
+    fn aggregate(
+        &mut self,
+        inner: &GraphPattern,
+        keys: &[Variable],
+        functions: &[(Variable, AggregateExpression)],
+    ) -> Result<Plan> {
+        let mut input = self.pattern(inner)?;
+        let mut aggregates = Vec::new();
+        for (variable, function) in functions {
+            let var = self.variable(variable);
+            aggregates.push(match function {
+                AggregateExpression::CountSolutions { distinct } => {
+                    let all =
+                        distinct.then(|| in_scope(inner).iter().map(|name| self.variable(name)).collect());
+                    Aggregate { var, kind: AggregateKind::Count, argument: None, distinct: all }
+                }
+                AggregateExpression::FunctionCall { name, expr, distinct } => {
+                    let argument;
+                    (input, argument) = self.argument(input, expr)?;
+                    let distinct = distinct.then(|| vec![argument]);
+                    Aggregate { var, kind: AggregateKind::compile(name)?, argument: Some(argument), distinct }
+                }
+            });
+        }
+        let mut keys: Vec<Var> = keys.iter().map(|key| self.variable(key)).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(Plan::new(Kind::Aggregate { input: Box::new(input), keys, aggregates }))
+    }
+
+    fn argument(&mut self, input: Plan, expression: &Expression) -> Result<(Plan, Var)> {
+        if let Expression::Variable(variable) = expression {
+            return Ok((input, self.variable(variable)));
+        }
+        let (var, formula) = (self.fresh(), self.formula(expression)?);
+        Ok((Plan::new(Kind::Extend { input: Box::new(input), var, formula }), var))
+    }
+}
+
+/// Recognises a filter that holds exactly when one variable is one of some IRIs.
+fn choice_of_iris(expression: &Expression) -> Option<(&Variable, Vec<&oxrdf::NamedNode>)> {
+    match expression {
+        Expression::Equal(a, b) | Expression::SameTerm(a, b) => match (&**a, &**b) {
+            (Expression::Variable(variable), Expression::NamedNode(iri))
+            | (Expression::NamedNode(iri), Expression::Variable(variable)) => Some((variable, vec![iri])),
+            _ => None,
+        },
+        Expression::In(needle, list) => {
+            let Expression::Variable(variable) = &**needle else { return None };
+            let iris =
+                list.iter().map(|item| if let Expression::NamedNode(iri) = item { Some(iri) } else { None });
+            Some((variable, iris.collect::<Option<_>>()?))
+        }
+        Expression::Or(a, b) => {
+            let ((variable, mut iris), (other, more)) = (choice_of_iris(a)?, choice_of_iris(b)?);
+            iris.extend(more);
+            (variable == other).then_some((variable, iris))
+        }
+        _ => None,
+    }
+}
+
+/// Whether `GRAPH ?name { pattern }` can treat the graph as a fourth column of each triple pattern. That is
+/// wrong where a solution can arise without a triple, and where the pattern could see `?name` bound.
+fn graph_is_a_column(pattern: &GraphPattern, name: &Variable) -> bool {
+    let both = |left, right| graph_is_a_column(left, name) && graph_is_a_column(right, name);
+    match pattern {
+        GraphPattern::Bgp { patterns } => !patterns.is_empty(),
+        GraphPattern::Path { path, .. } => !path::has_closure(path),
+        GraphPattern::Join { left, right } | GraphPattern::Union { left, right } => both(left, right),
+        GraphPattern::Filter { expr, inner } => ignores(expr, name) && graph_is_a_column(inner, name),
+        GraphPattern::Extend { inner, variable, expression } => {
+            variable != name && ignores(expression, name) && graph_is_a_column(inner, name)
+        }
+        GraphPattern::LeftJoin { left, right, expression } => {
+            !in_scope(right).contains(name)
+                && expression.iter().all(|e| ignores(e, name))
+                && both(left, right)
+        }
+        _ => false,
+    }
+}
+
+/// Whether the expression is known not to read the variable.
+fn ignores(expression: &Expression, name: &Variable) -> bool {
+    struct Watch<'a> {
+        name: &'a Variable,
+        may_read: bool,
+    }
+    impl Scope for Watch<'_> {
+        fn variable(&mut self, variable: &Variable) -> Option<usize> {
+            self.may_read |= variable == self.name;
+            None
+        }
+        fn exists(&mut self, _: &GraphPattern) -> Result<usize> {
+            self.may_read = true;
+            Ok(0)
+        }
+    }
+    let mut watch = Watch { name, may_read: false };
+    Expr::compile(expression, &mut watch).is_ok() && !watch.may_read
+}

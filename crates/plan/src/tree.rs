@@ -1,0 +1,281 @@
+//! The logical plan: [SPARQL's algebra](https://www.w3.org/TR/sparql11-query/#sparqlAlgebra) over numbered
+//! variables, with joins flattened and projections of subqueries replaced by renaming.
+
+use hexad_model::Term;
+use hexad_sparql::{AggregateKind, Expr};
+
+use crate::{Var, VarSet};
+
+/// A whole query. Every query form is a `SELECT`: `ASK` has no columns, `CONSTRUCT` and `DESCRIBE` have three.
+#[derive(Debug)]
+pub struct Program {
+    pub select: Select,
+    /// What [`Slot::Const`] points into.
+    pub constants: Vec<Term>,
+    /// For each variable; empty for those that the planner made up.
+    pub names: Vec<String>,
+    pub dataset: Dataset,
+    pub base_iri: Option<String>,
+}
+
+/// `FROM` and `FROM NAMED`, as constants. `None` means the store's own.
+#[derive(Debug, Default)]
+pub struct Dataset {
+    pub default: Option<Vec<usize>>,
+    pub named: Option<Vec<usize>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Slot {
+    Var(Var),
+    Const(usize),
+}
+
+impl Slot {
+    pub fn var(self) -> Option<Var> {
+        match self {
+            Self::Var(var) => Some(var),
+            Self::Const(_) => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Graph {
+    Default,
+    Named(Slot),
+    /// The graph that the innermost [`Kind::EachGraph`] is at.
+    Current,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Triple {
+    pub subject: Slot,
+    pub predicate: Slot,
+    pub object: Slot,
+    pub graph: Graph,
+}
+
+impl Triple {
+    pub fn vars(&self) -> impl Iterator<Item = Var> + use<> {
+        let graph = if let Graph::Named(slot) = self.graph { slot.var() } else { None };
+        [self.subject.var(), self.predicate.var(), self.object.var(), graph].into_iter().flatten()
+    }
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub kind: Kind,
+    /// Bound in some solutions, at least.
+    pub vars: VarSet,
+    /// Bound in every solution.
+    pub certain: VarSet,
+    /// Bound or read anywhere inside.
+    pub mentions: VarSet,
+}
+
+#[derive(Debug)]
+pub enum Kind {
+    Group(Group),
+    /// Rows of constants; `None` is `UNDEF`.
+    Values {
+        vars: Vec<Var>,
+        rows: Vec<Vec<Option<usize>>>,
+    },
+    Closure(Box<Closure>),
+    Union(Vec<Plan>),
+    Optional {
+        left: Box<Plan>,
+        right: Box<Plan>,
+        condition: Option<Formula>,
+    },
+    Minus {
+        left: Box<Plan>,
+        right: Box<Plan>,
+    },
+    Filter {
+        input: Box<Plan>,
+        formula: Formula,
+    },
+    Extend {
+        input: Box<Plan>,
+        var: Var,
+        formula: Formula,
+    },
+    Aggregate {
+        input: Box<Plan>,
+        keys: Vec<Var>,
+        aggregates: Vec<Aggregate>,
+    },
+    /// A subquery with `DISTINCT`, `LIMIT` or `OFFSET`.
+    Select(Box<Select>),
+    /// `inner`, once for each named graph that fits `name`.
+    EachGraph {
+        name: Slot,
+        inner: Box<Plan>,
+    },
+    Construct {
+        input: Box<Plan>,
+        template: Template,
+    },
+}
+
+/// The join of triple patterns and other plans, in any order.
+#[derive(Debug, Default)]
+pub struct Group {
+    pub triples: Vec<Triple>,
+    pub members: Vec<Plan>,
+    /// They read only variables that the group is certain to bind, so each may run as soon as those are.
+    pub filters: Vec<Expr>,
+}
+
+/// A path with `*`, `+` or `?`.
+#[derive(Debug)]
+pub struct Closure {
+    pub subject: Slot,
+    pub object: Slot,
+    pub graph: Graph,
+    /// One step, between the variables `from` and `to`.
+    pub step: Plan,
+    pub from: Var,
+    pub to: Var,
+    pub zero_steps: bool,
+    pub many_steps: bool,
+    /// A path of no steps between two variables exists only for nodes of the graph. This is set where
+    /// something else in the query already ensures that.
+    pub ends_are_nodes: bool,
+}
+
+/// An expression, with the `EXISTS` patterns whose outcomes it reads from variables.
+#[derive(Debug)]
+pub struct Formula {
+    pub expr: Expr,
+    pub tests: Vec<(Var, Plan)>,
+}
+
+impl Formula {
+    pub fn mentions(&self) -> VarSet {
+        let mut vars: VarSet = self.expr.columns().into_iter().collect();
+        for (outcome, pattern) in &self.tests {
+            vars = vars.union(&pattern.mentions);
+            vars.remove(*outcome);
+        }
+        vars
+    }
+}
+
+#[derive(Debug)]
+pub struct Aggregate {
+    pub var: Var,
+    pub kind: AggregateKind,
+    /// `None` for `COUNT(*)`.
+    pub argument: Option<Var>,
+    /// With `DISTINCT`: the variables whose combinations count once.
+    pub distinct: Option<Vec<Var>>,
+}
+
+#[derive(Debug)]
+pub struct Select {
+    pub input: Plan,
+    pub order: Vec<SortKey>,
+    pub columns: Vec<Var>,
+    pub distinct: bool,
+    pub offset: u64,
+    pub limit: Option<u64>,
+}
+
+#[derive(Debug)]
+pub struct SortKey {
+    pub formula: Formula,
+    pub descending: bool,
+}
+
+#[derive(Debug)]
+pub struct Template {
+    pub triples: Vec<[Slot; 3]>,
+    /// Where each triple's subject, predicate and object go.
+    pub output: [Var; 3],
+}
+
+impl Plan {
+    pub fn new(kind: Kind) -> Self {
+        let all = |vars: VarSet| (vars.clone(), vars.clone(), vars);
+        let (vars, certain, mentions) = match &kind {
+            Kind::Group(group) => {
+                let (vars, certain, mentions) = all(group.triples.iter().flat_map(Triple::vars).collect());
+                group.members.iter().fold((vars, certain, mentions), |(vars, certain, mentions), member| {
+                    (
+                        vars.union(&member.vars),
+                        certain.union(&member.certain),
+                        mentions.union(&member.mentions),
+                    )
+                })
+            }
+            Kind::Values { vars, rows } => {
+                let full = (0..vars.len()).filter(|&column| rows.iter().all(|row| row[column].is_some()));
+                let set: VarSet = vars.iter().copied().collect();
+                (set.clone(), full.map(|column| vars[column]).collect(), set)
+            }
+            Kind::Closure(closure) => {
+                all(closure.subject.var().into_iter().chain(closure.object.var()).collect())
+            }
+            Kind::Union(branches) => {
+                let sets = branches
+                    .iter()
+                    .map(|plan| (plan.vars.clone(), plan.certain.clone(), plan.mentions.clone()));
+                sets.reduce(|a, b| (a.0.union(&b.0), a.1.intersection(&b.1), a.2.union(&b.2)))
+                    .unwrap_or_default()
+            }
+            Kind::Optional { left, right, condition } => {
+                let read = condition.as_ref().map(Formula::mentions).unwrap_or_default();
+                (
+                    left.vars.union(&right.vars),
+                    left.certain.clone(),
+                    left.mentions.union(&right.mentions).union(&read),
+                )
+            }
+            Kind::Minus { left, right } => {
+                (left.vars.clone(), left.certain.clone(), left.mentions.union(&right.mentions))
+            }
+            Kind::Filter { input, formula } => {
+                (input.vars.clone(), input.certain.clone(), input.mentions.union(&formula.mentions()))
+            }
+            Kind::Extend { input, var, formula } => {
+                let mentions = input.mentions.union(&formula.mentions()).with([*var]);
+                (input.vars.with([*var]), input.certain.clone(), mentions)
+            }
+            Kind::Aggregate { input, keys, aggregates } => {
+                let keys: VarSet = keys.iter().copied().collect();
+                let vars = keys.with(aggregates.iter().map(|aggregate| aggregate.var));
+                (vars.clone(), keys.intersection(&input.certain), vars)
+            }
+            Kind::Select(select) => {
+                let vars = select.input.vars.intersection(&select.columns.iter().copied().collect());
+                (vars.clone(), vars.intersection(&select.input.certain), vars)
+            }
+            Kind::EachGraph { name, inner } => {
+                (inner.vars.with(name.var()), inner.certain.with(name.var()), inner.mentions.with(name.var()))
+            }
+            Kind::Construct { template, .. } => all(template.output.into_iter().collect()),
+        };
+        Self { kind, vars, certain, mentions }
+    }
+
+    /// Whether every solution matches a triple of the active graph, which shows that the graph exists.
+    pub(crate) fn needs_data(&self, graph: Graph) -> bool {
+        match &self.kind {
+            Kind::Group(group) => {
+                group.triples.iter().any(|triple| triple.graph == graph)
+                    || group.members.iter().any(|member| member.needs_data(graph))
+            }
+            Kind::Closure(closure) => !closure.zero_steps && closure.step.needs_data(graph),
+            Kind::Union(branches) => branches.iter().all(|branch| branch.needs_data(graph)),
+            Kind::Optional { left: input, .. }
+            | Kind::Minus { left: input, .. }
+            | Kind::Filter { input, .. }
+            | Kind::Extend { input, .. } => input.needs_data(graph),
+            Kind::Select(select) => select.input.needs_data(graph),
+            _ => false,
+        }
+    }
+}
