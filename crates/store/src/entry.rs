@@ -44,7 +44,8 @@ impl Entry {
     /// Index order: by columns, and the newest version of a quad first.
     #[inline]
     pub fn order(&self, other: &Self) -> Ordering {
-        self.columns.cmp(&other.columns).then(other.stamp.cmp(&self.stamp))
+        let ([a, b, c, d], [e, f, g, h]) = (self.columns, other.columns);
+        (a, b, c, d, other.stamp).cmp(&(e, f, g, h, self.stamp))
     }
 }
 
