@@ -1,7 +1,7 @@
 //! Merging neighbouring runs, so that a scan has few to consult and dead entries go.
 //!
-//! Each list of runs is kept geometric: a run is merged with those after it once they amount to a third of
-//! it. So a list of n bytes has at most log4(n / flush) runs. A merge advances in short steps, and smaller
+//! Each list of runs is kept geometric: a run is merged with those after it once they amount to a set share
+//! of it, so the number of runs is logarithmic in the size of the shard. A merge advances in short steps, and smaller
 //! merges go ahead of larger ones, so that rewriting a huge run never lets young ones pile up.
 
 mod dictionary_merge;
@@ -20,7 +20,6 @@ use crate::file::Sink;
 use crate::run::{IndexRun, RunFile};
 use crate::store::{Layers, ShardStore};
 
-const SIZE_RATIO: u64 = 3;
 /// A merge holds a block and a chapter of each input.
 const MERGE_WIDTH_MAX: usize = 16;
 /// Covers the inputs' blocks, a chapter of terms, the compressor's tables and the output buffer.
@@ -57,7 +56,7 @@ pub(crate) struct Job {
 pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Plan> {
     let in_list = |order: Option<Order>, files: Vec<&RunFile>, is_dead: &dyn Fn(usize) -> bool| {
         let free = files.iter().rposition(|file| busy.contains(&file.name.number)).map_or(0, |last| last + 1);
-        let range = geometric_tail(&files, free).or_else(|| {
+        let range = geometric_tail(&files, free, size_ratio(order)).or_else(|| {
             // Tombstones are worth nothing once they have met everything older.
             (free..files.len()).find(|index| is_dead(*index)).map(|index| index..index + 1)
         })?;
@@ -73,10 +72,16 @@ pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Pla
     indexes.chain(in_list(None, dictionaries, &|_| false)).min_by_key(|plan| plan.bytes)
 }
 
+/// A run is merged once it is at most this many times as large as all later ones. A higher ratio rewrites
+/// more, for fewer runs. That pays in the orderings that joins use, since patterns mostly name their predicate.
+fn size_ratio(order: Option<Order>) -> u64 {
+    if matches!(order, Some(Order::Pso | Order::Pos)) { 3 } else { 1 }
+}
+
 /// From the oldest run at or after `first` that the runs after it have caught up with.
-fn geometric_tail(files: &[&RunFile], first: usize) -> Option<Range<usize>> {
+fn geometric_tail(files: &[&RunFile], first: usize, ratio: u64) -> Option<Range<usize>> {
     let bytes_after = |index: usize| files[index + 1..].iter().map(|file| file.bytes).sum::<u64>();
-    let start = (first..files.len()).find(|&index| files[index].bytes <= SIZE_RATIO * bytes_after(index))?;
+    let start = (first..files.len()).find(|&index| files[index].bytes <= ratio * bytes_after(index))?;
     Some(start.max(files.len().saturating_sub(MERGE_WIDTH_MAX))..files.len())
 }
 
