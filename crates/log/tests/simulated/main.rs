@@ -1,0 +1,8 @@
+//! The whole log, on simulated machines. `HEXAD_SEEDS=N` runs more seeds, and `HEXAD_SEED=S` replays one.
+
+mod cluster;
+mod faults;
+mod feeds;
+mod history;
+mod records;
+mod restarts;
