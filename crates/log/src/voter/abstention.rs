@@ -110,7 +110,7 @@ impl Voter {
                 if is_fenced && message.term == raft.term {
                     raft.become_follower(fenced_term, INVALID_ID);
                 }
-                return stage == Stage::Over && !is_fenced;
+                return self.may_stand() && !is_fenced;
             }
             MessageType::MsgAppend => {
                 self.abstention.leader_commit = self.abstention.leader_commit.max(message.commit);

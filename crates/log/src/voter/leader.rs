@@ -102,6 +102,8 @@ impl Voter {
         self.is_leader()
             && self.leader.as_ref().is_some_and(|leader| leader.term == raft.term)
             && raft.lead_transferee.is_none()
+            // It may have been elected before it applied its own removal.
+            && raft.promotable()
     }
 
     pub(super) fn append(&mut self, Request { append, reply }: Request) {

@@ -216,7 +216,7 @@ impl Voter {
         self.raw
             .raft
             .set_randomized_election_timeout(LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS);
-        if self.abstention.is_over() {
+        if self.may_stand() {
             self.raw.tick();
             self.skip_fenced_term();
         } else {
@@ -248,6 +248,11 @@ impl Voter {
 
     fn is_leader(&self) -> bool {
         self.raw.raft.state == StateRole::Leader
+    }
+
+    /// Before it stands, Raft reads the entries that it has not applied, which a new base has replaced.
+    fn may_stand(&self) -> bool {
+        self.abstention.is_over() && self.raw.raft.raft_log.applied >= self.store.base()
     }
 
     fn last(&self) -> Position {
