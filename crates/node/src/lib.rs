@@ -4,6 +4,7 @@
 //! - `replicas` keeps this node's shards current, and rebuilds them when they are lost or corrupt.
 //! - `query` admits a query, picks its snapshot and replicas, and retries it.
 //! - `write` turns quads of terms into a commit.
+//! - `update` runs SPARQL Update on top of queries and writes.
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
 //! - `placement` decides where shards live, and moves them as nodes come and go.
@@ -22,7 +23,7 @@ mod query;
 mod replicas;
 mod status;
 pub mod testing;
-mod unsupported;
+mod update;
 mod write;
 
 pub use config::{NodeConfig, Settings};
@@ -34,5 +35,5 @@ pub use placement::{PlacementOrder, choose_voters, initial_placement};
 pub use query::{Answer, QueryRequest};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
-pub use unsupported::*;
+pub use update::UpdateRequest;
 pub use write::{Placeholders, WriteRequest};

@@ -1,0 +1,133 @@
+//! One run through a request's operations, ending in one try to commit.
+
+use std::sync::Arc;
+
+use hexad_log::{ReadPattern, Reads};
+use hexad_model::{Commit, Error, Result};
+use hexad_runtime::Pool;
+use spargebra::GraphUpdateOperation as Operation;
+use spargebra::algebra::GraphPattern;
+use spargebra::term::{NamedNode, TriplePattern, Variable};
+
+use super::changes::{Allowance, Changes};
+use super::template::{self, Templates};
+use super::view::View;
+use super::{UpdateRequest, reads};
+use crate::{Node, WriteRequest};
+
+/// Up to this many quads are converted without a change of thread.
+const INLINE_QUADS_MAX: usize = 2000;
+const SMALL_QUADS_MAX: usize = 10_000;
+
+/// What the operations have read so far.
+#[derive(Default)]
+struct Seen {
+    /// The first snapshot. Later operations may read later ones, which agree with it on all that was read if
+    /// the commit goes through.
+    snapshot: Option<Commit>,
+    patterns: Vec<ReadPattern>,
+}
+
+pub(super) async fn run(
+    node: &Arc<Node>,
+    request: &Arc<UpdateRequest>,
+    narrows_reads: bool,
+) -> Result<Commit> {
+    let operations = &request.update.operations;
+    // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
+    let pool = if operations.iter().all(is_small) { Pool::Client } else { Pool::Query };
+    let mut changes = Changes::new(Allowance::new(&node.env().memory, pool), node.env().random.u128());
+    let mut seen = Seen::default();
+
+    for (index, operation) in operations.iter().enumerate() {
+        match operation {
+            Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
+                template::insert_data(&mut changes, data)?
+            }
+            Operation::DeleteData { data } if data.len() <= INLINE_QUADS_MAX => {
+                template::delete_data(&mut changes, data)?
+            }
+            Operation::InsertData { .. } | Operation::DeleteData { .. } => {
+                let request = request.clone();
+                changes = off_thread(node, changes, move |changes| match &request.update.operations[index] {
+                    Operation::InsertData { data } => template::insert_data(changes, data),
+                    Operation::DeleteData { data } => template::delete_data(changes, data),
+                    _ => Ok(()),
+                })
+                .await?;
+            }
+            Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
+                template::clear(&mut changes, graph)
+            }
+            Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
+            Operation::Load { source, .. } => {
+                return Err(Error::Invalid(format!("{source} may not be loaded")));
+            }
+            Operation::Create { graph, .. } => {
+                let pattern = any_triple_of(graph);
+                let reads = reads::reads_of(&pattern, None);
+                let view = View::open(node, request, None, &reads, &mut changes).await?;
+                if view.select(&pattern, &[], true, Some(1)).await?.rows() > 0 {
+                    return Err(Error::Invalid(format!("the graph {graph} already exists")));
+                }
+                seen.snapshot.get_or_insert(view.commit());
+                seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
+            }
+            Operation::DeleteInsert { delete, insert, using, pattern } => {
+                let templates = Templates::new(&mut changes, delete, insert);
+                let reads = reads::reads_of(pattern, using.as_ref());
+                let view = View::open(node, request, using.as_ref(), &reads, &mut changes).await?;
+                let (solutions, patterns) = futures::try_join!(
+                    view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),
+                    view.read_patterns(&reads, narrows_reads, &mut changes),
+                )?;
+                seen.snapshot.get_or_insert(view.commit());
+                seen.patterns.extend(patterns);
+                changes =
+                    off_thread(node, changes, move |changes| templates.apply(changes, solutions.batches()))
+                        .await?;
+            }
+        }
+        tokio::task::consume_budget().await;
+    }
+
+    let Changes { terms, clears, deletes, inserts, allowance: _held_until_committed, .. } = changes;
+    let write = WriteRequest {
+        key: request.key.clone(),
+        terms,
+        clears,
+        deletes: deletes.into_iter().collect(),
+        inserts: inserts.into_iter().collect(),
+        reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
+        deadline: request.deadline,
+    };
+    node.write(write).await
+}
+
+fn is_small(operation: &Operation) -> bool {
+    match operation {
+        Operation::InsertData { data } => data.len() <= SMALL_QUADS_MAX,
+        Operation::DeleteData { data } => data.len() <= SMALL_QUADS_MAX,
+        operation => !matches!(operation, Operation::DeleteInsert { .. }),
+    }
+}
+
+async fn off_thread(
+    node: &Node,
+    mut changes: Changes,
+    work: impl FnOnce(&mut Changes) -> Result<()> + Send + 'static,
+) -> Result<Changes> {
+    node.env().tasks.blocking(move || work(&mut changes).map(|()| changes)).await
+}
+
+fn any_triple_of(graph: &NamedNode) -> GraphPattern {
+    let [subject, predicate, object] = ["s", "p", "o"].map(Variable::new_unchecked);
+    let inner = GraphPattern::Bgp {
+        patterns: vec![TriplePattern {
+            subject: subject.into(),
+            predicate: predicate.into(),
+            object: object.into(),
+        }],
+    };
+    GraphPattern::Graph { name: graph.clone().into(), inner: Box::new(inner) }
+}

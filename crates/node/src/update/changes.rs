@@ -1,0 +1,147 @@
+//! The net effect of a request's operations so far, in the shape of one commit: clears, then deletes, then
+//! inserts. All ids here are placeholders, or inline.
+
+use std::ops::Range;
+
+use hexad_log::ReadPattern;
+use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermParts, TermRef};
+use hexad_runtime::{Memory, Pool, Reservation};
+use rustc_hash::FxHashSet;
+use spargebra::term::GroundTerm;
+
+use super::reads::{Graphs, Read};
+use crate::Placeholders;
+
+/// A quad is held in a set here, and is copied into a write, a record and a message.
+const QUAD_BYTES: usize = 5 * size_of::<Quad>();
+/// So is a term's text.
+const TERM_COPIES: usize = 4;
+/// Memory is reserved this far ahead, so that the shared counter is not touched for every quad.
+const RESERVATION_STEP_BYTES: usize = 64 << 10;
+
+pub(super) struct Changes {
+    pub terms: Placeholders,
+    pub clears: Vec<GraphTarget>,
+    pub deletes: FxHashSet<Quad>,
+    pub inserts: FxHashSet<Quad>,
+    pub allowance: Allowance,
+    /// Makes this request's blank nodes differ from all others.
+    blank_prefix: u128,
+    blank_count: u64,
+    read_count: usize,
+    encoded: String,
+}
+
+impl Changes {
+    pub fn new(allowance: Allowance, blank_prefix: u128) -> Self {
+        Self {
+            terms: Placeholders::default(),
+            clears: Vec::new(),
+            deletes: FxHashSet::default(),
+            inserts: FxHashSet::default(),
+            allowance,
+            blank_prefix,
+            blank_count: 0,
+            read_count: 0,
+            encoded: String::new(),
+        }
+    }
+
+    pub fn id<'a>(&mut self, term: impl Into<oxrdf::TermRef<'a>>) -> Id {
+        self.id_of_parts(term.into().into())
+    }
+
+    pub fn ground_id(&mut self, term: &GroundTerm) -> Id {
+        match term {
+            GroundTerm::NamedNode(iri) => self.id(iri),
+            GroundTerm::Literal(literal) => self.id(literal),
+        }
+    }
+
+    /// The read as wide as it was written, without its domain.
+    pub fn pattern(&mut self, read: &Read) -> ReadPattern {
+        ReadPattern {
+            subject: read.subject.as_ref().map(|term| self.ground_id(term)),
+            predicate: read.predicate.as_ref().map(|iri| self.id(iri)),
+            object: read.object.as_ref().map(|term| self.ground_id(term)),
+            graph: match &read.graphs {
+                Graphs::Default => GraphTarget::One(Id::DEFAULT_GRAPH),
+                Graphs::One(iri) => GraphTarget::One(self.id(iri)),
+                Graphs::AnyNamed => GraphTarget::Named,
+            },
+        }
+    }
+
+    /// Reserves memory for read patterns, which travel with the changes.
+    pub fn note_reads(&mut self, count: usize) -> Result<()> {
+        self.read_count += count;
+        self.account()
+    }
+
+    /// Numbers for blank nodes that nothing else uses.
+    pub fn new_blank_nodes(&mut self, count: usize) -> Range<u64> {
+        self.blank_count += count as u64;
+        self.blank_count - count as u64..self.blank_count
+    }
+
+    pub fn blank_node(&mut self, number: u64) -> Id {
+        self.id_of_parts(TermParts::Blank(&format!("u{:032x}n{number}", self.blank_prefix)))
+    }
+
+    pub fn clear(&mut self, target: GraphTarget) {
+        self.deletes.retain(|quad| !target.contains(quad.graph));
+        self.inserts.retain(|quad| !target.contains(quad.graph));
+        self.clears.push(target);
+    }
+
+    pub fn delete(&mut self, quad: Quad) -> Result<()> {
+        self.inserts.remove(&quad);
+        self.deletes.insert(quad);
+        self.account()
+    }
+
+    pub fn insert(&mut self, quad: Quad) -> Result<()> {
+        self.inserts.insert(quad);
+        self.account()
+    }
+
+    fn id_of_parts(&mut self, parts: TermParts<'_>) -> Id {
+        self.encoded.clear();
+        parts.encode_into(&mut self.encoded);
+        self.terms.id(TermRef::from_encoded(&self.encoded))
+    }
+
+    fn account(&mut self) -> Result<()> {
+        let quads = self.deletes.len() + self.inserts.len() + self.read_count;
+        self.allowance.cover(quads * QUAD_BYTES + self.terms.terms().size_bytes() * TERM_COPIES)
+    }
+}
+
+/// A reservation that grows with an update, up to half of its pool.
+pub(super) struct Allowance {
+    reservation: Reservation,
+    bytes_max: usize,
+}
+
+impl Allowance {
+    pub fn new(memory: &Memory, pool: Pool) -> Self {
+        Self { reservation: memory.empty(pool), bytes_max: memory.limit(pool) / 2 }
+    }
+
+    /// Makes sure that `bytes` are reserved in all.
+    pub fn cover(&mut self, bytes: usize) -> Result<()> {
+        if bytes <= self.reservation.bytes() {
+            return Ok(());
+        }
+        if bytes > self.bytes_max {
+            return Err(Error::OverBudget(format!(
+                "this update needs more than {} MiB of memory; split it, or use a bulk load",
+                self.bytes_max >> 20
+            )));
+        }
+        if !self.reservation.try_resize((bytes + RESERVATION_STEP_BYTES).min(self.bytes_max)) {
+            return Err(Error::Overloaded("there is no memory for this update just now".into()));
+        }
+        Ok(())
+    }
+}

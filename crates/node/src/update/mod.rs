@@ -1,0 +1,83 @@
+//! [SPARQL Update](https://www.w3.org/TR/sparql11-update/): from a request's operations to one commit.
+//!
+//! Nothing is locked. The operations are run in order against a snapshot and folded into one set of
+//! `changes`, which later operations see as an overlay. The changes go to the log together with the patterns
+//! that were `reads`; the log commits them only if nothing that matches has changed since the snapshot, and
+//! otherwise the request is run again. So it takes effect as if all at once, at its commit.
+//!
+//! `INSERT DATA`, `DELETE DATA`, `CLEAR` and `DROP` read nothing, so they need no snapshot and cannot
+//! conflict. A graph exists exactly while it has a triple: dropping one is clearing it, and costs the same
+//! whatever its size. The default graph of an update is never the union of the named graphs.
+
+mod attempt;
+mod changes;
+mod reads;
+mod template;
+mod view;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{ReadPattern, Reads};
+use hexad_model::{Commit, Error, GraphTarget, Result};
+use spargebra::Update;
+use tokio::time::{Instant, sleep};
+
+use crate::{Node, WriteRequest};
+
+const ATTEMPTS_MAX: u32 = 40;
+/// Before attempt n, an update waits for up to 2^n ms, so that rivals for one entity fall out of step.
+const BACK_OFF_MAX: Duration = Duration::from_millis(250);
+
+pub struct UpdateRequest {
+    /// Its `LOAD`s must have been replaced by the data that they load; a node reads no documents itself.
+    pub update: Update,
+    /// The client's idempotency key.
+    pub key: Option<String>,
+    /// Whose share of the query capacity its `WHERE` clauses count against.
+    pub client: String,
+    pub deadline: Instant,
+}
+
+impl Node {
+    /// Only after [`Error::Timeout`] may a failed update have taken effect.
+    pub async fn update(self: &Arc<Self>, request: UpdateRequest) -> Result<Commit> {
+        let request = Arc::new(request);
+        for number in 1..=ATTEMPTS_MAX {
+            let began = Instant::now();
+            // Finding out exactly what was read takes further queries, which most updates can do without.
+            let narrows_reads = number > 1;
+            match attempt::run(self, &request, narrows_reads).await {
+                Err(Error::Conflict(_)) => {}
+                // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
+                Err(error @ (Error::Invalid(_) | Error::OverBudget(_))) if request.key.is_some() => {
+                    return self.earlier_commit(&request).await?.ok_or(error);
+                }
+                outcome => return outcome,
+            }
+            let longest = Duration::from_millis(1 << number).min(BACK_OFF_MAX);
+            let back_off = self.env().random.duration(Duration::ZERO, longest);
+            // A conflict says that nothing changed, which a timeout could not.
+            if Instant::now() + back_off + began.elapsed() * 2 >= request.deadline {
+                break;
+            }
+            sleep(back_off).await;
+        }
+        Err(Error::Conflict("other writes kept changing what this update reads; nothing was changed".into()))
+    }
+
+    /// The commit that was made under the request's key, if any. We ask with a write that the log cannot
+    /// take, since it claims to have read everything before the first commit.
+    async fn earlier_commit(&self, request: &UpdateRequest) -> Result<Option<Commit>> {
+        let everything =
+            ReadPattern { subject: None, predicate: None, object: None, graph: GraphTarget::All };
+        let reads = Some(Reads { snapshot: 0, patterns: vec![everything] });
+        match self
+            .write(WriteRequest { key: request.key.clone(), reads, ..WriteRequest::new(request.deadline) })
+            .await
+        {
+            Err(Error::Conflict(_)) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+}

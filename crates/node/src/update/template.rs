@@ -1,0 +1,180 @@
+//! From the quads and quad templates of an operation to changes.
+
+use hexad_model::{AnswerRows, GraphTarget, Id, Quad, Result, TermKind};
+use rustc_hash::FxHashMap;
+use spargebra::algebra;
+use spargebra::term::{
+    self, BlankNode, GraphName, GraphNamePattern, GroundQuad, GroundQuadPattern, GroundTermPattern,
+    NamedNodePattern, NamedOrBlankNode, QuadPattern, TermPattern, Variable,
+};
+
+use super::changes::Changes;
+
+pub(super) fn insert_data(changes: &mut Changes, data: &[term::Quad]) -> Result<()> {
+    let mut blank_nodes = FxHashMap::<&BlankNode, Id>::default();
+    let mut blank_node = |changes: &mut Changes, label| {
+        *blank_nodes.entry(label).or_insert_with(|| {
+            let number = changes.new_blank_nodes(1).start;
+            changes.blank_node(number)
+        })
+    };
+    for quad in data {
+        let subject = match &quad.subject {
+            NamedOrBlankNode::NamedNode(iri) => changes.id(iri),
+            NamedOrBlankNode::BlankNode(label) => blank_node(changes, label),
+        };
+        let object = match &quad.object {
+            term::Term::BlankNode(label) => blank_node(changes, label),
+            term => changes.id(term),
+        };
+        let (predicate, graph) = (changes.id(&quad.predicate), graph_id(changes, &quad.graph_name));
+        changes.insert(Quad { subject, predicate, object, graph })?;
+    }
+    Ok(())
+}
+
+pub(super) fn delete_data(changes: &mut Changes, data: &[GroundQuad]) -> Result<()> {
+    for quad in data {
+        let object = changes.ground_id(&quad.object);
+        let (subject, predicate) = (changes.id(&quad.subject), changes.id(&quad.predicate));
+        let graph = graph_id(changes, &quad.graph_name);
+        changes.delete(Quad { subject, predicate, object, graph })?;
+    }
+    Ok(())
+}
+
+pub(super) fn clear(changes: &mut Changes, graphs: &algebra::GraphTarget) {
+    let target = match graphs {
+        algebra::GraphTarget::NamedNode(iri) => GraphTarget::One(changes.id(iri)),
+        algebra::GraphTarget::DefaultGraph => GraphTarget::One(Id::DEFAULT_GRAPH),
+        algebra::GraphTarget::NamedGraphs => GraphTarget::Named,
+        algebra::GraphTarget::AllGraphs => GraphTarget::All,
+    };
+    changes.clear(target);
+}
+
+fn graph_id(changes: &mut Changes, graph: &GraphName) -> Id {
+    match graph {
+        GraphName::NamedNode(iri) => changes.id(iri),
+        GraphName::DefaultGraph => Id::DEFAULT_GRAPH,
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Slot {
+    Fixed(Id),
+    Column(usize),
+    /// The n-th of the blank nodes that are made for each solution.
+    Blank(u64),
+}
+
+/// The two templates of a [`DELETE/INSERT`](https://www.w3.org/TR/sparql11-update/#deleteInsert).
+#[derive(Default)]
+pub(super) struct Templates {
+    /// The columns that solutions must have.
+    pub variables: Vec<Variable>,
+    columns: FxHashMap<Variable, usize>,
+    blank_nodes: FxHashMap<BlankNode, u64>,
+    deletes: Vec<[Slot; 4]>,
+    inserts: Vec<[Slot; 4]>,
+}
+
+impl Templates {
+    pub fn new(changes: &mut Changes, deletes: &[GroundQuadPattern], inserts: &[QuadPattern]) -> Self {
+        let mut templates = Self::default();
+        for quad in deletes {
+            let [subject, object] = [&quad.subject, &quad.object].map(|term| match term {
+                GroundTermPattern::NamedNode(iri) => TermPattern::NamedNode(iri.clone()),
+                GroundTermPattern::Literal(literal) => TermPattern::Literal(literal.clone()),
+                GroundTermPattern::Variable(variable) => TermPattern::Variable(variable.clone()),
+            });
+            let slots = templates.slots(changes, &subject, &quad.predicate, &object, &quad.graph_name);
+            templates.deletes.push(slots);
+        }
+        for quad in inserts {
+            let slots =
+                templates.slots(changes, &quad.subject, &quad.predicate, &quad.object, &quad.graph_name);
+            templates.inserts.push(slots);
+        }
+        templates
+    }
+
+    /// Whether a solution that comes twice does more than one that comes once.
+    pub fn counts_duplicates(&self) -> bool {
+        !self.blank_nodes.is_empty()
+    }
+
+    /// Deletes for every solution, and only then inserts.
+    pub fn apply(&self, changes: &mut Changes, solutions: &[AnswerRows]) -> Result<()> {
+        instantiate(changes, &self.deletes, 0, solutions, Changes::delete)?;
+        instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, Changes::insert)
+    }
+
+    fn slots(
+        &mut self,
+        changes: &mut Changes,
+        subject: &TermPattern,
+        predicate: &NamedNodePattern,
+        object: &TermPattern,
+        graph: &GraphNamePattern,
+    ) -> [Slot; 4] {
+        let graph = match graph {
+            GraphNamePattern::NamedNode(iri) => Slot::Fixed(changes.id(iri)),
+            GraphNamePattern::DefaultGraph => Slot::Fixed(Id::DEFAULT_GRAPH),
+            GraphNamePattern::Variable(variable) => self.column(variable),
+        };
+        let predicate = self.slot(changes, &predicate.clone().into());
+        [self.slot(changes, subject), predicate, self.slot(changes, object), graph]
+    }
+
+    fn slot(&mut self, changes: &mut Changes, term: &TermPattern) -> Slot {
+        match term {
+            TermPattern::NamedNode(iri) => Slot::Fixed(changes.id(iri)),
+            TermPattern::Literal(literal) => Slot::Fixed(changes.id(literal)),
+            TermPattern::Variable(variable) => self.column(variable),
+            TermPattern::BlankNode(label) => {
+                let next = self.blank_nodes.len() as u64;
+                Slot::Blank(*self.blank_nodes.entry(label.clone()).or_insert(next))
+            }
+        }
+    }
+
+    fn column(&mut self, variable: &Variable) -> Slot {
+        Slot::Column(*self.columns.entry(variable.clone()).or_insert_with(|| {
+            self.variables.push(variable.clone());
+            self.variables.len() - 1
+        }))
+    }
+}
+
+/// A quad with an unbound variable, or one that RDF does not allow, is left out without an error.
+fn instantiate(
+    changes: &mut Changes,
+    template: &[[Slot; 4]],
+    blank_nodes: usize,
+    solutions: &[AnswerRows],
+    change: fn(&mut Changes, Quad) -> Result<()>,
+) -> Result<()> {
+    for batch in solutions {
+        for row in 0..batch.rows {
+            let cells = &batch.cells[row * batch.width..][..batch.width];
+            let first_blank = changes.new_blank_nodes(blank_nodes).start;
+            for slots in template {
+                let ids = slots.map(|slot| match slot {
+                    Slot::Fixed(id) => Some(id),
+                    Slot::Column(column) if cells[column] == AnswerRows::UNBOUND => None,
+                    Slot::Column(column) => Some(changes.terms.id(batch.terms.get(cells[column] as usize))),
+                    Slot::Blank(offset) => Some(changes.blank_node(first_blank + offset)),
+                });
+                if let [Some(subject), Some(predicate), Some(object), Some(graph)] = ids
+                    && subject.kind() != Some(TermKind::Literal)
+                    && predicate.kind() == Some(TermKind::Iri)
+                    && graph.kind() != Some(TermKind::Literal)
+                {
+                    change(changes, Quad { subject, predicate, object, graph })?;
+                }
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,231 @@
+//! What one operation sees: a snapshot, with the changes of the operations before it laid over.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use hexad_log::{ReadPattern, ReadPoint};
+use hexad_model::{AnswerRows, Commit, GraphTarget, Id, Quad, Result, TermList};
+use hexad_runtime::Pool;
+use spargebra::Query;
+use spargebra::algebra::{GraphPattern, QueryDataset};
+use spargebra::term::Variable;
+
+use super::UpdateRequest;
+use super::changes::{Allowance, Changes};
+use super::reads::{Domain, End, Read};
+use crate::{AnswerSink, Explain, Node, Overlay, Placeholders, QueryRequest};
+
+/// With more reads than this, all changes go into the overlay without being tested against each.
+const SIFTED_READS_MAX: usize = 32;
+/// A read is left as wide as it is if its domain has more values than this, or if it comes after this many
+/// others that were narrowed.
+const DOMAIN_VALUES_MAX: usize = 1000;
+const NARROWED_READS_MAX: usize = 64;
+/// How many domains are asked for at once.
+const PROBES_AT_ONCE: usize = 4;
+
+pub(super) struct View<'a> {
+    node: &'a Arc<Node>,
+    request: &'a UpdateRequest,
+    dataset: Option<&'a QueryDataset>,
+    at: ReadPoint,
+    overlay: Option<Arc<Overlay>>,
+}
+
+impl<'a> View<'a> {
+    /// The view is right only for queries that stay within `reads`.
+    pub async fn open(
+        node: &'a Arc<Node>,
+        request: &'a UpdateRequest,
+        dataset: Option<&'a QueryDataset>,
+        reads: &[Read],
+        changes: &mut Changes,
+    ) -> Result<Self> {
+        let overlay = overlay(node, request, reads, changes).await?;
+        // Taken after the overlay's terms were numbered, so that the shards can spell them.
+        let at = node.log().read_commit().await?;
+        Ok(Self { node, request, dataset, at, overlay })
+    }
+
+    pub fn commit(&self) -> Commit {
+        self.at.commit
+    }
+
+    pub async fn select(
+        &self,
+        pattern: &GraphPattern,
+        variables: &[Variable],
+        is_distinct: bool,
+        limit: Option<usize>,
+    ) -> Result<Solutions> {
+        let mut pattern =
+            GraphPattern::Project { inner: Box::new(pattern.clone()), variables: variables.to_vec() };
+        // Without variables, there is at most one distinct solution.
+        let limit = if is_distinct && variables.is_empty() { Some(1) } else { limit };
+        if is_distinct && limit != Some(1) {
+            pattern = GraphPattern::Distinct { inner: Box::new(pattern) };
+        }
+        if limit.is_some() {
+            pattern = GraphPattern::Slice { inner: Box::new(pattern), start: 0, length: limit };
+        }
+        let (dataset, base_iri) = (self.dataset.cloned(), self.request.update.base_iri.clone());
+        let request = QueryRequest {
+            query: Arc::new(Query::Select { dataset, pattern, base_iri }),
+            union_default_graph: false,
+            deadline: self.request.deadline,
+            explain: Explain::No,
+            restartable: true,
+            client: self.request.client.clone(),
+            at: Some(self.at),
+            overlay: self.overlay.clone(),
+        };
+        let memory = &self.node.env().memory;
+        let new_sink = || {
+            Ok(Solutions { batches: Vec::new(), bytes: 0, allowance: Allowance::new(memory, Pool::Query) })
+        };
+        Ok(self.node.query(request, new_sink).await?.sink)
+    }
+
+    /// The patterns for the log to check. Listed domains always narrow them; those that take a query to
+    /// find, only if `probes` is set.
+    pub async fn read_patterns(
+        &self,
+        reads: &[Read],
+        probes: bool,
+        changes: &mut Changes,
+    ) -> Result<Vec<ReadPattern>> {
+        let mut domains: Vec<&Domain> = Vec::new();
+        for (_, domain) in reads.iter().filter_map(|read| read.narrowed.as_ref()).take(NARROWED_READS_MAX) {
+            if !domains.contains(&&**domain) {
+                domains.push(domain);
+            }
+        }
+        let mut values = Vec::new();
+        for some in domains.chunks(PROBES_AT_ONCE) {
+            values.extend(try_join_all(some.iter().map(|domain| self.values(domain, probes))).await?);
+        }
+
+        let mut patterns = Vec::new();
+        let mut narrowed_count = 0;
+        for read in reads {
+            let wide = changes.pattern(read);
+            let narrowing = read.narrowed.as_ref().filter(|_| narrowed_count < NARROWED_READS_MAX);
+            let narrowing = narrowing.and_then(|(end, domain)| {
+                Some((*end, values[domains.iter().position(|known| *known == &**domain)?].as_ref()?))
+            });
+            let Some((end, terms)) = narrowing else {
+                patterns.push(wide);
+                continue;
+            };
+            narrowed_count += 1;
+            patterns.extend(terms.iter().map(|term| match (end, Some(changes.terms.id(term))) {
+                (End::Subject, subject) => ReadPattern { subject, ..wide },
+                (End::Object, object) => ReadPattern { object, ..wide },
+            }));
+        }
+        changes.note_reads(patterns.len())?;
+        Ok(patterns)
+    }
+
+    /// `None` if they are too many, or were not looked for.
+    async fn values(&self, domain: &Domain, probes: bool) -> Result<Option<TermList>> {
+        let mut values = TermList::default();
+        match domain {
+            Domain::Listed(terms) => {
+                for term in terms.iter().take(DOMAIN_VALUES_MAX + 1) {
+                    values.push_parts(oxrdf::Term::from(term.clone()).as_ref().into());
+                }
+            }
+            Domain::Matched { .. } if probes => {
+                let (pattern, variable) = domain.pattern();
+                let solutions = self.select(&pattern, &[variable], true, Some(DOMAIN_VALUES_MAX + 1)).await?;
+                for batch in solutions.batches() {
+                    (0..batch.rows)
+                        .flat_map(|row| batch.row(row))
+                        .flatten()
+                        .for_each(|term| values.push(term));
+                }
+            }
+            Domain::Matched { .. } => return Ok(None),
+        }
+        Ok((values.len() <= DOMAIN_VALUES_MAX).then_some(values))
+    }
+}
+
+/// The changes that `reads` can see, over real ids. Most requests have none, and so need no commit to number
+/// terms before their own.
+async fn overlay(
+    node: &Node,
+    request: &UpdateRequest,
+    reads: &[Read],
+    changes: &mut Changes,
+) -> Result<Option<Arc<Overlay>>> {
+    let patterns: Vec<_> = reads.iter().map(|read| changes.pattern(read)).collect();
+    let is_seen =
+        |quad: &&Quad| patterns.len() > SIFTED_READS_MAX || patterns.iter().any(|read| matches(read, quad));
+    let mut overlay = Overlay {
+        clears: changes.clears.clone(),
+        deletes: changes.deletes.iter().filter(is_seen).copied().collect(),
+        inserts: changes.inserts.iter().filter(is_seen).copied().collect(),
+    };
+    if overlay.clears.is_empty() && overlay.deletes.is_empty() && overlay.inserts.is_empty() {
+        return Ok(None);
+    }
+
+    let mut used = Placeholders::default();
+    for id in placeholders_in(&mut overlay) {
+        *id = used.id(changes.terms.terms().get(id.counter() as usize));
+    }
+    let ids = node.intern(used.terms(), request.deadline).await?;
+    for id in placeholders_in(&mut overlay) {
+        *id = ids[id.counter() as usize];
+    }
+    Ok(Some(Arc::new(overlay)))
+}
+
+fn placeholders_in(overlay: &mut Overlay) -> impl Iterator<Item = &mut Id> {
+    let graphs = overlay.clears.iter_mut().filter_map(|target| match target {
+        GraphTarget::One(graph) => Some(graph),
+        GraphTarget::Named | GraphTarget::All => None,
+    });
+    let quads = overlay.deletes.iter_mut().chain(&mut overlay.inserts);
+    let ids =
+        quads.flat_map(|Quad { subject, predicate, object, graph }| [subject, predicate, object, graph]);
+    graphs.chain(ids).filter(|id| id.is_temporary())
+}
+
+fn matches(read: &ReadPattern, quad: &Quad) -> bool {
+    let columns =
+        [(read.subject, quad.subject), (read.predicate, quad.predicate), (read.object, quad.object)];
+    read.graph.contains(quad.graph)
+        && columns.iter().all(|(wanted, id)| wanted.is_none_or(|wanted| wanted == *id))
+}
+
+/// A `WHERE` clause's whole answer, in memory.
+pub(super) struct Solutions {
+    batches: Vec<AnswerRows>,
+    bytes: usize,
+    allowance: Allowance,
+}
+
+impl Solutions {
+    pub fn batches(&self) -> &[AnswerRows] {
+        &self.batches
+    }
+
+    pub fn rows(&self) -> usize {
+        self.batches.iter().map(|batch| batch.rows).sum()
+    }
+}
+
+impl AnswerSink for Solutions {
+    async fn rows(&mut self, rows: AnswerRows) -> Result<()> {
+        // A row without columns still makes work.
+        self.bytes += size_of::<AnswerRows>()
+            + rows.terms.size_bytes()
+            + rows.rows * rows.width.max(1) * size_of::<u32>();
+        self.allowance.cover(self.bytes)?;
+        self.batches.push(rows);
+        Ok(())
+    }
+}
