@@ -110,6 +110,7 @@ impl BenchArgs {
         let folder = self.out.parent().filter(|folder| !folder.as_os_str().is_empty());
         ensure!(folder.is_none_or(|folder| folder.is_dir()), "there is no folder for {}", json.display());
         allow_all_open_files();
+        check_in_the_background();
 
         let runtime = tokio::runtime::Runtime::new()?;
         let report = runtime.block_on(async { Session::start(self, graph).await?.run().await })?;
@@ -148,6 +149,16 @@ fn allow_all_open_files() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Parsing a big answer must not keep a core from the threads that time the small ones. Only Linux has a
+/// priority for each thread. If the pool has been started already, it stays as it is.
+fn check_in_the_background() {
+    let lower_priority = |_| {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(5);
+    };
+    let _ = rayon::ThreadPoolBuilder::new().start_handler(lower_priority).build_global();
 }
 
 pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {

@@ -243,7 +243,7 @@ fn a_million_triples_have_the_promised_shape() {
 }
 
 #[test]
-#[ignore = "takes 8 GB and a few minutes"]
+#[ignore = "holds the whole graph: about 10 GB, and several minutes"]
 fn a_hundred_million_triples_have_the_promised_shape() {
     check(100_000_000, 1);
 }

@@ -162,3 +162,21 @@ fn any_change_to_an_answer_changes_its_digest() {
         .is_err()
     );
 }
+
+/// Prints what a run's check costs at full size.
+#[test]
+#[ignore = "takes a minute of CPU"]
+fn it_answers_a_sample_of_two_billion_triples() {
+    let graph = Graph::new(2_000_000_000, 1).unwrap();
+    let mut dice = Dice::new(1);
+    let queries: Vec<_> =
+        Class::ALL.repeat(30).into_iter().map(|class| Query::draw(&graph, class, &mut dice)).collect();
+    let began = std::time::Instant::now();
+    let record = Record::open(None, &graph).unwrap();
+    let oracle = Oracle::new(&graph, &record, &queries.iter().collect::<Vec<_>>()).unwrap();
+    println!("gathered after {:.1?}", began.elapsed());
+    let rows: Vec<_> = queries.par_iter().map(|query| oracle.expected(query, Moment::LATEST).rows).collect();
+    println!("answered after {:.1?}", began.elapsed());
+    let paths: u64 = rows.iter().skip(Class::AllPaths as usize).step_by(Class::ALL.len()).sum();
+    assert!((60_000..160_000).contains(&(paths / 30)), "{paths} paths from 30 genes");
+}

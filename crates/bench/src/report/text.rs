@@ -121,7 +121,7 @@ impl Run {
 impl Display for Run {
     fn fmt(&self, f: &mut Formatter) -> Result {
         self.write_waits(f)?;
-        if self.minutes.len() > 1 {
+        if self.minutes.len() > 1 && (self.offered_queries_per_s.is_some() || self.writes.is_some()) {
             self.write_minutes(f)?;
         }
         if !self.nodes.is_empty() {

@@ -31,6 +31,9 @@ pub struct ClientArgs {
     /// A parameter for every request's URL, such as disable-caching=true.
     #[arg(long, value_name = "NAME=VALUE")]
     pub param: Vec<String>,
+    /// Posts queries and updates as forms, for a store that does not take them directly (Virtuoso 7.2.5).
+    #[arg(long)]
+    pub form: bool,
     /// Sent as a bearer token.
     #[arg(long, env = "HEXAD_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
@@ -139,22 +142,16 @@ impl Client {
 
     /// Anything but a success is an error.
     pub async fn query(&self, text: String, keep_body: bool) -> Result<Reply> {
-        let headers = [
-            (CONTENT_TYPE, HeaderValue::from_static("application/sparql-query")),
-            (ACCEPT, HeaderValue::from_static("application/sparql-results+json")),
-        ];
-        let reply = self.post(&self.readers, headers, text.into(), keep_body).await?;
+        let accept = (ACCEPT, HeaderValue::from_static("application/sparql-results+json"));
+        let reply = self.post(&self.readers, "query", accept, text.into(), keep_body).await?;
         ensure!(reply.status.is_success(), "{}", reply.complaint());
         Ok(reply)
     }
 
     /// An error means that no reply came.
     pub async fn update(&self, text: Bytes, idempotency_key: &str) -> Result<Reply> {
-        let headers = [
-            (CONTENT_TYPE, HeaderValue::from_static("application/sparql-update")),
-            (HeaderName::from_static("idempotency-key"), idempotency_key.parse()?),
-        ];
-        self.post(&self.writers, headers, text, false).await
+        let key = (HeaderName::from_static("idempotency-key"), idempotency_key.parse()?);
+        self.post(&self.writers, "update", key, text, false).await
     }
 
     /// Connections for [`Client::metrics`].
@@ -173,13 +170,20 @@ impl Client {
     async fn post(
         &self,
         endpoints: &Endpoints,
-        headers: [(HeaderName, HeaderValue); 2],
-        body: Bytes,
+        operation: &str,
+        header: (HeaderName, HeaderValue),
+        text: Bytes,
         keep_body: bool,
     ) -> Result<Reply> {
-        let mut request = Request::post("/").body(Full::new(body))?;
+        let (media_type, body) = if self.args.form {
+            let field = [operation, "="].into_iter().chain(form_urlencoded::byte_serialize(&text));
+            ("application/x-www-form-urlencoded".to_owned(), field.collect::<String>().into())
+        } else {
+            (format!("application/sparql-{operation}"), text)
+        };
+        let request = Request::post("/").header(CONTENT_TYPE, media_type).header(header.0, header.1);
+        let mut request = request.body(Full::new(body))?;
         request.headers_mut().extend(self.headers.clone());
-        request.headers_mut().extend(headers);
         let sent = self.send(endpoints, &request, keep_body, endpoints.all.len().min(3) - 1);
         let reply = timeout(self.args.timeout, sent)
             .await

@@ -22,6 +22,7 @@ use crate::workload::{Curator, Record, Transaction};
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(300);
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const FAILURES_BEFORE_WARNING: usize = 15;
 const RESTATE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
@@ -193,6 +194,7 @@ impl Writers {
                     let may_pass =
                         matches!(reply.status, StatusCode::CONFLICT | StatusCode::TOO_MANY_REQUESTS);
                     if !may_be_applied && !may_pass {
+                        self.record().refused(job.write)?;
                         break;
                     }
                 }
@@ -201,11 +203,15 @@ impl Writers {
                     may_be_applied = true;
                 }
             }
+            if written.failures.len() == FAILURES_BEFORE_WARNING {
+                let why = &written.failures[FAILURES_BEFORE_WARNING - 1];
+                eprintln!(
+                    "write {} keeps failing, and is tried for up to {KEEP_TRYING_FOR:?}: {why}",
+                    job.write
+                );
+            }
             tokio::time::sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
-        }
-        if !may_be_applied {
-            self.record().refused(job.write)?;
         }
         Ok(written)
     }
