@@ -13,6 +13,7 @@
 //! Nodes are numbered from 1 in the order of the file, so machines are only ever added at its end. A local
 //! cluster is the same thing, with a loopback address for each "machine".
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::{Path, PathBuf};
 
@@ -46,6 +47,9 @@ pub struct Config {
     /// Listen beyond loopback even without certificates and tokens.
     #[serde(default)]
     pub insecure: bool,
+    /// Nodes that have left. They stay in `machines`, which gives the others their numbers.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub retired: BTreeSet<NodeId>,
     /// A [`hexad_node::Settings`]. Kept as written, so that saving the file does not freeze the defaults.
     #[serde(default)]
     pub settings: toml::Table,
@@ -120,9 +124,12 @@ impl Config {
         }
         self.memory_bytes(false)?;
         self.memory_bytes(true)?;
-        hexad_node::initial_placement(&founders(&self.entries()), self.shards)?;
+        hexad_node::initial_placement(&self.founders(), self.shards)?;
         self.node_settings()?;
-        self.http_settings().map(drop)
+        let is_hash = |hash: String| hash.len() == 64 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let hash = self.http_settings()?.admin_token_sha256;
+        ensure!(hash.is_none_or(is_hash), "admin_token_sha256 is the hash that `hexad token first` prints");
+        Ok(())
     }
 
     pub fn memory_bytes(&self, is_voter: bool) -> Result<usize> {
@@ -141,7 +148,16 @@ impl Config {
         self.http.clone().try_into().context("in [http]")
     }
 
+    /// The nodes that have not been retired.
     pub fn entries(&self) -> Vec<Entry<'_>> {
+        self.all_entries().into_iter().filter(|entry| !self.retired.contains(&entry.member.id)).collect()
+    }
+
+    pub fn founders(&self) -> Vec<Member> {
+        self.all_entries().into_iter().filter(|entry| !entry.machine.joins).map(|entry| entry.member).collect()
+    }
+
+    fn all_entries(&self) -> Vec<Entry<'_>> {
         let scheme = if self.certificates.is_some() { "https" } else { "http" };
         let mut entries = Vec::new();
         let mut founders = Vec::new();
@@ -166,10 +182,6 @@ impl Config {
         founders.iter().for_each(|founder| entries[founder.id as usize - 1].member.voter = founder.voter);
         entries
     }
-}
-
-pub fn founders(entries: &[Entry<'_>]) -> Vec<Member> {
-    entries.iter().filter(|entry| !entry.machine.joins).map(|entry| entry.member.clone()).collect()
 }
 
 impl Machine {
@@ -211,8 +223,6 @@ fn with_port(host: &str, port: u16) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]

@@ -35,6 +35,9 @@ enum Command {
     Generate(hexad_bench::GenerateArgs),
     /// Drive the benchmark's traffic against any SPARQL endpoint, and check the answers
     Bench(Box<hexad_bench::BenchArgs>),
+    /// Make, list and revoke the tokens that let clients read, write and administer
+    #[command(subcommand)]
+    Token(client::token::Command),
     /// Make the certificates for TLS, to clients and between nodes
     Certificates(certificates::Args),
     /// Print a script that completes these commands, as in `source <(hexad completions bash)`
@@ -68,6 +71,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Update(args) => return block_on(client::update(args)),
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
+        Command::Token(command) => block_on(command.run())?,
         Command::Certificates(args) => certificates::run(args)?,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "hexad", &mut std::io::stdout());

@@ -169,7 +169,7 @@ impl Plan {
             bail!("say which of the {} nodes this is, with --id", entries.len());
         };
         let me = entries.iter().find(|entry| entry.member.id == id);
-        let me = me.with_context(|| format!("there is no node {id}; they are 1 to {}", entries.len()))?;
+        let me = me.with_context(|| format!("there is no node {id}, or it has been retired"))?;
 
         let http_address = match args.listen {
             Some(address) => SocketAddr::new(address, me.http_port),
@@ -192,7 +192,7 @@ impl Plan {
             node: NodeConfig {
                 cluster: config.cluster.clone(),
                 me: me.member.clone(),
-                founders: config::founders(&entries),
+                founders: config.founders(),
                 shards: config.shards,
                 settings: config.node_settings()?,
             },
@@ -218,6 +218,8 @@ impl Plan {
         };
         tracing::info!(node = me.id, zone = me.zone, http = me.http, threads = self.threads, "listening");
         Server::run(node.clone(), self.http, listener, stop).await?;
+        node.hand_over().await;
+        tracing::info!("drained");
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, ShardChanges, TermKind, TermList,
+    BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, ShardChanges, TermKind, TermList, Token,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,11 @@ pub enum Record {
         objects: Vec<Id>,
     },
     Load(LoadRecord),
+    /// Adds a client's token under a name that is free, or with `None` revokes the one of that name.
+    SetToken {
+        name: String,
+        token: Option<Token>,
+    },
 }
 
 impl Record {
@@ -52,7 +57,7 @@ impl Record {
                 }
                 Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
-                Self::SetPlacement { .. } | Self::Load(_) => 0,
+                Self::SetPlacement { .. } | Self::Load(_) | Self::SetToken { .. } => 0,
             }
     }
 }

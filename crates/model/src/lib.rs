@@ -10,6 +10,7 @@ mod inline;
 mod placement;
 mod quad;
 mod term;
+mod token;
 
 pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
@@ -20,3 +21,4 @@ pub use inline::Inline;
 pub use placement::{Layout, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
 pub use term::{Term, TermList, TermParts, TermRef};
+pub use token::{Role, TOKENS_MAX, Token, Tokens};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BUCKETS, Bucket, Commit, Hubs};
+use crate::{BUCKETS, Bucket, Commit, Hubs, Tokens};
 
 pub type NodeId = u32;
 
@@ -150,6 +150,7 @@ pub struct Layout {
     pub hubs: Arc<Hubs>,
     /// The bulk loads that are open, each named by the commit that opened it.
     pub loads: Vec<Commit>,
+    pub tokens: Arc<Tokens>,
 }
 
 impl Layout {

@@ -13,6 +13,7 @@
 //! [`testing`] runs whole clusters of these in one thread.
 
 mod config;
+mod hand_over;
 mod health;
 mod hubs;
 mod identity;

@@ -12,19 +12,10 @@ use std::net::IpAddr;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::{Deserialize, Serialize};
+use hexad_model::Role;
 
 use crate::parameters::header_text;
-use crate::{Problem, Server};
-
-/// Each role may do all that those before it may.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Read,
-    Write,
-    Admin,
-}
+use crate::{Problem, Server, tokens};
 
 #[derive(Debug, Clone)]
 pub struct Client {
@@ -35,13 +26,8 @@ pub struct Client {
     is_foreign_page: bool,
 }
 
-pub fn token_hash(token: &str) -> String {
-    let digest = ring::digest::digest(&ring::digest::SHA256, token.as_bytes());
-    digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
-}
-
 impl Client {
-    pub fn identify(server: &Server, headers: &HeaderMap, address: IpAddr) -> Result<Self, Problem> {
+    pub async fn identify(server: &Server, headers: &HeaderMap, address: IpAddr) -> Result<Self, Problem> {
         let settings = &server.settings;
         let anonymous = |role| {
             let is_foreign_page = is_foreign(headers) || is_rebound(headers);
@@ -55,18 +41,18 @@ impl Client {
         };
         let unknown = || Problem::new(StatusCode::UNAUTHORIZED, "this token is unknown, or has been revoked");
         let (token, is_bearer) = token_in(authorization).ok_or_else(unknown)?;
-        let hash = token_hash(&token);
-        if hash != *admin_hash {
-            return Err(unknown());
-        }
+        let hash = tokens::token_hash(&token);
+        let (name, role) = match hash.eq_ignore_ascii_case(admin_hash) {
+            true => (tokens::FIRST_ADMIN.into(), Role::Admin),
+            false => tokens::find(server, &hash).await?.ok_or_else(unknown)?,
+        };
         let is_foreign_page = !is_bearer && is_foreign(headers);
-        Ok(Self { name: "admin".into(), role: Some(Role::Admin), has_token: true, is_foreign_page })
+        Ok(Self { name, role: Some(role).max(settings.anonymous_role), has_token: true, is_foreign_page })
     }
 
     pub fn require(&self, role: Role) -> Result<(), Problem> {
         if self.role < Some(role) {
             let status = if self.has_token { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
-            let role = format!("{role:?}").to_lowercase();
             return Err(Problem::new(status, format!("this needs a token with the {role} role")));
         }
         if self.is_foreign_page && role > Role::Read {

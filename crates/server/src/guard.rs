@@ -21,7 +21,7 @@ pub async fn admit(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let admitted = Client::identify(&server, request.headers(), address.ip()).and_then(|client| {
+    let admitted = Client::identify(&server, request.headers(), address.ip()).await.and_then(|client| {
         client.require(role)?;
         Ok((server.limits.admit(&client.name, &server.settings)?, client))
     });

@@ -27,19 +27,20 @@ mod running;
 mod settings;
 mod sink;
 mod spool;
+mod tokens;
 mod workbench;
 
 use std::sync::Arc;
 
-use hexad_model::Result;
+use hexad_model::{Layout, Result, Role};
 use hexad_node::Node;
 use tokio_util::sync::CancellationToken;
 
-pub use access::{Role, token_hash};
 pub use listen::Listener;
 pub use probes::Readiness;
 pub(crate) use problem::Problem;
 pub use settings::Settings;
+pub use tokens::{new_token, token_hash};
 
 pub struct Server {
     node: Arc<Node>,
@@ -77,8 +78,15 @@ impl Server {
             node,
         });
         overview::answer_peers(&server);
+        tokens::answer_peers(&server);
         server.node.env().tasks.spawn(metrics::watch_memory(server.clone())).detach();
         listener.serve(&server, routes::router(&server)).await;
         Ok(())
+    }
+
+    /// A layout that holds every change made before the call.
+    async fn confirmed_layout(&self) -> Result<Arc<Layout>> {
+        let log = self.node.log();
+        log.layout_at_least(log.read_commit().await?.layout_version).await
     }
 }

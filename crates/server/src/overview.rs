@@ -109,9 +109,8 @@ async fn cancel(
 
 /// 202 while the node still hands over its replicas and its vote; 204 once it is no longer a member.
 async fn retire(State(server): State<Arc<Server>>, Path(node): Path<String>) -> Result<StatusCode, Problem> {
-    let (node, log) = (node_id(&node)?, server.node.log());
-    let layout = log.layout_at_least(log.read_commit().await?.layout_version).await?;
-    if layout.placement.member(node).is_none() {
+    let node = node_id(&node)?;
+    if server.confirmed_layout().await?.placement.member(node).is_none() {
         return Ok(StatusCode::NO_CONTENT);
     }
     server

@@ -10,7 +10,7 @@ use axum::routing::get;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::{
-    Problem, Role, Server, description, graph_store, guard, metrics, overview, probes, protocol, workbench,
+    Problem, Role, Server, description, graph_store, guard, metrics, overview, probes, protocol, tokens, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -33,7 +33,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(workbench::routes())
         .merge(needing(Role::Read, protocols).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
-        .merge(needing(Role::Admin, overview::routes()))
+        .merge(needing(Role::Admin, overview::routes().merge(tokens::routes())))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })

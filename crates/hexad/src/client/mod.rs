@@ -1,6 +1,7 @@
 //! `hexad query` and `hexad update`, and what every command needs to talk to a node.
 
 mod rows;
+pub mod token;
 
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};

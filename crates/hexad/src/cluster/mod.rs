@@ -3,6 +3,7 @@
 
 mod folder;
 mod limits;
+mod retire;
 mod status;
 pub mod up;
 
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 pub use folder::Folder;
+use hexad_model::NodeId;
 use rustix::process::{Signal, kill_process};
 
 const STOP_TIME_MAX: Duration = Duration::from_secs(10);
@@ -29,6 +31,8 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Move some nodes' data to the others, then stop them and take them out of the cluster for good
+    Retire(retire::Args),
     /// Stop all the nodes, and keep their data
     Down {
         /// The cluster's folder
@@ -42,6 +46,7 @@ impl Command {
         match self {
             Self::Up(args) => up::run(*args).await,
             Self::Status { dir, json } => status::print(&Folder::new(&dir)?, json).await,
+            Self::Retire(args) => retire::run(args).await,
             Self::Down { dir } => {
                 let stopped = down(&Folder::new(&dir)?).await?;
                 eprintln!("Stopped {stopped} nodes. Their data is in {}.", dir.display());
@@ -55,7 +60,11 @@ impl Command {
 pub async fn down(folder: &Folder) -> Result<usize> {
     let config = folder.config()?;
     let _launcher = folder.lock()?;
-    let mut running: Vec<_> = config.entries().iter().map(|entry| entry.member.id).collect();
+    stop(folder, config.entries().iter().map(|entry| entry.member.id).chain(config.retired.clone()).collect()).await
+}
+
+/// Gives how many were running.
+async fn stop(folder: &Folder, mut running: Vec<NodeId>) -> Result<usize> {
     running.retain(|&id| folder.pid(id).is_some());
     let count = running.len();
     for signal in [Signal::INT, Signal::KILL] {

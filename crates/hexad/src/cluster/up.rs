@@ -130,6 +130,7 @@ fn settle(args: &Args, folder: &Folder) -> Result<Config> {
     args.overrides.apply(&mut config)?;
     if let Some(old) = old {
         ensure!(old.cluster == config.cluster, "{} holds the cluster {}", args.dir.display(), old.cluster);
+        config.retired.extend(old.retired);
         ensure!(old.shards == config.shards, "the number of shards is chosen only when a cluster is founded");
     }
     Ok(config)
@@ -141,11 +142,11 @@ fn zone_name(index: usize) -> String {
 
 fn grown(mut config: Config, args: &Args) -> Result<Config> {
     let zones = config.machines.iter().map(|machine| &machine.zone).collect::<BTreeSet<_>>().len();
-    let (nodes, (port, _)) = (config.entries().len(), config.machines[0].first_ports());
+    let (nodes, (port, _)) = (config.machines.len(), config.machines[0].first_ports());
     ensure!(args.port.is_none_or(|new| new == port), "this cluster's port is {port}, and cannot change");
     ensure!(args.zones.is_none_or(|new| new.min(nodes) == zones), "this cluster has {zones} zones for good");
     let wanted = args.nodes.unwrap_or(nodes);
-    ensure!(wanted >= nodes, "this cluster has {nodes} nodes, and `up` removes none");
+    ensure!(wanted >= nodes, "this cluster has had {nodes} nodes; `hexad cluster retire` removes some");
     ensure!(
         wanted == nodes || config.machines[0].is_loopback(),
         "add machines to the file, and pass --config"

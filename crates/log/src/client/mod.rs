@@ -6,6 +6,7 @@ mod read;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
@@ -53,6 +54,8 @@ pub(crate) struct Shared {
     pub limits: Limits,
     pub layouts: Layouts,
     pub voter: Mutex<Option<Handle>>,
+    /// Whether this node is about to stop, and so should not lead.
+    pub is_resigning: AtomicBool,
     pub relays: Relays,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
@@ -78,6 +81,7 @@ impl Log {
             env,
             config,
             voter: Mutex::default(),
+            is_resigning: AtomicBool::new(false),
             relays: Relays::default(),
             known_commit: watch::Sender::default(),
             heard: Mutex::default(),
@@ -154,6 +158,11 @@ impl Log {
                 tokio::time::sleep(POLL_INTERVAL / 2).await;
             }
         })
+    }
+
+    /// From now on, whenever this node leads, it passes the lead to a follower that is up to date.
+    pub fn resign(&self) {
+        self.0.is_resigning.store(true, Ordering::Relaxed);
     }
 
     pub fn status(&self) -> LogStatus {

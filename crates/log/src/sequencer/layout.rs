@@ -1,9 +1,9 @@
-//! Records that change the layout: placements, hubs and bulk loads.
+//! Records that change the layout: placements, hubs, bulk loads and tokens.
 //!
 //! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
 //! is refused while another is under way.
 
-use hexad_model::{Commit, Hub, Id, NodeId, Placement};
+use hexad_model::{Commit, Hub, Id, NodeId, Placement, TOKENS_MAX, Token};
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
 use crate::loads::LoadRecord;
@@ -110,6 +110,18 @@ impl Sequencer {
             hubs.push((object, Hub { spread_from: hub.spread_from.or(Some(draft.commit)), ..hub }));
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_hubs(hubs));
+        Ok(draft.committed())
+    }
+
+    pub(super) fn set_token(&mut self, name: &str, token: Option<&Token>, draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        match (token, layout.tokens.get(name)) {
+            (Some(_), Some(_)) => return refuse(format!("there is a token called {name} already")),
+            (Some(_), None) if layout.tokens.len() >= TOKENS_MAX => return refuse("there are too many tokens"),
+            (None, None) => return refuse(format!("there is no token called {name}")),
+            _ => {}
+        }
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_token(name, token.cloned()));
         Ok(draft.committed())
     }
 

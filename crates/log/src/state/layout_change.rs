@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hexad_model::{Commit, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId};
+use hexad_model::{Commit, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::overlap;
@@ -17,6 +17,8 @@ pub(crate) struct LayoutChange {
     placement: Option<PlacementChange>,
     hubs: Vec<(Id, Hub)>,
     loads: Vec<Commit>,
+    /// A name, and its token unless that is revoked.
+    token: Option<(String, Option<Token>)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,6 +41,7 @@ impl LayoutChange {
             placement: None,
             hubs: Vec::new(),
             loads: from.loads.clone(),
+            token: None,
         }
     }
 
@@ -48,6 +51,10 @@ impl LayoutChange {
 
     pub fn with_loads(self, loads: Vec<Commit>) -> Self {
         Self { loads, ..self }
+    }
+
+    pub fn with_token(self, name: &str, token: Option<Token>) -> Self {
+        Self { token: Some((name.to_owned(), token)), ..self }
     }
 
     pub fn with_placement(self, old: &Placement, new: &Placement) -> Self {
@@ -66,6 +73,11 @@ impl LayoutChange {
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
+        }
+        match self.token.clone() {
+            Some((name, Some(token))) => drop(Arc::make_mut(&mut layout.tokens).insert(name, token)),
+            Some((name, None)) => drop(Arc::make_mut(&mut layout.tokens).remove(&name)),
+            None => {}
         }
         if let Some(change) = &self.placement {
             layout.placement = Arc::new(change.apply(&from.placement));

@@ -1,6 +1,7 @@
 //! What a voter does only while it leads: taking records, and answering when they are committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use hexad_model::{Commit, Error, Result};
 use raft::prelude::{ConfChange, ConfChangeType};
@@ -198,9 +199,10 @@ impl Voter {
         }
     }
 
-    /// One failing disk should not stop the writes of the whole cluster.
+    /// Neither one failing disk nor a planned restart should stop the writes of the whole cluster.
     pub(super) fn hand_over_if_unfit(&mut self) {
-        if self.can_propose() && (self.disk_problem().is_some() || self.syncs.busy_ticks() > STALLED_TICKS) {
+        let has_bad_disk = || self.disk_problem().is_some() || self.syncs.busy_ticks() > STALLED_TICKS;
+        if self.can_propose() && (self.shared.is_resigning.load(Ordering::Relaxed) || has_bad_disk()) {
             self.hand_over();
         }
     }

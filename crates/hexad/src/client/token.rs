@@ -1,0 +1,60 @@
+//! `hexad token`.
+
+use anyhow::{Context, Result};
+use reqwest::Method;
+use serde_json::Value;
+
+use super::{Endpoint, checked, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make the first administrator's token. It goes to standard output, and the setting that makes a
+    /// cluster ask for tokens goes to standard error
+    First,
+    /// Make a token and print it, this once: the cluster keeps only its hash
+    Create {
+        /// Who it is for. Logs and limits go by this name
+        name: String,
+        /// `read` may query, `write` may also update, and `admin` may also load, back up and manage
+        #[arg(long, value_parser = ["read", "write", "admin"])]
+        role: String,
+        #[command(flatten)]
+        endpoint: Endpoint,
+    },
+    /// Show the tokens' names and roles
+    List(Endpoint),
+    /// Make every node refuse a token
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        endpoint: Endpoint,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::First => {
+                let token = hexad_server::new_token();
+                println!("{token}");
+                let hash = hexad_server::token_hash(&token);
+                eprintln!("Put this under [http] in the cluster's file:\nadmin_token_sha256 = \"{hash}\"");
+            }
+            Self::Create { name, role, endpoint } => {
+                let request = endpoint.request(Method::POST, &format!("/admin/tokens/{name}?role={role}"))?;
+                let made: Value = checked(request.send().await?, "").await?.json().await?;
+                println!("{}", made["token"].as_str().context("the answer holds no token")?);
+            }
+            Self::List(endpoint) => {
+                let request = endpoint.request(Method::GET, "/admin/tokens")?;
+                let tokens: Vec<Value> = checked(request.send().await?, "").await?.json().await?;
+                let row = |token: &Value| ["name", "role"].map(|key| token[key].as_str().unwrap_or("").to_owned());
+                println!("{}", table(["name", "role"]).add_rows(tokens.iter().map(row)));
+            }
+            Self::Revoke { name, endpoint } => {
+                checked(endpoint.request(Method::DELETE, &format!("/admin/tokens/{name}"))?.send().await?, "").await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,29 @@
+//! Stopping on purpose.
+//!
+//! Any node may crash at any moment, so none of this is needed for a right answer. It only spares the others
+//! an election and a few retries.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::Node;
+
+const WAIT_MAX: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Node {
+    /// Passes on the lead of the commit log, and waits a little for a moment when no query has work here.
+    /// Queries that are caught all the same start again on other replicas.
+    pub async fn hand_over(&self) {
+        self.log().resign();
+        let has_successor = self.log().layout().placement.members().iter().filter(|it| it.voter).count() > 1;
+        let is_leading = || has_successor && self.log().status().leader == Some(self.env().node);
+        let settled = async {
+            while is_leading() || self.tasks_running() > 0 {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = timeout(WAIT_MAX, settled).await;
+    }
+}

@@ -1,0 +1,117 @@
+//! `/admin/tokens`: making, listing and revoking tokens. Each change is a commit, so it is as durable as the
+//! data, and a node that was down learns of it before it serves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures::future::join_all;
+use hexad_log::{Outcome, Record};
+use hexad_model::{Commit, Error, Layout, Result, Role, Token};
+use hexad_runtime::{Lane, Message};
+use ring::rand::{SecureRandom, SystemRandom};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout};
+
+use crate::parameters::{Parameters, default_deadline};
+use crate::{Problem, Server};
+
+/// The name of the token whose hash is in the cluster's file.
+pub const FIRST_ADMIN: &str = "admin";
+const NAME_BYTES_MAX: usize = 64;
+const TELL_TIME_MAX: Duration = Duration::from_secs(2);
+
+pub fn new_token() -> String {
+    let mut secret = [0; 32];
+    SystemRandom::new().fill(&mut secret).expect("the system gives random bytes");
+    format!("hexad_{}", BASE64_URL_SAFE_NO_PAD.encode(secret))
+}
+
+pub fn token_hash(token: &str) -> String {
+    let digest = ring::digest::digest(&ring::digest::SHA256, token.as_bytes());
+    digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// The name and role of the token with this hash. A node that is not ready may have an old layout, and any
+/// node may be a moment behind a token that is new; in both cases it asks the log.
+pub async fn find(server: &Server, sha256: &str) -> Result<Option<(String, Role)>> {
+    let find_in = |layout: &Layout| {
+        let found = layout.tokens.iter().find(|(_, token)| token.sha256 == sha256);
+        found.map(|(name, token)| (name.clone(), token.role))
+    };
+    match server.node.is_ready().then(|| find_in(&server.node.log().layout())).flatten() {
+        Some(found) => Ok(Some(found)),
+        None => Ok(find_in(&*server.confirmed_layout().await?)),
+    }
+}
+
+/// Asks a node to fetch the layout of this version now, rather than when it next hears from the log.
+#[derive(Serialize, Deserialize)]
+struct Learn(Commit);
+
+impl Message for Learn {
+    const NAME: &'static str = "server.learn";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+pub fn answer_peers(server: &Server) {
+    let log = server.node.log().clone();
+    server.node.env().net.handle(move |_, Learn(version)| {
+        let log = log.clone();
+        async move { log.layout_at_least(version).await.map(drop) }
+    });
+}
+
+pub fn routes() -> Router<Arc<Server>> {
+    Router::new().route("/admin/tokens", get(list)).route("/admin/tokens/{name}", post(create).delete(revoke))
+}
+
+async fn list(State(server): State<Arc<Server>>) -> Result<Json<Value>, Problem> {
+    let layout = server.confirmed_layout().await?;
+    Ok(Json(layout.tokens.iter().map(|(name, token)| json!({ "name": name, "role": token.role })).collect()))
+}
+
+async fn create(
+    State(server): State<Arc<Server>>,
+    Path(name): Path<String>,
+    head: Parts,
+) -> Result<(StatusCode, Json<Value>), Problem> {
+    if server.settings.admin_token_sha256.is_none() {
+        return Err(Problem::bad_request("this cluster asks for no tokens; see `hexad token first --help`"));
+    }
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
+    if !is_plain || name.len() > NAME_BYTES_MAX || name == FIRST_ADMIN {
+        let detail = format!("a name is up to {NAME_BYTES_MAX} letters, digits and -_.@, and not {FIRST_ADMIN}");
+        return Err(Problem::bad_request(detail));
+    }
+    let role = serde_json::from_value(Parameters::of_url(&head)?.take("role")?.into());
+    let role = role.map_err(|_| Problem::bad_request("`role` is read, write or admin"))?;
+    let token = new_token();
+    commit(&server, name, Some(Token { sha256: token_hash(&token), role })).await?;
+    Ok((StatusCode::CREATED, Json(json!({ "token": token }))))
+}
+
+/// Once it returns, every node that could be reached refuses the token.
+async fn revoke(State(server): State<Arc<Server>>, Path(name): Path<String>) -> Result<StatusCode, Problem> {
+    let version = commit(&server, name, None).await?;
+    let (net, layout) = (&server.node.env().net, server.node.log().layout());
+    let tell = |id| timeout(TELL_TIME_MAX, net.call(id, Learn(version)));
+    join_all(layout.placement.members().iter().map(|member| tell(member.id))).await;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn commit(server: &Server, name: String, token: Option<Token>) -> Result<Commit> {
+    let deadline = default_deadline(server, Instant::now());
+    match server.node.log().append(Record::SetToken { name, token }, deadline).await? {
+        Outcome::Committed { commit, .. } | Outcome::Repeated { commit } => Ok(commit),
+        Outcome::Refused(reason) => Err(Error::Invalid(reason)),
+        other => Err(Error::Internal(format!("the log answered a token with {other:?}"))),
+    }
+}
