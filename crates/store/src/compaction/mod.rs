@@ -8,6 +8,7 @@ mod dictionary_merge;
 mod index_merge;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use hexad_model::{Commit, GraphTarget, Order, Result};
 use hexad_runtime::Reservation;
@@ -26,7 +27,7 @@ const MERGE_WIDTH_MAX: usize = 16;
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 /// A step takes some milliseconds.
 const STEP_ENTRIES: usize = 256 << 10;
-/// A run is rewritten on its own once one in this many of its entries is dead.
+/// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
 const DEAD_SHARE: u64 = 4;
 
 /// Neighbours in one list that should be merged.
@@ -54,22 +55,23 @@ pub(crate) struct Job {
 
 /// The smallest merge that is due among the runs that are not `busy`.
 pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Plan> {
-    let in_list = |order: Option<Order>, files: Vec<&RunFile>, is_dead: &dyn Fn(usize) -> bool| {
+    let in_list = |order: Option<Order>, files: Vec<&RunFile>| {
         let free = files.iter().rposition(|file| busy.contains(&file.name.number)).map_or(0, |last| last + 1);
         let range = geometric_tail(&files, free, size_ratio(order)).or_else(|| {
-            // Tombstones are worth nothing once they have met everything older.
-            (free..files.len()).find(|index| is_dead(*index)).map(|index| index..index + 1)
+            let runs = layers.runs.index(order?);
+            let cleared =
+                (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, horizon));
+            cleared
+                .map(|index| index..index + 1)
+                .or_else(|| much_deleted(runs, horizon).filter(|_| free == 0))
         })?;
         let inputs = files[range.clone()].iter().map(|file| file.name.number).collect();
         Some(Plan { order, bytes: files[range.clone()].iter().map(|file| file.bytes).sum(), range, inputs })
     };
-    let indexes = Order::ALL.into_iter().filter_map(|order| {
-        let runs = layers.runs.index(order);
-        let is_dead = |index: usize| is_mostly_dead(&runs[index], index == 0, &layers.clears, horizon);
-        in_list(Some(order), runs.iter().map(|run| &run.file).collect(), &is_dead)
-    });
+    let files = |order| layers.runs.index(order).iter().map(|run| &run.file).collect();
+    let indexes = Order::ALL.into_iter().filter_map(|order| in_list(Some(order), files(order)));
     let dictionaries = layers.runs.dictionaries.iter().map(|run| &run.file).collect();
-    indexes.chain(in_list(None, dictionaries, &|_| false)).min_by_key(|plan| plan.bytes)
+    indexes.chain(in_list(None, dictionaries)).min_by_key(|plan| plan.bytes)
 }
 
 /// A run is merged once it is at most this many times as large as all later ones. A higher ratio rewrites
@@ -85,22 +87,23 @@ fn geometric_tail(files: &[&RunFile], first: usize, ratio: u64) -> Option<Range<
     Some(start.max(files.len().saturating_sub(MERGE_WIDTH_MAX))..files.len())
 }
 
-fn is_mostly_dead(
-    run: &IndexRun,
-    is_oldest: bool,
-    clears: &[(Commit, GraphTarget)],
-    horizon: Commit,
-) -> bool {
-    let summary = &run.summary;
-    let tombstones = if is_oldest && summary.last_commit <= horizon { summary.tombstones } else { 0 };
-    let cleared =
+/// The runs behind the horizon, if they hold many tombstones. Those go only in a merge with the oldest run.
+fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>> {
+    let settled = &runs[..runs.partition_point(|run| run.summary.last_commit <= horizon)];
+    let tombstones: u64 = settled.iter().map(|run| run.summary.tombstones).sum();
+    let entries: u64 = settled.iter().map(|run| run.summary.entries).sum();
+    (tombstones > 0 && tombstones * DEAD_SHARE >= entries).then_some(0..settled.len().min(MERGE_WIDTH_MAX))
+}
+
+fn is_much_cleared(run: &IndexRun, clears: &[(Commit, GraphTarget)], horizon: Commit) -> bool {
+    let settled =
         clears.iter().filter(|(commit, target)| *commit <= horizon && run.is_touched_by(*commit, *target));
-    let cleared = cleared.map(|(_, target)| match (summary.entries_in(*target), target) {
+    let cleared = settled.map(|(_, target)| match (run.summary.entries_in(*target), target) {
         (Some(entries), _) => entries,
         (None, GraphTarget::One(_)) => 0,
-        (None, _) => summary.entries,
+        (None, _) => run.summary.entries,
     });
-    (tombstones + cleared.sum::<u64>()) * DEAD_SHARE >= summary.entries
+    cleared.sum::<u64>() * DEAD_SHARE >= run.summary.entries
 }
 
 impl ShardStore {
