@@ -31,6 +31,16 @@ enum Command {
     Query(client::QueryArgs),
     /// Run a SPARQL update, as one commit
     Update(client::UpdateArgs),
+    /// Load files in bulk, all or nothing, into an empty or a live store
+    #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
+    Load(client::Bulk<hexad_load::LoadArgs>),
+    /// Write one snapshot of the whole store as N-Quads
+    Dump(client::Bulk<hexad_load::DumpArgs>),
+    /// Save one snapshot of the whole store to a folder or to S3, while it stays in use
+    Backup(client::Bulk<hexad_load::BackupArgs>),
+    /// Load a backup into an empty cluster of any size
+    #[command(after_help = "Exit status 0: restored; 1: nothing changed; 3: the outcome is unknown.")]
+    Restore(client::Bulk<hexad_load::RestoreArgs>),
     /// Write the benchmark's graph as N-Triples
     Generate(hexad_bench::GenerateArgs),
     /// Drive the benchmark's traffic against any SPARQL endpoint, and check the answers
@@ -69,6 +79,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => node::run(args)?,
         Command::Query(args) => block_on(client::query(args))?,
         Command::Update(args) => return block_on(client::update(args)),
+        Command::Load(bulk) => return Ok(block_on(bulk.run(hexad_load::load)?)),
+        Command::Dump(bulk) => block_on(bulk.run(hexad_load::dump)?)?,
+        Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup)?)?,
+        Command::Restore(bulk) => return Ok(block_on(bulk.run(hexad_load::restore)?)),
         Command::Generate(args) => args.run()?,
         Command::Bench(args) => args.run()?,
         Command::Token(command) => block_on(command.run())?,

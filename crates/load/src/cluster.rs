@@ -16,7 +16,8 @@ use crate::progress::Stop;
 /// How long to keep trying when nothing that could answer does.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A node that failed is tried last for this long, so that a frozen one costs few timeouts.
+const SLOW_FAILURE: Duration = Duration::from_secs(1);
+/// A node that was slow to fail is tried last for this long, so that a frozen one costs few timeouts.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
 /// The node that the user named, whose own id we need not know.
 const ENDPOINT: NodeId = NodeId::MAX;
@@ -129,8 +130,17 @@ impl Cluster {
     }
 
     async fn post_to<C: Call>(&self, node: NodeId, request: Bytes) -> Result<C::Reply> {
-        let reply = post::<C>(&self.connection.http, &self.url_of(node)?, request).await;
-        reply.inspect_err(|_| self.report_failure(node))
+        self.watch(node, post::<C>(&self.connection.http, &self.url_of(node)?, request)).await
+    }
+
+    /// Suspects `node` if a request to it is slow to fail. One that fails at once costs nothing to try again.
+    pub async fn watch<T>(&self, node: NodeId, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let started = Instant::now();
+        let reply = request.await;
+        if reply.is_err() && started.elapsed() > SLOW_FAILURE {
+            self.failed_at.lock().insert(node, Instant::now());
+        }
+        reply
     }
 
     pub fn url_of(&self, node: NodeId) -> Result<String> {
@@ -139,10 +149,6 @@ impl Cluster {
             None if node == ENDPOINT => Ok(self.connection.endpoint.clone()),
             None => Err(Error::Unavailable(format!("node {node} has left the cluster"))),
         }
-    }
-
-    pub fn report_failure(&self, node: NodeId) {
-        self.failed_at.lock().insert(node, Instant::now());
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {

@@ -66,7 +66,7 @@ fn offer(
     let offers = nodes.filter(|_| !files.is_empty()).map(|node| async move {
         let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
         for file in files.iter().filter(|file| !held.contains(&file.name)) {
-            upload(session, node, shard, file).await.inspect_err(|_| cluster.report_failure(node))?;
+            cluster.watch(node, upload(session, node, shard, file)).await?;
         }
         Ok(node)
     });

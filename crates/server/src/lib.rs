@@ -14,6 +14,7 @@ mod guard;
 mod gzip;
 mod limits;
 mod listen;
+mod load;
 mod metrics;
 mod overview;
 mod parameters;

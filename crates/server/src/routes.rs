@@ -10,7 +10,8 @@ use axum::routing::get;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::{
-    Problem, Role, Server, description, graph_store, guard, metrics, overview, probes, protocol, tokens, workbench,
+    Problem, Role, Server, description, graph_store, guard, load, metrics, overview, probes, protocol,
+    tokens, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -34,6 +35,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(needing(Role::Read, protocols).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
         .merge(needing(Role::Admin, overview::routes().merge(tokens::routes())))
+        .merge(needing(Role::Admin, load::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })

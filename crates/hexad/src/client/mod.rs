@@ -1,5 +1,6 @@
 //! `hexad query` and `hexad update`, and what every command needs to talk to a node.
 
+mod bulk;
 mod rows;
 pub mod token;
 
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, bail};
+pub use bulk::Bulk;
 use reqwest::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 pub use rows::table;

@@ -88,10 +88,8 @@ impl Upload {
         if !is_staged_name(name) {
             return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
         }
-        let layout = node.log().layout();
-        if !layout.loads.contains(&load) {
-            // The load may have ended, or this node may not have heard of it yet.
-            return Err(Error::Unavailable(format!("this node knows of no open load {load}")));
+        if !node.log().layout_at_least(load).await?.loads.contains(&load) {
+            return Err(Error::Unavailable(format!("load {load} has ended")));
         }
         let env = node.env().clone();
         let _memory = env.memory.reserve(Pool::Client, BUFFER_BYTES + CONNECTION_BYTES).await?;
