@@ -88,17 +88,13 @@ pub(crate) struct Table<B: Block> {
     chapters: Directory,
     shelf: Arc<Shelf<Chapter<B>>>,
     cache: Cache,
-    /// Only when the process runs in the node's folder: this is here to be measured.
-    map: Option<memmap2::Mmap>,
     _charge: Reservation,
 }
 
 impl<B: Block> Table<B> {
     pub fn new(file: Arc<File>, chapters: Directory, cache: &Cache) -> Self {
         let charge = cache.charge(chapters.size_bytes() + chapters.len() * Shelf::<B>::SLOT_BYTES);
-        // SAFETY: not sound if the file is truncated, which raises SIGBUS. That is part of what is being weighed.
-        let map = std::fs::File::open(file.path()).and_then(|file| unsafe { memmap2::Mmap::map(&file) }).ok();
-        Self { map, file, shelf: Shelf::new(chapters.len()), chapters, cache: cache.clone(), _charge: charge }
+        Self { file, shelf: Shelf::new(chapters.len()), chapters, cache: cache.clone(), _charge: charge }
     }
 
     pub fn chapters(&self) -> &Directory {
@@ -123,15 +119,6 @@ impl<B: Block> Table<B> {
 
     #[inline]
     pub(super) fn block(&self, chapter: &Chapter<B>, index: usize, uses_cache: bool) -> Result<Arc<Page<B>>> {
-        if let Some(map) = &self.map {
-            // Copied before it is checked, since the mapped bytes can change between the check and their use.
-            let extent = chapter.blocks.pages[index].0;
-            let bytes = map[extent.offset as usize..][..extent.len as usize].to_vec();
-            if xxhash_rust::xxh3::xxh3_64(&bytes) != extent.checksum {
-                return Err(corrupt(self.file.path(), "a block fails its checksum"));
-            }
-            return Ok(Page::uncached(B::decode(bytes)?));
-        }
         self.page(&chapter.shelf, index, uses_cache, || {
             let extent = chapter.blocks.pages[index].0;
             Ok((B::decode(extent.read(&self.file)?)?, extent.len as usize))
