@@ -11,7 +11,6 @@
 
 mod build;
 mod read;
-mod rivals;
 mod write;
 
 use hexad_model::{BUCKETS, Bucket, ShardId};
@@ -36,7 +35,6 @@ fn main() -> Result<()> {
     match mode.as_str() {
         "build" => build::build(&env, &store),
         "read" => read::measure(&store, &cache),
-        "rivals" => rivals::compare(&store),
         "live" => {
             let live = write::write_to_copy(&env, &store, &cache)?;
             drop(store);
