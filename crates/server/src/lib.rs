@@ -26,6 +26,7 @@ pub mod results;
 mod routes;
 mod running;
 mod settings;
+mod shards;
 mod sink;
 mod spool;
 mod tokens;

@@ -11,7 +11,7 @@ use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::{
     Problem, Role, Server, description, graph_store, guard, load, metrics, overview, probes, protocol,
-    tokens, workbench,
+    shards, tokens, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -34,7 +34,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(workbench::routes())
         .merge(needing(Role::Read, protocols).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
-        .merge(needing(Role::Admin, overview::routes().merge(tokens::routes())))
+        .merge(needing(Role::Admin, overview::routes().merge(shards::routes()).merge(tokens::routes())))
         .merge(needing(Role::Admin, load::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))

@@ -88,7 +88,8 @@ async fn create(
     }
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
     if !is_plain || name.len() > NAME_BYTES_MAX || name == FIRST_ADMIN {
-        let detail = format!("a name is up to {NAME_BYTES_MAX} letters, digits and -_.@, and not {FIRST_ADMIN}");
+        let detail =
+            format!("a name is up to {NAME_BYTES_MAX} letters, digits and -_.@, and not {FIRST_ADMIN}");
         return Err(Problem::bad_request(detail));
     }
     let role = serde_json::from_value(Parameters::of_url(&head)?.take("role")?.into());
