@@ -77,7 +77,9 @@ impl Ledger<'_> {
     pub fn entries(&self, count: usize) {
         let progress = || (self.commits.lock().unwrap().len(), self.answers.lock().unwrap().len());
         let (entries, answers) = progress();
-        wait_until("updates and queries go through", || progress().0 >= entries + count && progress().1 > answers);
+        wait_until("updates and queries go through", || {
+            progress().0 >= entries + count && progress().1 > answers
+        });
     }
 
     fn repeat(&self, request: impl Fn(NodeId)) {
@@ -89,9 +91,14 @@ impl Ledger<'_> {
 
     fn write(&self, door: NodeId) {
         let entry = self.next.fetch_add(1, Relaxed);
-        let part = |part| format!("<urn:{entry}> <urn:has> <urn:{entry}:{part}> . <urn:{entry}:{part}> <urn:of> <urn:{entry}> .");
+        let part = |part| {
+            format!(
+                "<urn:{entry}> <urn:has> <urn:{entry}:{part}> . <urn:{entry}:{part}> <urn:of> <urn:{entry}> ."
+            )
+        };
         let parts: String = (0..PARTS).map(part).collect();
-        let reply = self.cluster.update(door, &format!("INSERT DATA {{ <urn:{entry}> a <urn:Entry> . {parts} }}"));
+        let reply =
+            self.cluster.update(door, &format!("INSERT DATA {{ <urn:{entry}> a <urn:Entry> . {parts} }}"));
         if self.has_succeeded(&reply) {
             self.commits.lock().unwrap().insert(entry, reply.commit());
         } else if ![0, 504].contains(&reply.status) {
@@ -108,7 +115,13 @@ impl Ledger<'_> {
         assert!(reply.commit() >= acknowledged, "snapshot {} lacks commit {acknowledged}", reply.commit());
         let mut entries = BTreeSet::new();
         for row in reply.rows() {
-            assert_eq!(row[1], ROWS_PER_ENTRY.to_string(), "{} is not whole at commit {}", row[0], reply.commit());
+            assert_eq!(
+                row[1],
+                ROWS_PER_ENTRY.to_string(),
+                "{} is not whole at commit {}",
+                row[0],
+                reply.commit()
+            );
             assert!(entries.insert(row[0]["<urn:".len()..].trim_end_matches('>').parse().unwrap()));
         }
         self.answers.lock().unwrap().push((reply.commit(), entries));
@@ -116,7 +129,12 @@ impl Ledger<'_> {
     }
 
     fn has_succeeded(&self, reply: &Reply) -> bool {
-        assert!([0, 429, 503, 504].contains(&reply.status) || reply.is_ok(), "{}: {}", reply.status, reply.text());
+        assert!(
+            [0, 429, 503, 504].contains(&reply.status) || reply.is_ok(),
+            "{}: {}",
+            reply.status,
+            reply.text()
+        );
         if !reply.is_ok() {
             self.failures.lock().unwrap().push(format!("{}: {}", reply.status, reply.text()));
         }
@@ -128,7 +146,11 @@ impl Ledger<'_> {
         answers.sort_by_key(|(snapshot, _)| *snapshot);
         for (snapshot, entries) in answers.iter() {
             for (entry, commit) in self.commits.lock().unwrap().iter() {
-                assert_eq!(entries.contains(entry), commit <= snapshot, "entry {entry} of commit {commit}, at {snapshot}");
+                assert_eq!(
+                    entries.contains(entry),
+                    commit <= snapshot,
+                    "entry {entry} of commit {commit}, at {snapshot}"
+                );
             }
             assert!(entries.is_disjoint(&self.refused.lock().unwrap()), "a refused update took effect");
         }

@@ -107,7 +107,9 @@ fn a_dead_voters_shard_and_vote_go_to_its_zone() {
         cluster.kill(1);
         let has_all = |shards: &[Value]| shards.len() == 2 && shards.iter().all(|shard| serves(shard, 4));
         wait_until("its shard is rebuilt", || has_all(&shards(&cluster, 3)));
-        wait_until("its vote is taken over", || cluster.status().iter().any(|node| node.id == 4 && node.voter));
+        wait_until("its vote is taken over", || {
+            cluster.status().iter().any(|node| node.id == 4 && node.voter)
+        });
         cluster.wait_ready();
         // Two of the three founding voters are now gone.
         cluster.kill(2);
@@ -125,14 +127,17 @@ fn a_cluster_grows_splits_and_retires_a_founder_without_failing_a_request() {
         wait_until("the newcomers have shards", || {
             let shards = shards(&cluster, 2);
             let is_settled = |shard: &Value| shard["splitting"] == false && shard["building"][0].is_null();
-            (4..=6).all(|node| shards.iter().any(|shard| serves(shard, node))) && shards.iter().all(is_settled)
+            (4..=6).all(|node| shards.iter().any(|shard| serves(shard, node)))
+                && shards.iter().all(is_settled)
         });
         ledger.entries(150);
         let shard = shards(&cluster, 2)[0]["shard"].as_str().unwrap().to_owned();
         assert!(cluster.hexad(&["cluster", "split", &shard]).status.success());
         assert!(shards(&cluster, 2).iter().all(|now| now["shard"] != shard));
         ledger.entries(50);
-        wait_until("node 1 has left", || cluster.request(2, "DELETE", "/admin/nodes/1").send().ok().status == 204);
+        wait_until("node 1 has left", || {
+            cluster.request(2, "DELETE", "/admin/nodes/1").send().ok().status == 204
+        });
         cluster.kill(1);
         ledger.entries(50);
     });

@@ -4,6 +4,7 @@
 mod folder;
 mod limits;
 mod retire;
+mod shards;
 mod status;
 pub mod up;
 
@@ -33,6 +34,15 @@ pub enum Command {
     },
     /// Move some nodes' data to the others, then stop them and take them out of the cluster for good
     Retire(retire::Args),
+    /// List the shards, and the nodes that hold them
+    Shards(crate::client::Endpoint),
+    /// Split a shard in two while it serves, and wait until that is done
+    Split {
+        /// As `hexad cluster shards` names it
+        shard: hexad_model::ShardId,
+        #[command(flatten)]
+        endpoint: crate::client::Endpoint,
+    },
     /// Stop all the nodes, and keep their data
     Down {
         /// The cluster's folder
@@ -47,6 +57,8 @@ impl Command {
             Self::Up(args) => up::run(*args).await,
             Self::Status { dir, json } => status::print(&Folder::new(&dir)?, json).await,
             Self::Retire(args) => retire::run(args).await,
+            Self::Shards(endpoint) => shards::list(&endpoint).await,
+            Self::Split { shard, endpoint } => shards::split(&endpoint, shard).await,
             Self::Down { dir } => {
                 let stopped = down(&Folder::new(&dir)?).await?;
                 eprintln!("Stopped {stopped} nodes. Their data is in {}.", dir.display());
