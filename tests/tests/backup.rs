@@ -1,0 +1,125 @@
+//! Dumps, backups and restores of real clusters.
+
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::process::{Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use hexad_tests::{Cluster, hexad};
+
+/// Enough for several pages in each of two shards.
+const QUADS: usize = 150_000;
+
+#[track_caller]
+fn run(cluster: &Cluster, args: &[&str], status: i32) -> Output {
+    let output = cluster.hexad(args);
+    assert_eq!(output.status.code(), Some(status), "{}", String::from_utf8_lossy(&output.stderr));
+    output
+}
+
+fn line_set(text: &[u8]) -> BTreeSet<String> {
+    let text = str::from_utf8(text).unwrap();
+    let lines: BTreeSet<String> = text.lines().map(str::to_owned).collect();
+    assert_eq!(lines.len(), text.lines().count(), "a quad is in the dump twice");
+    lines
+}
+
+fn dump(cluster: &Cluster) -> BTreeSet<String> {
+    line_set(&run(cluster, &["dump"], 0).stdout)
+}
+
+fn loaded(builder: hexad_tests::Builder) -> Cluster {
+    let cluster = builder.memory("128MiB").set("shards", "2").start();
+    let quad = |n: usize| match n % 4 {
+        0 => format!("_:b{} <urn:next> _:b{n} _:g .\n", n / 8),
+        1 => format!("<urn:s{n}> <urn:says> \"line\\n{n} \\\"é\\\"\"@fr <urn:g{}> .\n", n % 3),
+        2 => format!("<urn:s{n}> <urn:n> \"{n}\"^^<http://www.w3.org/2001/XMLSchema#integer> .\n"),
+        _ => format!("<urn:s{n}> <urn:is> <urn:hub> .\n"),
+    };
+    let path = cluster.dir().join("data.nq");
+    std::fs::write(&path, (0..QUADS).map(quad).collect::<String>()).unwrap();
+    run(&cluster, &["load", path.to_str().unwrap()], 0);
+    cluster
+}
+
+/// Moves twenty tokens, which are spread over the shards, from one round to the next in one commit.
+fn move_tokens(cluster: &Cluster, round: usize) {
+    let tokens =
+        |round| (0..20).map(|n| format!("<urn:t{n}> <urn:round> <urn:r{round}> .")).collect::<String>();
+    cluster
+        .update(2, &format!("DELETE DATA {{ {} }}; INSERT DATA {{ {} }}", tokens(round - 1), tokens(round)))
+        .ok();
+}
+
+#[test]
+fn a_backup_under_writes_restores_to_one_snapshot_on_a_cluster_of_another_size() {
+    let source = loaded(Cluster::builder());
+    let before = dump(&source);
+    assert_eq!(before.len(), QUADS);
+    let folder = source.dir().join("backup");
+    let place = folder.to_str().unwrap();
+    move_tokens(&source, 1);
+    let is_done = AtomicBool::new(false);
+    let backup = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            (2..).take_while(|_| !is_done.load(SeqCst)).for_each(|round| move_tokens(&source, round))
+        });
+        let backup = source.hexad(&["backup", "--threads=1", place]);
+        is_done.store(true, SeqCst);
+        backup
+    });
+    assert!(backup.status.success(), "{backup:?}");
+    run(&source, &["backup", place], 1);
+    run(&source, &["restore", place], 1);
+
+    let target = Cluster::builder().nodes(6).memory("128MiB").set("shards", "7").start();
+    let part = folder.join("part-000000.nq.zst");
+    let whole = std::fs::read(&part).unwrap();
+    std::fs::write(&part, zstd::encode_all(&b"<urn:a> <urn:b> <urn:c> .\n"[..], 1).unwrap()).unwrap();
+    assert!(String::from_utf8(run(&target, &["restore", place], 1).stderr).unwrap().contains("damaged"));
+    assert!(dump(&target).is_empty());
+    std::fs::write(&part, whole).unwrap();
+
+    run(&target, &["restore", place], 0);
+    let (tokens, rest): (BTreeSet<_>, BTreeSet<_>) =
+        dump(&target).into_iter().partition(|it| it.contains("round"));
+    assert!(rest == before, "the restored quads differ");
+    let rounds: BTreeSet<_> = tokens.iter().map(|line| line.split(' ').nth(2)).collect();
+    assert_eq!((tokens.len(), rounds.len()), (20, 1), "{tokens:?}");
+    assert_eq!(target.select(4, "SELECT ?s { ?s ?p <urn:hub> }").len(), QUADS / 4);
+}
+
+/// The dump is held up by its reader, for longer than old versions are kept for queries.
+#[test]
+fn a_slow_dump_keeps_its_snapshot_while_everything_is_dropped_and_its_endpoint_dies() {
+    let cluster = loaded(Cluster::builder().set("query_time_max", "2s").set("flush_interval", "200ms"));
+    let before = dump(&cluster);
+    let mut command = hexad();
+    command.args(["dump", "--threads=1", "--endpoint", cluster.url(1)]).stdout(Stdio::piped());
+    let mut slow = command.spawn().unwrap();
+    let mut text = vec![0];
+    slow.stdout.as_mut().unwrap().read_exact(&mut text).unwrap();
+    cluster.update(2, "DROP ALL").ok();
+    for round in 1..40 {
+        move_tokens(&cluster, round);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    cluster.kill(1);
+    slow.stdout.take().unwrap().read_to_end(&mut text).unwrap();
+    assert!(slow.wait().unwrap().success());
+    assert!(line_set(&text) == before, "the dump is not the snapshot that it began with");
+}
+
+#[test]
+fn a_dump_to_a_file_is_compressed_as_its_name_says_and_loads_again() {
+    let cluster = Cluster::start(1);
+    for name in ["dump.nq", "dump.nq.gz", "dump.nq.zst"] {
+        cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'x' GRAPH <urn:g> { <urn:a> <urn:p> 2 } }").ok();
+        let (before, path) = (dump(&cluster), cluster.dir().join(name));
+        run(&cluster, &["dump", path.to_str().unwrap()], 0);
+        assert_eq!(std::fs::read(&path).unwrap()[0] == b'<', name == "dump.nq");
+        cluster.update(1, "DROP ALL").ok();
+        run(&cluster, &["load", path.to_str().unwrap()], 0);
+        assert_eq!((before.len(), dump(&cluster)), (2, before));
+    }
+}

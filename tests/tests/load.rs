@@ -1,0 +1,275 @@
+//! Bulk loads into real clusters.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Output, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use hexad_tests::{Cluster, NodeId, hexad, wait_until};
+
+fn cluster() -> Cluster {
+    Cluster::builder().memory("128MiB").set("shards", "5").set("load_timeout", "8s").start()
+}
+
+fn file(cluster: &Cluster, name: &str, bytes: impl AsRef<[u8]>) -> PathBuf {
+    let path = cluster.dir().join(name);
+    std::fs::write(&path, bytes).unwrap();
+    path
+}
+
+fn lines(numbers: impl Iterator<Item = usize>, line: impl Fn(usize) -> String) -> String {
+    numbers.map(|number| line(number) + "\n").collect()
+}
+
+fn links(count: usize) -> String {
+    lines(0..count, |n| format!("<urn:s{n}> <urn:p{}> <urn:s{}> .", n % 7, n * 31 % count))
+}
+
+/// With so little memory that even these small inputs make several chunks.
+fn start_load(cluster: &Cluster, node: NodeId, files: &[&Path]) -> Child {
+    let mut command = hexad();
+    command.args(["load", "--memory=4MiB", "--endpoint", cluster.url(node)]).args(files);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[track_caller]
+fn finish(load: Child, status: i32) -> String {
+    let Output { status: actual, stderr, .. } = load.wait_with_output().unwrap();
+    let stderr = String::from_utf8(stderr).unwrap();
+    assert_eq!(actual.code(), Some(status), "{stderr}");
+    stderr
+}
+
+#[track_caller]
+fn count(cluster: &Cluster, node: NodeId, pattern: &str) -> usize {
+    let rows = cluster.select(node, &format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}"));
+    rows[0][0].trim_start_matches('"').split('"').next().unwrap().parse().unwrap()
+}
+
+fn staged_loads(cluster: &Cluster, node: NodeId) -> usize {
+    std::fs::read_dir(cluster.data_dir(node).join("loads")).map_or(0, Iterator::count)
+}
+
+fn wait_until_nothing_is_staged(cluster: &Cluster) {
+    wait_until("no staged file is left", || cluster.ids().iter().all(|&id| staged_loads(cluster, id) == 0));
+}
+
+/// Returns as soon as the first dictionary is on its way, which is well before the commit.
+fn wait_for_staging(cluster: &Cluster, load: &mut Child) {
+    while cluster.ids().iter().all(|&id| staged_loads(cluster, id) == 0) {
+        assert!(load.try_wait().unwrap().is_none(), "the load ended before it staged anything");
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn every_syntax_and_compression_loads_and_terms_come_back_as_written() {
+    let cluster = cluster();
+    let xsd = "http://www.w3.org/2001/XMLSchema#";
+    let objects = [
+        format!(r#""01"^^<{xsd}integer>"#),
+        format!(r#""1"^^<{xsd}integer>"#),
+        format!(r#""1.50"^^<{xsd}decimal>"#),
+        format!(r#""2024-02-29"^^<{xsd}date>"#),
+        format!(r#""not a number"^^<{xsd}int>"#),
+        r#""""#.into(),
+        r#""a \"quote\", a\ttab and a\nbreak""#.into(),
+        r#""größer 🧬"@de-ch"#.into(),
+        format!(r#""{}""#, "long ".repeat(300_000)),
+        "<http://example.org/ü?q=%20#f>".into(),
+    ];
+    let triples: String = objects.iter().map(|object| format!("<urn:nt> <urn:p> {object} .\n")).collect();
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    gzip.write_all(b"@prefix u: <urn:> . u:ttl u:p 1.0 .").unwrap();
+    let xml = r#"<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:u="urn:">
+        <rdf:Description rdf:about="urn:xml"><u:p>x</u:p></rdf:Description></rdf:RDF>"#;
+    let files = [
+        file(&cluster, "a.nt", &triples),
+        file(&cluster, "again.nt", &triples),
+        file(&cluster, "b.nq.zst", zstd::encode_all(&b"<urn:nq> <urn:p> <urn:o> <urn:g> ."[..], 1).unwrap()),
+        file(&cluster, "c.ttl.gz", gzip.finish().unwrap()),
+        file(&cluster, "d.trig", "<urn:g> { <urn:trig> <urn:p> <urn:o> }"),
+        file(&cluster, "e.rdf", xml),
+        file(&cluster, "empty.nt", ""),
+        "-".into(),
+    ];
+    let mut load = start_load(&cluster, 2, &files.each_ref().map(PathBuf::as_path));
+    load.stdin.take().unwrap().write_all(b"<urn:stdin> <urn:p> <urn:o> .\r\n").unwrap();
+    finish(load, 0);
+
+    let others = [
+        format!(r#"<urn:ttl> <urn:p> "1.0"^^<{xsd}decimal> ."#),
+        r#"<urn:xml> <urn:p> "x" ."#.into(),
+        "<urn:nq> <urn:p> <urn:o> <urn:g> .".into(),
+        "<urn:trig> <urn:p> <urn:o> <urn:g> .".into(),
+        "<urn:stdin> <urn:p> <urn:o> .".into(),
+    ];
+    let mut expected: Vec<&str> = triples.lines().chain(others.iter().map(String::as_str)).collect();
+    let dump = String::from_utf8(cluster.hexad(&["dump"]).stdout).unwrap();
+    let mut dumped: Vec<&str> = dump.lines().collect();
+    expected.sort_unstable();
+    dumped.sort_unstable();
+    assert!(dumped == expected, "{:.200?}", dumped.iter().map(|line| line.get(..100)).collect::<Vec<_>>());
+    for object in objects.iter().filter(|object| object.len() < 100) {
+        assert_eq!(count(&cluster, 3, &format!("?s <urn:p> {object}")), 1, "{object}");
+    }
+    wait_until_nothing_is_staged(&cluster);
+}
+
+#[test]
+fn a_blank_node_label_holds_for_one_whole_file() {
+    let cluster = cluster();
+    let text = format!("_:a <urn:first> <urn:o> .\n{}_:a <urn:last> <urn:o> .\n", links(60_000));
+    let (one, two) = (file(&cluster, "one.nt", &text), file(&cluster, "two.nt", &text));
+    finish(start_load(&cluster, 1, &[&one, &two]), 0);
+    finish(start_load(&cluster, 1, &[&one]), 0);
+    assert_eq!(count(&cluster, 1, "?a <urn:first> ?o"), 3);
+    assert_eq!(count(&cluster, 1, "?a <urn:first> ?o; <urn:last> ?o"), 3);
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 60_000 + 6);
+}
+
+#[test]
+fn bad_input_is_named_and_changes_nothing() {
+    let cluster = cluster();
+    let good = file(&cluster, "good.nt", links(1000));
+    let cut_short = zstd::encode_all(links(1000).as_bytes(), 1).unwrap();
+    let bad_twice = format!("{0}<urn:s> <urn:p> oops .\n{0}<urn:s> .\n", links(50_000));
+    for (bad, complaint) in [
+        (file(&cluster, "bad.nt", bad_twice), "bad.nt:50001:"),
+        (file(&cluster, "iri.nt", "<urn:s> <urn:p> <urn:o> .\n<relative> <urn:p> <urn:o> .\n"), "iri.nt:2:"),
+        (file(&cluster, "dot.nt", "<urn:s> <urn:p> <urn:o> .\n<urn:s> <urn:p> <urn:o>\n\n"), "dot.nt:2:"),
+        (file(&cluster, "bytes.nt", b"\n\n<urn:s> <urn:p> \"\xff\" .\n"), "bytes.nt:3:"),
+        (file(&cluster, "bad.ttl", "<urn:s> <urn:p> 1 .\n\n<urn:s> u:p 2 .\n"), "bad.ttl:3:"),
+        (
+            file(
+                &cluster,
+                "bad.rdf",
+                "<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'>\n\n</x>",
+            ),
+            "bad.rdf:3:",
+        ),
+        (
+            file(&cluster, "cut.rdf", "<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'>\n"),
+            "cut.rdf",
+        ),
+        (file(&cluster, "cut.trig", "<urn:g> { <urn:s> <urn:p> <urn:o> .\n"), "cut.trig"),
+        (file(&cluster, "cut.nt.zst", &cut_short[..cut_short.len() - 9]), "cut.nt.zst"),
+        (file(&cluster, "what.txt", ""), "--format"),
+        (cluster.dir().join("missing.nt"), "missing.nt"),
+    ] {
+        let stderr = finish(start_load(&cluster, 1, &[&good, &bad]), 1);
+        assert!(stderr.contains(complaint), "{stderr}");
+    }
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
+    assert_eq!(staged_loads(&cluster, 1), 0);
+}
+
+/// A term with two ids would show as a join that loses rows.
+#[test]
+fn loaders_and_writers_that_race_for_new_terms_agree_on_them() {
+    const TERMS: usize = 40_000;
+    const BATCH: usize = 20;
+    let cluster = cluster();
+    let text_of = |loader| lines(0..TERMS, |n| format!("<urn:s{n}> <urn:loader{loader}> \"v{n}\" ."));
+    let files = [1, 2, 3].map(|loader| file(&cluster, &format!("{loader}.nt"), text_of(loader)));
+    let (is_loading, written) = (AtomicBool::new(true), AtomicUsize::new(0));
+    let write = |node| {
+        while is_loading.load(SeqCst) && written.load(SeqCst) < TERMS - 4 * BATCH {
+            let first = written.fetch_add(BATCH, SeqCst);
+            let data = lines(first..first + BATCH, |n| format!("<urn:s{n}> <urn:writer> \"v{n}\" ."));
+            cluster.update(node, &format!("INSERT DATA {{ {data} }}")).ok();
+        }
+    };
+    std::thread::scope(|scope| {
+        let loads = [1, 2, 3].map(|node| start_load(&cluster, node, &[&files[node as usize - 1]]));
+        for node in cluster.ids() {
+            scope.spawn(move || write(node));
+        }
+        let outputs = loads.map(|load| load.wait_with_output().unwrap());
+        is_loading.store(false, SeqCst);
+        outputs.iter().for_each(|output| assert!(output.status.success(), "{output:?}"));
+    });
+    let written = written.into_inner();
+    let loaded = "?s <urn:loader1> ?o; <urn:loader2> ?o; <urn:loader3> ?o";
+    for node in cluster.ids() {
+        assert_eq!(count(&cluster, node, loaded), TERMS);
+        assert_eq!(count(&cluster, node, &format!("{loaded}; <urn:writer> ?o")), written);
+    }
+    // Looking each term up must give the id that the quads have.
+    for batch in (0..written).step_by(2000) {
+        let data =
+            lines(batch..written.min(batch + 2000), |n| format!("<urn:s{n}> <urn:loader1> \"v{n}\" ."));
+        cluster.update(1, &format!("DELETE DATA {{ {data} }}")).ok();
+    }
+    assert_eq!(count(&cluster, 2, "?s <urn:loader1> ?o"), TERMS - written);
+}
+
+#[test]
+fn a_load_that_makes_a_hub_of_an_object_with_entries_doubles_none_of_them() {
+    let cluster = cluster();
+    let members = |numbers| lines(numbers, |n| format!("<urn:s{n}> <urn:in> <urn:hub> ."));
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", members(0..1000))).ok();
+    cluster.update(1, &format!("DELETE DATA {{ {} }}", members(400..600))).ok();
+    finish(start_load(&cluster, 1, &[&file(&cluster, "members.nt", members(500..5000))]), 0);
+    assert_eq!(count(&cluster, 2, "?s ?p <urn:hub>"), 4900);
+    cluster.update(1, &format!("DELETE DATA {{ {} }}", members(0..2000))).ok();
+    assert_eq!(count(&cluster, 3, "?s ?p <urn:hub>"), 3000);
+    assert_eq!(count(&cluster, 3, "?s ?p ?o"), 3000);
+}
+
+#[test]
+fn a_load_that_is_killed_leaves_nothing_visible_and_no_files() {
+    let cluster = cluster();
+    let data = file(&cluster, "links.nt", links(200_000));
+    let mut load = start_load(&cluster, 1, &[&data]);
+    wait_for_staging(&cluster, &mut load);
+    load.kill().unwrap();
+    load.wait().unwrap();
+    wait_until_nothing_is_staged(&cluster);
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
+
+    // It died holding a shard's terms, and with ids reserved.
+    finish(start_load(&cluster, 2, &[&data]), 0);
+    assert_eq!(count(&cluster, 1, "?s ?p ?o . ?o ?q ?r"), 200_000);
+}
+
+#[test]
+fn a_load_outlives_its_endpoint_and_the_replica_that_missed_it_catches_up() {
+    let cluster = cluster();
+    let leader = cluster.leader();
+    let mut load = start_load(&cluster, leader, &[&file(&cluster, "links.nt", links(200_000))]);
+    wait_for_staging(&cluster, &mut load);
+    cluster.kill(leader);
+    finish(load, 0);
+    cluster.up();
+    // Only the node that missed the load is left with it, and the others must get it back from there.
+    for other in cluster.ids().into_iter().filter(|&id| id != leader) {
+        cluster.kill(other);
+        std::fs::remove_dir_all(cluster.data_dir(other)).unwrap();
+        cluster.up();
+    }
+    assert_eq!(count(&cluster, leader, "?s ?p ?o . ?o ?q ?r"), 200_000);
+    wait_until_nothing_is_staged(&cluster);
+}
+
+#[test]
+fn a_load_survives_the_death_of_every_node_once_it_has_exited_with_0() {
+    let cluster = cluster();
+    finish(start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(20_000))]), 0);
+    cluster.kill_all(&cluster.ids());
+    cluster.up();
+    assert_eq!(count(&cluster, 2, "?s ?p ?o . ?o ?q ?r"), 20_000);
+    wait_until_nothing_is_staged(&cluster);
+}
+
+/// Nodes 4 and 5 hold no vote, so the log is well and only a shard is short of zones.
+#[test]
+fn a_load_that_only_one_zone_could_hold_is_refused() {
+    let cluster = Cluster::builder().nodes(6).memory("128MiB").start();
+    cluster.kill_all(&[4, 5]);
+    let stderr = finish(start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(1000))]), 1);
+    assert!(stderr.contains("two zones"), "{stderr}");
+    cluster.up();
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
+    wait_until_nothing_is_staged(&cluster);
+}
