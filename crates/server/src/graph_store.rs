@@ -222,7 +222,7 @@ async fn documents(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat, B
     Ok(documents)
 }
 
-fn parse(
+pub fn parse(
     documents: &[(RdfFormat, Bytes)],
     base: &NamedNode,
     graph: &GraphName,

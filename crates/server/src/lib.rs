@@ -9,6 +9,7 @@ mod access;
 mod answer;
 mod body;
 mod description;
+mod documents;
 mod graph_store;
 mod guard;
 mod gzip;

@@ -19,7 +19,7 @@ use crate::answer::{self, Question};
 use crate::body::{self, Room};
 use crate::parameters::{self, Parameters};
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, description};
+use crate::{Problem, Role, Server, description, documents};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new().route("/sparql", get(handle).post(handle)).route("/sparql/", get(handle).post(handle))
@@ -68,6 +68,7 @@ async fn handle(
             };
             let (mut update, _room) = body::parse(&server, room, parse).await?;
             set_update_dataset(&mut update, &mut parameters)?;
+            let _rooms = documents::load(&server, &mut update, job.deadline).await?;
             answer::commit(&server, job, update, &head).await
         }
         (None, Some(_)) => Err(Problem::bad_request("an update must be sent by POST")),

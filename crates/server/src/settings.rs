@@ -33,6 +33,8 @@ pub struct Settings {
     pub client_requests_max: Option<u32>,
     /// How many requests one client may start on one node in a second.
     pub client_requests_per_second: Option<u32>,
+    /// The places below which SPARQL's `LOAD` may read, such as `file:///srv/rdf` or `https://example.org/data`.
+    pub load_from: Vec<String>,
 }
 
 impl Default for Settings {
@@ -48,6 +50,7 @@ impl Default for Settings {
             anonymous_role: None,
             client_requests_max: None,
             client_requests_per_second: None,
+            load_from: Vec::new(),
         }
     }
 }

@@ -1,0 +1,61 @@
+//! SPARQL's `LOAD` reads from allowed places, and from nowhere else.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use hexad_tests::Cluster;
+
+/// Serves one document, and redirects that lead to it from inside and outside `/data`.
+fn web_server() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
+            let reply = match head[0].split(' ').nth(1).unwrap() {
+                "/data/moved" => "302 Found\r\nLocation: /data/here\r\n\r\n",
+                "/data/escape" => "302 Found\r\nLocation: /private\r\n\r\n",
+                _ => "200 OK\r\nContent-Type: text/turtle\r\n\r\n<urn:s> <urn:from> 'web' .",
+            };
+            write!(socket, "HTTP/1.0 {reply}").unwrap();
+        }
+    });
+    url
+}
+
+#[test]
+fn load_takes_allowed_documents_whole_or_not_at_all() {
+    let (folder, web) = (tempfile::tempdir().unwrap(), web_server());
+    let (root, data) = (folder.path(), folder.path().join("data"));
+    std::fs::create_dir(&data).unwrap();
+    std::fs::write(data.join("good.ttl"), "[] <urn:from> 'file' .").unwrap();
+    std::fs::write(data.join("bad.ttl"), "<urn:s> <urn:from> 'bad' . oops").unwrap();
+    std::fs::write(root.join("secret.ttl"), "<urn:s> <urn:from> 'secret' .").unwrap();
+    std::os::unix::fs::symlink(root.join("secret.ttl"), data.join("link.ttl")).unwrap();
+    let data = format!("file://{}", data.display());
+    let cluster =
+        Cluster::builder().nodes(1).set("http.load_from", &format!("['{data}', '{web}/data']")).start();
+
+    for (source, status) in [
+        (format!("{data}/../secret.ttl"), 403),
+        (format!("{data}/link.ttl"), 403),
+        (format!("{web}/private"), 403),
+        (format!("{web}/data/escape"), 400),
+        (format!("{data}/bad.ttl"), 400),
+        (format!("{data}/missing.ttl"), 400),
+    ] {
+        let update = format!("INSERT DATA {{ <urn:s> <urn:from> 'refused' }} ; LOAD <{source}>");
+        assert_eq!(cluster.update_request(1, &update).send().status, status, "{source}");
+        cluster.update(1, &format!("LOAD SILENT <{source}>"));
+    }
+    cluster.update(
+        1,
+        &format!(
+            "LOAD <{data}/good.ttl> ; LOAD <{data}/good.ttl> ; LOAD <{web}/data/moved> INTO GRAPH <urn:g>"
+        ),
+    );
+    let rows =
+        cluster.select(1, "SELECT ?o { { ?s ?p ?o } UNION { GRAPH <urn:g> { ?s ?p ?o } } } ORDER BY ?o");
+    assert_eq!(rows.concat(), ["\"file\"", "\"file\"", "\"web\""]);
+}
