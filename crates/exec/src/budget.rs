@@ -74,6 +74,11 @@ impl Budget {
             .map_err(|_| Error::OverBudget(format!("queries may spill at most {quota} bytes on a node")))
     }
 
+    /// A disk that fails is this node's fault and not the query's, so another replica may be tried.
+    pub fn cannot_spill(&self, error: Error) -> Error {
+        Error::Unreachable { node: self.env.node, reason: format!("it cannot spill: {error}") }
+    }
+
     pub fn return_spill(&self, bytes: u64) {
         self.spilled_bytes.fetch_sub(bytes, Relaxed);
     }

@@ -87,8 +87,10 @@ struct SpillFile {
 impl SpillFile {
     fn create(budget: &Arc<Budget>) -> Result<Self> {
         let path = budget.next_spill_path();
-        budget.disk().create_dir(SPILL_DIR).map_err(cannot_spill)?;
-        let file = budget.disk().create(&path).map_err(cannot_spill)?;
+        if !budget.disk().exists(SPILL_DIR) {
+            budget.disk().create_dir(SPILL_DIR).map_err(|error| budget.cannot_spill(error))?;
+        }
+        let file = budget.disk().create(&path).map_err(|error| budget.cannot_spill(error))?;
         Ok(Self { budget: budget.clone(), path, file, len: 0 })
     }
 
@@ -99,23 +101,23 @@ impl SpillFile {
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
         self.budget.take_spill(record.len() as u64)?;
         self.len += record.len() as u64;
-        self.file.append(&record).map_err(cannot_spill)
+        self.file.append(&record).map_err(|error| self.budget.cannot_spill(error))
     }
 
     fn read(&self, offset: &mut u64) -> Result<Option<Batch>> {
         if *offset == self.len {
             return Ok(None);
         }
-        let damaged = || Error::Disk(format!("{} is damaged", self.path));
+        let damaged = || self.budget.cannot_spill(Error::Corrupt(self.path.clone()));
         let mut header = [[0; 8]; 2];
-        self.file.read_at(*offset, header.as_flattened_mut())?;
+        self.file.read_at(*offset, header.as_flattened_mut()).map_err(|_| damaged())?;
         let [size, checksum] = header.map(u64::from_le_bytes);
         *offset += HEADER_BYTES as u64;
         if size > self.len - *offset {
             return Err(damaged());
         }
         let mut body = vec![0; size as usize];
-        self.file.read_at(*offset, &mut body)?;
+        self.file.read_at(*offset, &mut body).map_err(|_| damaged())?;
         *offset += size;
         if xxh3_64(&body) != checksum {
             return Err(damaged());
@@ -131,8 +133,4 @@ impl Drop for SpillFile {
             tracing::warn!(path = self.path, %error, "a spill file stays until the next start");
         }
     }
-}
-
-fn cannot_spill(error: Error) -> Error {
-    Error::OverBudget(format!("the query does not fit in memory, and cannot spill: {error}"))
 }
