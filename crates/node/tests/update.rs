@@ -1,0 +1,144 @@
+//! What SPARQL Update promises beyond the W3C's tests: one commit, isolation, progress and bounded memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use hexad_model::{AnswerRows, Commit, Error, Result};
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, UpdateRequest};
+use hexad_runtime::{Pool, sim};
+use tokio::time::Instant;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<Commit> {
+    let (update, key) = (hexad_sparql::parse_update(text, Some("x:/"))?, key.map(str::to_owned));
+    node.update(UpdateRequest { update, key, client: "test".into(), deadline: Instant::now() + TIMEOUT })
+        .await
+}
+
+async fn update(node: Arc<Node>, text: &str) -> Result<Commit> {
+    keyed_update(node, text, None).await
+}
+
+async fn count(node: Arc<Node>, pattern: &str) -> usize {
+    struct Count(usize);
+    impl AnswerSink for Count {
+        async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
+            self.0 += batch.rows;
+            Ok(())
+        }
+    }
+    let request = QueryRequest {
+        query: Arc::new(
+            hexad_sparql::parse_query(&format!("SELECT * {{ {pattern} }}"), Some("x:/")).unwrap(),
+        ),
+        union_default_graph: false,
+        deadline: Instant::now() + TIMEOUT,
+        explain: Explain::No,
+        restartable: true,
+        client: "test".into(),
+        at: None,
+        overlay: None,
+    };
+    node.query(request, || Ok(Count(0))).await.unwrap().sink.0
+}
+
+#[test]
+fn later_operations_see_earlier_ones_and_a_failure_undoes_all() {
+    sim::run(1, async |world| {
+        let cluster = TestCluster::start(&world, 6).await;
+        let node = || cluster.node(4);
+        update(node(), "INSERT DATA { <a> <p> <b>, <c> GRAPH <g> { <old> <p> <b> } }").await.unwrap();
+        let text = "DELETE DATA { <a> <p> <c> } ; INSERT DATA { <a> <p> <new> } ; COPY DEFAULT TO <g> ; CLEAR DEFAULT ;
+                    INSERT { ?o <seen> [] } WHERE { GRAPH <g> { ?s <p> ?o } FILTER NOT EXISTS { ?s <p> ?o } }";
+        update(node(), text).await.unwrap();
+        assert_eq!(count(node(), "VALUES ?s { <b> <new> } ?s <seen> ?o").await, 2);
+        assert_eq!(count(node(), "SELECT DISTINCT ?o { ?s ?p ?o }").await, 2);
+        assert_eq!(count(node(), "GRAPH ?g { ?s ?p ?o }").await, 2);
+
+        assert!(matches!(update(node(), "CLEAR DEFAULT ; CREATE GRAPH <g>").await, Err(Error::Invalid(_))));
+        assert_eq!(count(node(), "?s ?p ?o").await, 2);
+        update(node(), "DROP NAMED ; CREATE GRAPH <g>").await.unwrap();
+    });
+}
+
+#[test]
+fn an_update_that_its_own_commit_would_make_fail_can_be_sent_again() {
+    sim::run(2, async |world| {
+        let cluster = TestCluster::start(&world, 3).await;
+        let text = "CREATE GRAPH <g> ; INSERT DATA { GRAPH <g> { [] <p> <b> } }";
+        let refused = keyed_update(cluster.node(1), &format!("{text} ; CREATE GRAPH <g>"), Some("key")).await;
+        assert!(matches!(refused, Err(Error::Invalid(_))));
+        let commit = keyed_update(cluster.node(1), text, Some("key")).await.unwrap();
+        assert_eq!(keyed_update(cluster.node(2), text, Some("key")).await, Ok(commit));
+        assert!(matches!(keyed_update(cluster.node(2), text, Some("other")).await, Err(Error::Invalid(_))));
+        assert_eq!(count(cluster.node(3), "GRAPH <g> { ?s ?p ?o }").await, 1);
+    });
+}
+
+#[test]
+fn rivals_lose_no_increment_and_only_one_claims_what_is_free() {
+    sim::run(3, async |world| {
+        let cluster = TestCluster::start(&world, 3).await;
+        update(cluster.node(1), "INSERT DATA { <counter> <is> 0 }").await.unwrap();
+        let rival = async |number: u32| {
+            let text = "DELETE { <counter> <is> ?n } INSERT { <counter> <is> ?m }
+                        WHERE { <counter> <is> ?n BIND(?n + 1 AS ?m) }";
+            let claim = format!(
+                "INSERT {{ <r{number}> <owns> <it> }} WHERE {{ FILTER NOT EXISTS {{ ?any <owns> <it> }} }}"
+            );
+            update(cluster.node(1 + number % 3), &claim).await?;
+            update(cluster.node(1 + number % 3), text).await
+        };
+        try_join_all((0..32).map(rival)).await.unwrap();
+        assert_eq!(count(cluster.node(1), "<counter> <is> 32").await, 1);
+        assert_eq!(count(cluster.node(1), "?s ?p ?o").await, 2);
+    });
+}
+
+#[test]
+fn a_stream_of_writes_to_the_same_predicates_starves_only_what_reads_them() {
+    sim::run(4, async |world| {
+        let cluster = TestCluster::start(&world, 3).await;
+        update(cluster.node(1), "INSERT DATA { <paper> <author> <a> . <a> <name> 'old' }").await.unwrap();
+        let writer = async |writer: u32| {
+            for number in 0.. {
+                let text = format!("INSERT DATA {{ <w{writer}p{number}> <author> [ <name> 'other' ] }}");
+                update(cluster.node(1), &text).await?;
+            }
+            Result::<()>::Ok(())
+        };
+        let updates = async {
+            let rename = "DELETE { ?a <name> ?n } INSERT { ?a <name> 'new' } WHERE { <paper> <author> ?a . ?a <name> ?n }";
+            update(cluster.node(2), rename).await.unwrap();
+            update(cluster.node(2), "DELETE WHERE { ?a <name> ?n }").await
+        };
+        tokio::select! {
+            outcome = updates => assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}"),
+            outcome = try_join_all((0..8).map(writer)) => panic!("{outcome:?}"),
+        }
+        assert_eq!(count(cluster.node(3), "<a> <name> 'new'").await, 1);
+    });
+}
+
+#[test]
+fn an_update_too_large_for_memory_is_refused_but_a_drop_is_never_too_large() {
+    sim::run(5, async |world| {
+        let cluster =
+            TestCluster::start_with(&world, TestConfig { memory_bytes: 128 << 20, ..TestConfig::new(1) })
+                .await;
+        let memory = cluster.node(1).env().memory.clone();
+        let used = || memory.used(Pool::Query) + memory.used(Pool::Client);
+        let standing = used();
+        let triples: String = (0..500).map(|number| format!("<s{number}> <p> {number} . ")).collect();
+        update(cluster.node(1), &format!("INSERT DATA {{ GRAPH <g> {{ {triples} }} }}")).await.unwrap();
+        let square = "INSERT { ?a <q> ?b } WHERE { GRAPH <g> { ?a <p> ?x . ?b <p> ?y } }";
+        assert!(matches!(update(cluster.node(1), square).await, Err(Error::OverBudget(_))));
+        assert_eq!(count(cluster.node(1), "?s ?p ?o").await, 0);
+        update(cluster.node(1), "DROP GRAPH <g>").await.unwrap();
+        assert_eq!(count(cluster.node(1), "GRAPH ?g { ?s ?p ?o }").await, 0);
+        cluster.wait_until("memory is given back", || used() == standing).await;
+    });
+}
