@@ -154,7 +154,11 @@ impl Config {
     }
 
     pub fn founders(&self) -> Vec<Member> {
-        self.all_entries().into_iter().filter(|entry| !entry.machine.joins).map(|entry| entry.member).collect()
+        self.all_entries()
+            .into_iter()
+            .filter(|entry| !entry.machine.joins)
+            .map(|entry| entry.member)
+            .collect()
     }
 
     fn all_entries(&self) -> Vec<Entry<'_>> {

@@ -48,11 +48,16 @@ impl Command {
             Self::List(endpoint) => {
                 let request = endpoint.request(Method::GET, "/admin/tokens")?;
                 let tokens: Vec<Value> = checked(request.send().await?, "").await?.json().await?;
-                let row = |token: &Value| ["name", "role"].map(|key| token[key].as_str().unwrap_or("").to_owned());
+                let row =
+                    |token: &Value| ["name", "role"].map(|key| token[key].as_str().unwrap_or("").to_owned());
                 println!("{}", table(["name", "role"]).add_rows(tokens.iter().map(row)));
             }
             Self::Revoke { name, endpoint } => {
-                checked(endpoint.request(Method::DELETE, &format!("/admin/tokens/{name}"))?.send().await?, "").await?;
+                checked(
+                    endpoint.request(Method::DELETE, &format!("/admin/tokens/{name}"))?.send().await?,
+                    "",
+                )
+                .await?;
             }
         }
         Ok(())

@@ -72,7 +72,8 @@ impl Command {
 pub async fn down(folder: &Folder) -> Result<usize> {
     let config = folder.config()?;
     let _launcher = folder.lock()?;
-    stop(folder, config.entries().iter().map(|entry| entry.member.id).chain(config.retired.clone()).collect()).await
+    stop(folder, config.entries().iter().map(|entry| entry.member.id).chain(config.retired.clone()).collect())
+        .await
 }
 
 /// Gives how many were running.

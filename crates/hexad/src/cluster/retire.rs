@@ -33,13 +33,17 @@ pub async fn run(args: Args) -> Result<()> {
     for &id in &args.nodes {
         ensure!(entries.iter().any(|entry| entry.member.id == id), "there is no node {id}");
     }
-    let staying = || entries.iter().map(|entry| &entry.member).filter(|member| !args.nodes.contains(&member.id));
+    let staying =
+        || entries.iter().map(|entry| &entry.member).filter(|member| !args.nodes.contains(&member.id));
     let answers = Prober::new(&config)?.ask(staying()).await;
-    let (member, _) = staying().zip(answers).find(|(_, answer)| answer.is_some()).context("no other node answers")?;
+    let (member, _) =
+        staying().zip(answers).find(|(_, answer)| answer.is_some()).context("no other node answers")?;
     let ca = config.certificates.as_ref().map(|folder| folder.join("ca.pem"));
     let endpoint = Endpoint { endpoint: member.http.clone(), token: args.token.clone(), ca };
 
-    eprintln!("Moving their replicas and votes to the rest of their zones. Interrupting this stops only the wait.");
+    eprintln!(
+        "Moving their replicas and votes to the rest of their zones. Interrupting this stops only the wait."
+    );
     let mut leaving = args.nodes.clone();
     while !leaving.is_empty() {
         for id in std::mem::take(&mut leaving) {
@@ -54,6 +58,9 @@ pub async fn run(args: Args) -> Result<()> {
     config.retired.extend(&args.nodes);
     folder.save(&config, None)?;
     super::stop(&folder, args.nodes).await?;
-    println!("Retired; their folders can be deleted. The cluster's file now has: retired = {:?}", Vec::from_iter(config.retired));
+    println!(
+        "Retired; their folders can be deleted. The cluster's file now has: retired = {:?}",
+        Vec::from_iter(config.retired)
+    );
     Ok(())
 }

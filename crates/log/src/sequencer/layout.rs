@@ -117,7 +117,9 @@ impl Sequencer {
         let layout = &self.state.layout;
         match (token, layout.tokens.get(name)) {
             (Some(_), Some(_)) => return refuse(format!("there is a token called {name} already")),
-            (Some(_), None) if layout.tokens.len() >= TOKENS_MAX => return refuse("there are too many tokens"),
+            (Some(_), None) if layout.tokens.len() >= TOKENS_MAX => {
+                return refuse("there are too many tokens");
+            }
             (None, None) => return refuse(format!("there is no token called {name}")),
             _ => {}
         }

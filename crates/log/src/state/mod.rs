@@ -96,7 +96,13 @@ impl State {
 
 pub(crate) fn founding_layout(placement: &Placement) -> Arc<Layout> {
     let placement = Arc::new(placement.clone());
-    Arc::new(Layout { version: FOUNDING_COMMIT, placement, hubs: Arc::default(), loads: Vec::new(), tokens: Arc::default() })
+    Arc::new(Layout {
+        version: FOUNDING_COMMIT,
+        placement,
+        hubs: Arc::default(),
+        loads: Vec::new(),
+        tokens: Arc::default(),
+    })
 }
 
 /// In the order of their ids.

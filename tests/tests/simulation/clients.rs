@@ -1,0 +1,112 @@
+//! Clients, which send requests to any node and write down what comes back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{AnswerRows, NodeId, Result, TermRef};
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest, UpdateRequest};
+use tokio::time::{Instant, sleep};
+
+use crate::check::row_text;
+use crate::cluster::Cluster;
+use crate::history::{Exchange, Read, Write};
+use crate::requests::{self, BASE};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const PAUSE_MAX: Duration = Duration::from_millis(300);
+
+/// Mostly new updates, and now and then an old one again, whatever became of it.
+pub async fn keep_writing(cluster: &Cluster, until: Instant) {
+    while Instant::now() < until {
+        let count = cluster.history.borrow().writes.len();
+        let number = if count > 0 && cluster.random.chance(0.15) {
+            count - 1 - cluster.random.below(count.min(20) as u64) as usize
+        } else {
+            new_write(cluster)
+        };
+        send(cluster, number, cluster.any_id()).await;
+        sleep(cluster.random.duration(Duration::ZERO, PAUSE_MAX)).await;
+    }
+}
+
+pub async fn keep_reading(cluster: &Cluster, until: Instant) {
+    while Instant::now() < until {
+        read(cluster, &requests::query(&cluster.random), cluster.any_id()).await;
+        sleep(cluster.random.duration(Duration::ZERO, PAUSE_MAX)).await;
+    }
+}
+
+pub fn new_write(cluster: &Cluster) -> usize {
+    let writes = &mut cluster.history.borrow_mut().writes;
+    writes.push(Write { text: requests::update(&cluster.random, writes.len()), sendings: Vec::new() });
+    writes.len() - 1
+}
+
+/// Whether it succeeded.
+pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
+    let text = cluster.history.borrow().writes[number].text.clone();
+    let exchange = exchange(cluster, id, async move |node| {
+        let (update, key) = (hexad_sparql::parse_update(&text, Some(BASE))?, Some(number.to_string()));
+        node.update(UpdateRequest {
+            update,
+            key,
+            client: "writer".into(),
+            deadline: Instant::now() + TIMEOUT,
+        })
+        .await
+    })
+    .await;
+    tracing::info!(number, ?exchange, "update");
+    let succeeded = exchange.outcome.is_ok();
+    let sendings = &mut cluster.history.borrow_mut().writes[number].sendings;
+    sendings.push(exchange);
+    sendings.sort_by_key(|sending| sending.began);
+    succeeded
+}
+
+/// Whether it succeeded.
+pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
+    let request = QueryRequest {
+        query: Arc::new(hexad_sparql::parse_query(text, Some(BASE)).expect("it parses")),
+        union_default_graph: false,
+        deadline: Instant::now() + TIMEOUT,
+        explain: Explain::No,
+        restartable: true,
+        client: "reader".into(),
+        at: None,
+        overlay: None,
+    };
+    let exchange = exchange(cluster, id, async move |node| {
+        node.query(request, || Ok(Rows(Vec::new()))).await.map(|answer| (answer.commit, answer.sink.0))
+    })
+    .await;
+    tracing::info!(text, id, outcome = ?exchange.outcome.as_ref().map(|(commit, rows)| (commit, rows.len())), "query");
+    let succeeded = exchange.outcome.is_ok();
+    cluster.history.borrow_mut().reads.push(Read { text: text.to_owned(), exchange });
+    succeeded
+}
+
+async fn exchange<T, F>(cluster: &Cluster, node: NodeId, request: impl FnOnce(Arc<Node>) -> F) -> Exchange<T>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    // Some clients hang up early, which cancels the request wherever it has got to.
+    let is_impatient = cluster.random.chance(0.1);
+    let patience =
+        if is_impatient { cluster.random.duration(Duration::ZERO, TIMEOUT / 100) } else { TIMEOUT * 2 };
+    let began = cluster.history.borrow_mut().tick();
+    let outcome = cluster.on(node, patience, request).await;
+    Exchange { node, began, ended: cluster.history.borrow_mut().tick(), outcome }
+}
+
+struct Rows(Vec<String>);
+
+impl AnswerSink for Rows {
+    async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
+        self.0.extend(
+            (0..batch.rows).map(|row| row_text(batch.row(row).map(|term| term.map(TermRef::to_rdf)))),
+        );
+        Ok(())
+    }
+}

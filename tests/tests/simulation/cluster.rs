@@ -1,0 +1,176 @@
+//! The simulated machines and the nodes that run on them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use hexad_model::{Error, Layout, NodeId, Result};
+use hexad_node::testing::TestConfig;
+use hexad_node::{Node, Settings};
+use hexad_runtime::sim::World;
+use hexad_runtime::{Pool, Random};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::history::History;
+
+/// A node once it has started, or why it has not.
+type Process = Arc<Mutex<Result<Arc<Node>>>>;
+
+pub struct Cluster {
+    pub world: World,
+    pub random: Random,
+    pub history: RefCell<History>,
+    config: TestConfig,
+    /// What a node that has just started holds of the memory for requests.
+    standing_bytes: Arc<AtomicUsize>,
+    /// The latest process of every machine that has been used.
+    machines: RefCell<BTreeMap<NodeId, Process>>,
+}
+
+impl Cluster {
+    /// With thresholds so low that a few hundred triples make hubs, trim the log and outlive old versions.
+    pub fn found(world: World) -> Self {
+        let random = world.random().fork();
+        let pick = |options: &[u64]| *random.choose(options).expect("there are some");
+        let mut config = TestConfig::new(pick(&[3, 3, 3, 4, 5, 6, 6, 7]) as u32);
+        config.shards = Some(pick(&[1, 2, 3, 4]) as usize);
+        config.settings = Settings {
+            hub_entries_min: Some(pick(&[6, 12, 32])),
+            flush_interval: Duration::from_millis(pick(&[200, 1000, 5000])),
+            log_retained_bytes: pick(&[2 << 10, 16 << 10, 1 << 20]),
+            dead_after: Duration::from_secs(pick(&[3, 6, 120])),
+            query_time_max: Duration::from_secs(pick(&[6, 60])),
+            batch_rows_max: pick(&[2, 16, 4096]) as usize,
+            operator_bytes_max: pick(&[512, 1 << 20, 1 << 20]) as usize,
+            ..config.settings
+        };
+        tracing::info!(?config, "founding");
+        let cluster = Self {
+            world,
+            random,
+            config,
+            standing_bytes: Arc::new(usize::MAX.into()),
+            history: RefCell::default(),
+            machines: RefCell::default(),
+        };
+        (1..=cluster.config.nodes).for_each(|id| cluster.start(id));
+        cluster
+    }
+
+    /// Starts a node, unless it is running. A new id joins the cluster.
+    pub fn start(&self, id: NodeId) {
+        if self.world.is_running(id) {
+            return;
+        }
+        let (env, config) = (self.world.start(id), self.config.node(id));
+        let process = Arc::new(Mutex::new(Err(Error::Unavailable("it is starting".into()))));
+        self.machines.borrow_mut().insert(id, process.clone());
+        let standing_bytes = self.standing_bytes.clone();
+        let starting = env.tasks.clone().spawn(async move {
+            let started = Node::start(env.clone(), config).await;
+            started.iter().for_each(|node| _ = standing_bytes.fetch_min(request_bytes(node), Relaxed));
+            *process.lock() = started.inspect_err(|_| env.shutdown());
+        });
+        starting.detach();
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.machines.borrow().keys().copied().collect()
+    }
+
+    pub fn any_id(&self) -> NodeId {
+        *self.random.choose(&self.ids()).expect("there are nodes")
+    }
+
+    pub fn zone_of(&self, id: NodeId) -> Vec<NodeId> {
+        let zone = |id| self.config.member(id).zone;
+        self.ids().into_iter().filter(|&other| zone(other) == zone(id)).collect()
+    }
+
+    pub fn node(&self, id: NodeId) -> Result<Arc<Node>> {
+        let node = self.machines.borrow()[&id].lock().clone()?;
+        if self.world.is_running(id) { Ok(node) } else { Err(Error::Unavailable("it is down".into())) }
+    }
+
+    pub fn running(&self) -> Vec<Arc<Node>> {
+        self.ids().into_iter().filter_map(|id| self.node(id).ok()).collect()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        let statuses = self.running().into_iter().map(|node| node.status());
+        statuses.filter(|status| status.leader).max_by_key(|status| status.commit).map(|status| status.id)
+    }
+
+    /// The newest that any running node knows.
+    pub fn layout(&self) -> Option<Arc<Layout>> {
+        self.running().iter().map(|node| node.log().layout()).max_by_key(|layout| layout.version)
+    }
+
+    /// Whether every member runs and is ready under one layout, in which every replica has been built.
+    pub fn is_whole(&self) -> bool {
+        let Some(layout) = self.layout() else { return false };
+        let is_ready = |node: Arc<Node>| node.is_ready() && node.log().layout().version == layout.version;
+        layout.placement.members().iter().all(|member| self.node(member.id).is_ok_and(is_ready))
+            && layout
+                .placement
+                .shards()
+                .iter()
+                .flat_map(|shard| &shard.replicas)
+                .all(|replica| replica.serving)
+    }
+
+    /// Whether no request has left a task or a reservation behind.
+    pub fn is_idle(&self) -> bool {
+        let is_idle = |node: &Arc<Node>| {
+            node.tasks_running() == 0 && request_bytes(node) == self.standing_bytes.load(Relaxed)
+        };
+        self.running().iter().all(is_idle)
+    }
+
+    /// Runs a request as one of the node's own tasks, so that it is paused and killed with the node.
+    pub async fn on<T, F>(
+        &self,
+        id: NodeId,
+        patience: Duration,
+        request: impl FnOnce(Arc<Node>) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let node = self.node(id).map_err(|error| Error::Unavailable(error.to_string()))?;
+        let (sender, answer) = oneshot::channel();
+        let running = request(node.clone());
+        let _cancelled_on_hanging_up =
+            node.env().tasks.spawn(async move { drop(sender.send(running.await)) });
+        match timeout(patience, answer).await {
+            Ok(Ok(outcome)) => outcome,
+            Ok(Err(_)) | Err(_) => Err(Error::Timeout("the node did not answer".into())),
+        }
+    }
+
+    pub fn count(&self, what: &str, times: usize) {
+        self.history.borrow_mut().tally.count(what, times);
+    }
+
+    pub fn describe(&self) -> String {
+        let statuses = self
+            .ids()
+            .into_iter()
+            .map(|id| format!("\n  {id}: {:?}", self.node(id).map(|node| node.status())));
+        format!(
+            "{}\n  {:?}",
+            statuses.collect::<String>(),
+            self.layout().map(|layout| layout.placement.clone())
+        )
+    }
+}
+
+fn request_bytes(node: &Node) -> usize {
+    node.env().memory.used(Pool::Query) + node.env().memory.used(Pool::Client)
+}

@@ -1,0 +1,273 @@
+//! What goes wrong. Several strikers run at once, so faults overlap each other and the repairs of earlier ones.
+//!
+//! Each seed uses only some kinds of fault: with all of them always on, the cluster would mostly be down, and
+//! a bug that takes three faults of one kind would hardly ever get them.
+//!
+//! There is one restraint, which is the promise's own: only one zone at a time *loses* data. Another may once
+//! the cluster is whole again.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use hexad_node::PlacementOrder;
+use hexad_runtime::sim::DiskImage;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+
+const NODES_MAX: usize = 9;
+
+#[derive(Debug, Clone, Copy)]
+enum Fault {
+    Kill,
+    PowerCut,
+    PowerCutInMidWrite,
+    Pause,
+    Isolate,
+    CutOneWay,
+    CutOneLink,
+    Loss,
+    Delay,
+    FailedSyncs,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    OldDiskBesideLaggard,
+    Corruption,
+    AddNode,
+    DrainNode,
+    SplitShard,
+}
+
+const FAULTS: [Fault; 18] = {
+    use Fault::*;
+    [
+        Kill,
+        PowerCut,
+        PowerCutInMidWrite,
+        Pause,
+        Isolate,
+        CutOneWay,
+        CutOneLink,
+        Loss,
+        Delay,
+        FailedSyncs,
+        FullDisk,
+        EmptyDisk,
+        OldDisk,
+        OldDiskBesideLaggard,
+        Corruption,
+        AddNode,
+        DrainNode,
+        SplitShard,
+    ]
+};
+
+/// The zone that may lose data.
+struct Damage {
+    zone: Vec<NodeId>,
+    /// Corruption can lie unnoticed in a node that says it is ready.
+    is_hidden: bool,
+}
+
+pub struct Faults<'a> {
+    cluster: &'a Cluster,
+    kinds: Vec<Fault>,
+    damage: RefCell<Option<Damage>>,
+    images: RefCell<BTreeMap<NodeId, Vec<DiskImage>>>,
+}
+
+impl<'a> Faults<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        let mut kinds = FAULTS.to_vec();
+        cluster.random.shuffle(&mut kinds);
+        kinds.truncate(2 + cluster.random.below(9) as usize);
+        Self { cluster, kinds, damage: RefCell::default(), images: RefCell::default() }
+    }
+
+    pub async fn keep_striking(&self, until: Instant) {
+        while Instant::now() < until {
+            self.wait(2000).await;
+            let (id, world) = (self.cluster.any_id(), &self.cluster.world);
+            self.images.borrow_mut().entry(id).or_default().push(world.disk(id).image());
+            self.damage.borrow_mut().take_if(|damage| !damage.is_hidden && self.cluster.is_whole());
+
+            let (fault, victims) =
+                (*self.cluster.random.choose(&self.kinds).expect("there are some"), self.victims());
+            tracing::info!(?fault, ?victims, "fault begins");
+            if self.strike(fault, &victims).await.is_some() {
+                self.cluster.count(&format!("faults: {fault:?}"), 1);
+            }
+            tracing::info!(?fault, ?victims, "fault ends");
+        }
+    }
+
+    /// One node, the leader, a zone, or all.
+    fn victims(&self) -> Vec<NodeId> {
+        let cluster = self.cluster;
+        let one = cluster.leader().filter(|_| cluster.random.chance(0.4)).unwrap_or_else(|| cluster.any_id());
+        match cluster.random.below(10) {
+            0 => cluster.ids(),
+            1 | 2 => cluster.zone_of(one),
+            _ => vec![one],
+        }
+    }
+
+    /// Brings a fault about, lets it last, and ends it. `None` if it cannot happen just now.
+    async fn strike(&self, fault: Fault, victims: &[NodeId]) -> Option<()> {
+        let Cluster { world, random, .. } = self.cluster;
+        let (first, other) = (victims[0], self.cluster.any_id());
+        let each = |act: &dyn Fn(NodeId)| victims.iter().copied().for_each(act);
+        match fault {
+            Fault::Kill => self.for_a_while(victims, |id| world.kill(id), |id| self.cluster.start(id)).await,
+            Fault::PowerCut => self.cut_power(victims).await,
+            Fault::PowerCutInMidWrite => {
+                each(&|id| world.disk(id).stop_process_after(random.below(30)));
+                self.wait(1500).await;
+                self.cut_power(victims).await;
+            }
+            Fault::Pause => self.for_a_while(victims, |id| world.pause(id), |id| world.resume(id)).await,
+            Fault::Isolate => self.for_a_while(victims, |id| world.isolate(id), |id| world.rejoin(id)).await,
+            Fault::CutOneWay if random.chance(0.5) => {
+                self.for_a_while(&self.cluster.ids(), |id| world.cut(first, id), |id| world.mend(first, id))
+                    .await;
+            }
+            Fault::CutOneWay => {
+                self.for_a_while(&self.cluster.ids(), |id| world.cut(id, first), |id| world.mend(id, first))
+                    .await;
+            }
+            Fault::CutOneLink => {
+                self.for_a_while(victims, |id| self.cut(id, other), |id| self.mend(id, other)).await
+            }
+            Fault::Loss => {
+                let loss = *random.choose(&[0.002, 0.02, 0.1])?;
+                self.for_a_while(&[first], |_| world.set_loss(loss), |_| world.set_loss(0.0)).await;
+            }
+            Fault::Delay => {
+                let delay =
+                    |usual, rare| world.set_delay(Duration::from_millis(usual), Duration::from_millis(rare));
+                self.for_a_while(&[first], |_| delay(random.below(40), random.below(2000)), |_| delay(2, 10))
+                    .await;
+            }
+            Fault::FailedSyncs => {
+                let fail = |id, fail| world.disk(id).fail_syncs(fail);
+                self.for_a_while(victims, |id| fail(id, true), |id| fail(id, false)).await;
+                each(&|id| self.cluster.start(id));
+            }
+            Fault::FullDisk => {
+                let fill =
+                    |id| world.disk(id).set_capacity(Some(world.disk(id).used_bytes() + random.below(2000)));
+                self.for_a_while(victims, fill, |id| world.disk(id).set_capacity(None)).await;
+            }
+            Fault::EmptyDisk | Fault::OldDisk => {
+                let victims = self.may_lose_data(victims, false)?;
+                for &id in &victims {
+                    world.crash(id);
+                    let images = self.images.borrow();
+                    let old = images.get(&id).filter(|_| matches!(fault, Fault::OldDisk));
+                    world
+                        .disk(id)
+                        .restore(old.and_then(|old| random.choose(old)).unwrap_or(&DiskImage::default()));
+                }
+                self.for_a_while(&victims, drop, |id| self.cluster.start(id)).await;
+            }
+            Fault::OldDiskBesideLaggard => self.old_disk_beside_laggard().await?,
+            Fault::Corruption => {
+                let id = self.may_lose_data(victims, true)?[0];
+                // A node that cannot tell whose folder it has must refuse it, and that takes an operator.
+                let files: Vec<_> =
+                    world.disk(id).files().into_iter().filter(|file| file != "identity.json").collect();
+                world.disk(id).corrupt(random.choose(&files)?).then_some(())?;
+                if random.chance(0.5) {
+                    self.cut_power(&[id]).await;
+                }
+            }
+            Fault::AddNode => self
+                .cluster
+                .start(Some(self.cluster.ids().len() + 1).filter(|&id| id <= NODES_MAX)? as NodeId),
+            Fault::DrainNode => self.order(PlacementOrder::Drain(first)).await?,
+            Fault::SplitShard => {
+                self.order(PlacementOrder::Split(
+                    random.choose(self.cluster.layout()?.placement.shards())?.id,
+                ))
+                .await?;
+            }
+        }
+        Some(())
+    }
+
+    /// The hard case. C is cut off while A and B commit; then B returns beside C, rolled back, while A is down.
+    async fn old_disk_beside_laggard(&self) -> Option<()> {
+        let (world, layout) = (&self.cluster.world, self.cluster.layout()?);
+        let mut voters: Vec<_> =
+            layout.placement.members().iter().filter(|m| m.voter).map(|m| m.id).collect();
+        self.cluster.random.shuffle(&mut voters);
+        let [a, b, c] = *voters.first_chunk()?;
+        world.isolate(c);
+        let image = world.disk(b).image();
+        sleep(Duration::from_secs(2)).await;
+        let may_roll_back = self.may_lose_data(&[b], false);
+        if may_roll_back.is_some() {
+            [a, b].into_iter().for_each(|id| world.crash(id));
+            world.disk(b).restore(&image);
+            self.cluster.start(b);
+        }
+        world.rejoin(c);
+        self.for_a_while(&[a], drop, |id| self.cluster.start(id)).await;
+        may_roll_back.map(drop)
+    }
+
+    /// Those of `victims` that may lose data now, if any.
+    fn may_lose_data(&self, victims: &[NodeId], is_hidden: bool) -> Option<Vec<NodeId>> {
+        let mut damage = self.damage.borrow_mut();
+        let damage =
+            damage.get_or_insert_with(|| Damage { zone: self.cluster.zone_of(victims[0]), is_hidden });
+        damage.is_hidden |= is_hidden;
+        let victims: Vec<_> = victims.iter().copied().filter(|id| damage.zone.contains(id)).collect();
+        (!victims.is_empty()).then_some(victims)
+    }
+
+    /// Peers are not told: connections to the victims just fall silent.
+    async fn cut_power(&self, victims: &[NodeId]) {
+        let world = &self.cluster.world;
+        let switch_off = |id| {
+            world.isolate(id);
+            world.crash(id);
+        };
+        let switch_on = |id| {
+            world.rejoin(id);
+            self.cluster.start(id);
+        };
+        self.for_a_while(victims, switch_off, switch_on).await;
+    }
+
+    async fn order(&self, order: PlacementOrder) -> Option<()> {
+        let patience = Duration::from_secs(3);
+        let give = async move |node: std::sync::Arc<hexad_node::Node>| {
+            node.order(&order, Instant::now() + patience).await
+        };
+        self.cluster.on(self.cluster.any_id(), patience, give).await.ok().map(drop)
+    }
+
+    fn cut(&self, one: NodeId, other: NodeId) {
+        self.cluster.world.cut(one, other);
+        self.cluster.world.cut(other, one);
+    }
+
+    fn mend(&self, one: NodeId, other: NodeId) {
+        self.cluster.world.mend(one, other);
+        self.cluster.world.mend(other, one);
+    }
+
+    async fn for_a_while(&self, victims: &[NodeId], begin: impl Fn(NodeId), end: impl Fn(NodeId)) {
+        victims.iter().copied().for_each(begin);
+        self.wait(*self.cluster.random.choose(&[50, 1000, 4000, 8000]).expect("there are some")).await;
+        victims.iter().copied().for_each(end);
+    }
+
+    async fn wait(&self, longest_ms: u64) {
+        sleep(Duration::from_millis(self.cluster.random.below(longest_ms))).await;
+    }
+}

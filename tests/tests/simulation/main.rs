@@ -1,0 +1,100 @@
+//! Whole clusters of real nodes on simulated machines, under overlapping faults, checked against the promises.
+//!
+//! A seed decides everything: the cluster's shape, which kinds of fault there are, what clients ask, and every
+//! delay. `clients` record what they send and get while `faults` strike. Then everything is mended, the
+//! cluster must recover unaided, and `check` replays the record on an independent engine.
+//!
+//! ```text
+//! HEXAD_SEEDS=0..10000 cargo test --release -p hexad-tests --test simulation
+//! HEXAD_SEEDS=4711 RUST_LOG=debug cargo test -p hexad-tests --test simulation -- --nocapture promises
+//! ```
+//!
+//! `planted/run.sh` shows that it can fail.
+
+mod check;
+mod clients;
+mod cluster;
+mod faults;
+mod history;
+mod requests;
+mod scenario;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use hexad_runtime::sim;
+use tracing_subscriber::EnvFilter;
+
+use self::history::{History, Tally};
+
+const DEFAULT_SEEDS: Range<u64> = 0..24;
+/// A task that spins without waiting stops the simulated clock, and with it every simulated timeout.
+const STUCK_AFTER: Duration = Duration::from_secs(300);
+
+#[test]
+fn the_promises_hold_under_faults() {
+    let _ = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(variable("RUST_LOG").unwrap_or("off".into())))
+        .with_timer(
+            scenario::clock as fn(&mut tracing_subscriber::fmt::format::Writer<'_>) -> std::fmt::Result,
+        )
+        .with_ansi(false)
+        .try_init();
+    let seeds = variable("HEXAD_SEEDS").map_or(DEFAULT_SEEDS, |text| parse_seeds(&text));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = variable("HEXAD_THREADS").map_or(cores.min(8), |text| text.parse().expect("a number"));
+
+    static NEXT: AtomicU64 = AtomicU64::new(0);
+    NEXT.store(seeds.start, Relaxed);
+    let (sender, outcomes) = mpsc::channel();
+    for sender in vec![sender; threads] {
+        std::thread::spawn(move || {
+            for seed in
+                std::iter::repeat_with(|| NEXT.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
+            {
+                let _ = sender.send((seed, run(seed).and_then(|history| check::check(&history))));
+            }
+        });
+    }
+
+    let (mut unfinished, mut failed, mut tally) =
+        (seeds.clone().collect::<Vec<_>>(), Vec::new(), Tally::default());
+    while let Ok((seed, outcome)) = outcomes.recv_timeout(STUCK_AFTER) {
+        unfinished.retain(|&other| other != seed);
+        match outcome {
+            Ok(counts) => tally.add(counts),
+            Err(violation) => {
+                println!("seed {seed}: {violation}");
+                failed.push(seed);
+            }
+        }
+    }
+    println!("seeds {seeds:?}: {tally}");
+    assert!(unfinished.is_empty(), "these seeds never ended: {unfinished:?}");
+    assert!(failed.is_empty(), "{} seeds failed; replay one with HEXAD_SEEDS=N: {failed:?}", failed.len());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..3 {
+        assert!(run(seed) == run(seed), "seed {seed} went two ways");
+    }
+}
+
+fn run(seed: u64) -> Result<History, String> {
+    catch_unwind(|| sim::run(seed, scenario::run)).unwrap_or_else(|_| Err("it panicked".into()))
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok()
+}
+
+fn parse_seeds(text: &str) -> Range<u64> {
+    let number = |text: &str| text.parse::<u64>().expect("HEXAD_SEEDS is N or FROM..TO");
+    text.split_once("..")
+        .map_or_else(|| number(text)..number(text) + 1, |(from, to)| number(from)..number(to))
+}

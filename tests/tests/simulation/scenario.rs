@@ -1,0 +1,97 @@
+//! One run: a storm of faults under load, and then a calm in which the cluster must recover unaided.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::NodeId;
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+use tracing_subscriber::fmt::format::Writer;
+
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+use crate::history::History;
+use crate::{clients, requests};
+
+const STORM: Duration = Duration::from_secs(20);
+const WRITERS: usize = 3;
+const READERS: usize = 3;
+/// For each step of the recovery. Idempotency keys last ten minutes, and the whole run must not.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+thread_local! {
+    static BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Stamps traces with simulated time.
+pub fn clock(writer: &mut Writer<'_>) -> std::fmt::Result {
+    write!(writer, "{:8.3}", BEGAN.get().map_or(0.0, |began| began.elapsed().as_secs_f64()))
+}
+
+pub async fn run(world: World) -> Result<History, String> {
+    BEGAN.set(Some(Instant::now()));
+    let cluster = Cluster::found(world);
+    // Some storms break over a cluster that is still being founded.
+    if cluster.random.chance(0.9) {
+        eventually(&cluster, "come up", async || cluster.is_whole()).await?;
+    }
+
+    let (faults, until) = (Faults::new(&cluster), Instant::now() + STORM);
+    futures::join!(
+        join_all((0..=cluster.random.below(3)).map(|_| faults.keep_striking(until))),
+        join_all((0..WRITERS).map(|_| clients::keep_writing(&cluster, until))),
+        join_all((0..READERS).map(|_| clients::keep_reading(&cluster, until))),
+    );
+
+    tracing::info!("the storm is over");
+    let recovered = recover(&cluster).await;
+    if cluster.world.panics() > 0 {
+        return Err("a node's task panicked".into());
+    }
+    recovered.map(|()| cluster.history.take())
+}
+
+async fn recover(cluster: &Cluster) -> Result<(), String> {
+    cluster.ids().into_iter().for_each(|id| cluster.start(id));
+    eventually(cluster, "become whole", async || cluster.is_whole()).await?;
+
+    // Sending a write again is how a client learns its fate, and how the checker learns its commit.
+    let last = clients::new_write(cluster);
+    for number in 0..=last {
+        if number == last || cluster.history.borrow().writes[number].is_in_doubt() {
+            eventually(cluster, "take a write", async || {
+                clients::send(cluster, number, cluster.any_id()).await
+            })
+            .await?;
+        }
+    }
+    for id in members(cluster) {
+        for text in requests::WHOLE_STORE {
+            eventually(cluster, "answer on every node", async || clients::read(cluster, text, id).await)
+                .await?;
+        }
+    }
+
+    eventually(cluster, "free what its queries held", async || cluster.is_idle()).await?;
+
+    let layout = cluster.layout().expect("it is whole");
+    cluster.count("hubs in the end", layout.hubs.iter().len());
+    cluster.count("seeds passed", 1);
+    Ok(())
+}
+
+fn members(cluster: &Cluster) -> Vec<NodeId> {
+    cluster.layout().iter().flat_map(|layout| layout.placement.members()).map(|member| member.id).collect()
+}
+
+async fn eventually(cluster: &Cluster, what: &str, holds: impl AsyncFn() -> bool) -> Result<(), String> {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds().await {
+        if Instant::now() > deadline {
+            return Err(format!("without faults, the cluster did not {what}:{}", cluster.describe()));
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
