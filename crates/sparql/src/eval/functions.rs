@@ -52,9 +52,9 @@ impl State {
             (F::Round, [a]) => Value::Number(a.as_number()?.round()?),
             (F::Ceil, [a]) => Value::Number(a.as_number()?.ceil()?),
             (F::Floor, [a]) => Value::Number(a.as_number()?.floor()?),
-            (F::Year, [a]) => Value::integer(date_time(a)?.year()),
-            (F::Month, [a]) => Value::integer(date_time(a)?.month()),
-            (F::Day, [a]) => Value::integer(date_time(a)?.day()),
+            (F::Year, [a]) => Value::integer(day(a)?.year()),
+            (F::Month, [a]) => Value::integer(day(a)?.month()),
+            (F::Day, [a]) => Value::integer(day(a)?.day()),
             (F::Hours, [a]) => Value::integer(date_time(a)?.hour()),
             (F::Minutes, [a]) => Value::integer(date_time(a)?.minute()),
             (F::Seconds, [a]) => Value::Number(Number::Decimal(date_time(a)?.second())),
@@ -99,8 +99,12 @@ fn blank(number: u128) -> Value<'static> {
     Value::Owned(Term::new(TermParts::Blank(&format!("b{number:032x}"))))
 }
 
-/// A date counts as its first moment: `YEAR` of a date is not in SPARQL 1.1, but is much used.
 fn date_time(value: &Value<'_>) -> Option<DateTime> {
+    if let Meaning::DateTime(value) = value.meaning() { Some(value) } else { None }
+}
+
+/// `YEAR`, `MONTH` and `DAY` of a date are not in SPARQL 1.1, but are much used.
+fn day(value: &Value<'_>) -> Option<DateTime> {
     match value.meaning() {
         Meaning::DateTime(value) => Some(value),
         Meaning::Date(value) => value.try_into().ok(),

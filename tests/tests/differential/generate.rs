@@ -1,0 +1,381 @@
+//! Random queries and updates, as text with a space between tokens, so that they can be shrunk by the word.
+//!
+//! A variable's name says what it will probably hold, so that most expressions have operands of the right type:
+//! `?a` to `?d` nodes, `?x` and `?y` numbers, `?s` strings, `?u` anything, `?p` predicates, `?g` graphs.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::world::{GRAPHS, LINKS, World, pick};
+
+const NODES: &[&str] = &["?a", "?b", "?c", "?d"];
+const NUMBERS: &[&str] = &["?x", "?y"];
+
+/// In these templates a capital letter stands for a boolean, number, string or any term, and `V` for a variable.
+const BOOLEANS: &[&str] = &[
+    "( N < N )", "( N <= N )", "( N > N )", "( N >= N )", "( N = N )", "( N != N )", "( V = T )", "( V != T )",
+    "( V = V )", "( V != V )", "( T < T )", "( S < S )", "( S = S )", "sameTerm( V , T )", "( B && B )",
+    "( B || B )", "( B || B )", "( ! B )", "BOUND( V )", "( ! BOUND( V ) )", "isIRI( T )", "isBlank( V )",
+    "isLiteral( T )", "isNumeric( T )", "( V IN ( T , T , T ) )", "( V NOT IN ( T , T ) )", "CONTAINS( S , S )",
+    "STRSTARTS( S , S )", "STRENDS( STR( V ) , '1' )", "REGEX( S , '^a.?$' )", "REGEX( STR( V ) , 'N[0-3]' , 'i' )",
+    "LANGMATCHES( LANG( S ) , 'en' )", "xsd:boolean( T )", "COALESCE( T )", "IF( B , B , B )",
+];
+const NUMERICS: &[&str] = &[
+    "( N + N )", "( N - N - N )", "( N * N )", "( N / 4 * N )", "( N / N )", "( - N )", "ABS( N )", "ROUND( N )",
+    "FLOOR( N )", "CEIL( N )", "STRLEN( S )", "xsd:integer( T )", "xsd:decimal( N )", "xsd:double( N )",
+    "xsd:float( N )", "YEAR( ?u )", "HOURS( ?u )", "SECONDS( ?u )", "IF( B , N , N )", "COALESCE( N , N )",
+];
+const STRINGS: &[&str] = &[
+    "STR( T )", "STR( V )", "LANG( T )", "UCASE( S )", "LCASE( S )", "CONCAT( S , S )", "SUBSTR( S , 2 )",
+    "SUBSTR( S , 1 , 1 )", "STRBEFORE( S , 'b' )", "STRAFTER( S , S )", "REPLACE( S , '(a)' , '$1$1' )",
+    "ENCODE_FOR_URI( S )", "MD5( S )", "SHA256( S )", "TZ( ?u )", "STRLANG( S , 'en' )", "xsd:string( S )",
+];
+const TERMS: &[&str] = &[
+    "B", "N", "S", "DATATYPE( T )", "IRI( STR( ?a ) )", "IRI( CONCAT( STR( ?b ) , '1' ) )", "STRDT( S , :type )",
+    "STRDT( STR( N ) , xsd:decimal )", "COALESCE( V , T )", "IF( B , T , T )", "TIMEZONE( ?u )",
+];
+const AGGREGATES: &[&str] = &[
+    "COUNT( * )", "COUNT( * )", "COUNT( DISTINCT * )", "COUNT( V )", "COUNT( DISTINCT V )", "COUNT( T )", "SUM( N )",
+    "SUM( DISTINCT N )", "AVG( N )", "AVG( DISTINCT N )", "MIN( N )", "MAX( N )", "MIN( STR( V ) )", "MAX( V )",
+    "SAMPLE( V )", "STRLEN( GROUP_CONCAT( STR( V ) ) )", "STRLEN( GROUP_CONCAT( DISTINCT STR( V ) ; SEPARATOR = '--' ) )",
+    "( SUM( N ) / COUNT( * ) )",
+];
+
+pub struct Generator<'a> {
+    world: &'a World,
+    random: StdRng,
+    /// Every variable so far, in scope or not.
+    used: Vec<String>,
+    /// Inside `EXISTS`, where the specification's substitution breaks down on `MINUS`, subqueries and `BIND`s
+    /// to outer variables, and engines differ.
+    is_in_exists: bool,
+}
+
+impl<'a> Generator<'a> {
+    pub fn new(world: &'a World, seed: u64) -> Self {
+        Self { world, random: StdRng::seed_from_u64(seed), used: Vec::new(), is_in_exists: false }
+    }
+
+    pub fn query(mut self) -> String {
+        let (dataset, depth) = (self.dataset("FROM"), self.random.random_range(0..4));
+        match self.below(20) {
+            0 => format!("ASK {dataset} {}", self.group(depth, &mut Vec::new())),
+            1 | 2 => {
+                let pattern = self.group(depth, &mut Vec::new());
+                format!("CONSTRUCT {{ {} }} {dataset} {pattern}", self.template(true))
+            }
+            3 if self.chance(30) => {
+                let pattern = self.group(depth, &mut Vec::new());
+                format!("DESCRIBE {} {} {dataset} {pattern}", self.variable_of(NODES), self.node())
+            }
+            _ => self.select(&dataset, depth, &mut Vec::new()),
+        }
+    }
+
+    pub fn update(mut self) -> String {
+        let operations: Vec<_> = (0..*[1, 1, 2, 3].choose(&mut self.random).unwrap()).map(|at| self.operation(at)).collect();
+        operations.join(" ; ")
+    }
+
+    fn operation(&mut self, index: usize) -> String {
+        self.used.clear();
+        let (world, mut place) = (self.world, || pick(&["DEFAULT", ":g", ":h", ":n1", ":new"], &mut self.random));
+        let (from, to) = (place(), place());
+        match self.below(20) {
+            0..5 => format!("INSERT DATA {{ {} }}", world.data(world.quads / 8, index == 0, &mut self.random)),
+            5..8 => format!("DELETE DATA {{ {} }}", world.data(world.quads / 4, false, &mut self.random)),
+            8 => format!("{} SILENT GRAPH {}", self.pick(&["CLEAR", "DROP"]), self.pick(GRAPHS)),
+            9 if self.chance(20) => format!("CLEAR {}", self.pick(&["DEFAULT", "NAMED"])),
+            9 | 10 => format!("{} SILENT {from} TO {to}", self.pick(&["ADD", "ADD", "COPY", "MOVE"])),
+            11 => format!("DELETE WHERE {{ ?a {} ?b . GRAPH ?g {{ ?b ?p {} }} }}", self.pick(LINKS), self.node()),
+            _ => {
+                let with = if self.chance(20) { format!("WITH {}", self.pick(GRAPHS)) } else { String::new() };
+                let (using, pattern) = (self.dataset("USING"), self.group(1, &mut Vec::new()));
+                let (delete, insert) = (self.quad_template(false), self.quad_template(true));
+                format!("{with} DELETE {{ {delete} }} INSERT {{ {insert} }} {using} WHERE {pattern}")
+            }
+        }
+    }
+
+    fn quad_template(&mut self, has_blank_nodes: bool) -> String {
+        let triples = self.template(has_blank_nodes);
+        match self.below(4) {
+            0 => format!("GRAPH {} {{ {triples} }}", self.pick(&[":g", ":h", "?g", "?a"])),
+            _ => triples,
+        }
+    }
+
+    fn template(&mut self, has_blank_nodes: bool) -> String {
+        let triple = |_| {
+            let subject = if has_blank_nodes && self.chance(8) { "_:new".into() } else { self.variable() };
+            let predicate = if self.chance(15) { self.variable() } else { self.pick(LINKS) };
+            let object = if self.chance(15) { self.world.term(&mut self.random) } else { self.variable() };
+            format!("{subject} {predicate} {object} . ")
+        };
+        (0..2).map(triple).collect()
+    }
+
+    fn dataset(&mut self, keyword: &str) -> String {
+        let clauses = if self.chance(10) { 1 + self.below(4) } else { 0 };
+        let mut all: Vec<_> =
+            (0..clauses).map(|_| format!("{keyword} {} {} ", self.pick(&["", "NAMED"]), self.pick(GRAPHS))).collect();
+        all.sort();
+        all.dedup();
+        all.concat()
+    }
+
+    /// Adds the variables that it projects to `outer`.
+    fn select(&mut self, dataset: &str, depth: u32, outer: &mut Vec<String>) -> String {
+        let mut scope = Vec::new();
+        let pattern = self.group(depth, &mut scope);
+        let is_grouped = self.chance(25);
+        let count = if is_grouped { self.below(3) } else { 1 + self.below(4) };
+        let mut columns: Vec<_> = scope.choose_multiple(&mut self.random, count).cloned().collect();
+        let (mut projection, mut modifiers) = (columns.join(" "), String::new());
+        if is_grouped {
+            let mut keys = projection.clone();
+            if self.chance(15) {
+                // Not for the aggregates to use: the specification does not say whether they can see it.
+                let key = format!("?key{}", self.below(1000));
+                keys += &format!(" ( STR( {} ) AS {key} )", self.expression('T', 1));
+                projection += &format!(" {key}");
+                columns.push(key);
+            }
+            if !keys.is_empty() {
+                modifiers += &format!("GROUP BY {keys} ");
+            }
+            if self.chance(20) {
+                modifiers += &format!("HAVING ( {} > {} ) ", self.expand(AGGREGATES, 0), self.below(4));
+            }
+            for _ in 0..=self.below(2) {
+                let (aggregate, alias) = (self.expand(AGGREGATES, 0), self.alias(&scope, &columns));
+                projection += &format!(" ( {aggregate} AS {alias} )");
+                columns.push(alias);
+            }
+        } else if columns.is_empty() || self.chance(35) {
+            (projection, columns) = ("*".into(), scope.clone());
+        } else if self.chance(20) {
+            let (value, alias) = (self.expression('T', 2), self.alias(&scope, &columns));
+            projection += &format!(" ( {value} AS {alias} )");
+            columns.push(alias);
+        }
+        let is_ordered = !columns.is_empty() && self.chance(35);
+        if is_ordered {
+            let sortable = if is_grouped || self.chance(80) { columns.clone() } else { [&scope, &columns[..]].concat() };
+            let count = if self.chance(70) { sortable.len() } else { 1 };
+            modifiers += "ORDER BY ";
+            for key in sortable.choose_multiple(&mut self.random, count).cloned().collect::<Vec<_>>() {
+                modifiers += &self.pick(&["@ ", "@ ", "DESC( @ ) ", "STR( @ ) ", "DESC( STR( @ ) ) "]).replace('@', &key);
+            }
+        }
+        if self.chance(if is_ordered { 60 } else { 4 }) {
+            modifiers += &self.pick(&["LIMIT 1", "LIMIT 3", "LIMIT 10", "LIMIT 5 OFFSET 2", "OFFSET 3", "LIMIT 0"]);
+        }
+        columns.iter().for_each(|column| add(outer, column));
+        let distinct = if self.chance(25) { "DISTINCT" } else { "" };
+        format!("SELECT {distinct} {projection} {dataset} {pattern} {modifiers}")
+    }
+
+    /// Adds the variables that are in scope after it to `outer`.
+    fn group(&mut self, depth: u32, outer: &mut Vec<String>) -> String {
+        let (mut text, mut scope) = (String::new(), Vec::new());
+        for index in 0..=self.below(if depth == 0 { 3 } else { 4 }) {
+            let is_triple = self.chance(if index == 0 { 80 } else { 35 });
+            text += &if is_triple { self.triple(&mut scope) } else { self.element(depth, &mut scope) };
+            text += " ";
+        }
+        scope.iter().for_each(|variable| add(outer, variable));
+        format!("{{ {text}}}")
+    }
+
+    fn element(&mut self, depth: u32, scope: &mut Vec<String>) -> String {
+        let inner = self.below(depth.max(1) as usize) as u32;
+        match self.below(if depth == 0 { 5 } else { 20 }) {
+            0..3 => format!("FILTER ( {} )", self.expression('B', 2)),
+            3 => {
+                let (value, alias) = (self.expression('T', 2), self.alias(scope, &[]));
+                add(scope, &alias);
+                format!("BIND( {value} AS {alias} )")
+            }
+            4 => self.values(scope),
+            5..9 => format!("OPTIONAL {}", self.group(inner, scope)),
+            9..11 => format!("{} UNION {}", self.group(inner, scope), self.group(inner, scope)),
+            11 | 12 => {
+                let name = if self.chance(60) { self.pick(&["?g", "?g", "?g", "?a"]) } else { self.pick(GRAPHS) };
+                self.note(&name, scope);
+                format!("GRAPH {name} {}", self.group(inner, scope))
+            }
+            13 | 14 => {
+                let exists = self.exists(inner);
+                let template = self.pick(&["@", "NOT @", "NOT @", "( NOT @ || B )", "( IF( @ , B , true ) )"]);
+                format!("FILTER {}", self.expand(&[&template], 1).replace(" @", &format!(" {exists}")))
+            }
+            15 if self.chance(30) => {
+                let (exists, alias) = (self.exists(inner), self.fresh());
+                add(scope, &alias);
+                format!("BIND( {exists} AS {alias} )")
+            }
+            16 | 17 if !self.is_in_exists => format!("MINUS {}", self.group(inner, &mut Vec::new())),
+            18 | 19 if !self.is_in_exists => format!("{{ {} }}", self.select("", inner, scope)),
+            _ => self.group(inner, scope),
+        }
+    }
+
+    fn exists(&mut self, depth: u32) -> String {
+        let was_in_exists = std::mem::replace(&mut self.is_in_exists, true);
+        let pattern = self.group(depth, &mut Vec::new());
+        self.is_in_exists = was_in_exists;
+        format!("EXISTS {pattern}")
+    }
+
+    fn values(&mut self, scope: &mut Vec<String>) -> String {
+        let mut variables = vec![self.variable_of(NODES), self.pick(&["?x", "?s", "?g", "?u"])];
+        variables.truncate(1 + self.below(2));
+        let mut rows = String::new();
+        for _ in 0..self.below(6) {
+            let cell = |variable: &String| if self.chance(15) { "UNDEF".into() } else { self.constant_for(variable) };
+            rows += &format!("( {} ) ", variables.iter().map(cell).collect::<Vec<_>>().join(" "));
+        }
+        variables.iter().for_each(|variable| self.note(variable, scope));
+        format!("VALUES ( {} ) {{ {rows}}}", variables.join(" "))
+    }
+
+    fn triple(&mut self, scope: &mut Vec<String>) -> String {
+        let subject = self.variable_of(NODES);
+        let other = self.pick(&NODES.iter().filter(|node| **node != subject).collect::<Vec<_>>());
+        let other = if self.chance(4) { subject.clone() } else { other };
+        let (predicate, object) = match self.below(20) {
+            0..3 => (":number".into(), self.pick(NUMBERS)),
+            3 | 4 => (":string".into(), "?s".into()),
+            5 => (":any".into(), "?u".into()),
+            6 | 7 => ("?p".into(), if self.chance(50) { other } else { "?u".into() }),
+            8..11 => (self.path(2), other),
+            _ => (self.pick(LINKS), other),
+        };
+        let is_turned = NODES.contains(&object.as_str()) && self.chance(30);
+        let [subject, object] = if is_turned { [object, subject] } else { [subject, object] }.map(|variable| {
+            match self.below(100) {
+                0..17 => self.constant_for(&variable),
+                17..20 => "[]".into(),
+                _ => variable,
+            }
+        });
+        [&subject, &predicate, &object].into_iter().for_each(|term| self.note(term, scope));
+        format!("{subject} {predicate} {object} .")
+    }
+
+    fn path(&mut self, depth: u32) -> String {
+        if depth == 0 || depth == 1 && self.chance(60) {
+            return self.pick(&[":p", ":p", ":q", ":q", ":r", "a", "^:p", ":any", "!:p", "!(:p|^:q|:number)"]);
+        }
+        let (a, b) = (self.path(depth - 1), self.path(depth - 1));
+        match self.below(8) {
+            0 | 1 => format!("( {a} ) *"),
+            2 | 3 => format!("( {a} ) +"),
+            4 => format!("( {a} ) ?"),
+            5 => format!("( {a} / {b} )"),
+            6 => format!("( {a} | {b} )"),
+            _ => format!("^( {a} )"),
+        }
+    }
+
+    fn expression(&mut self, kind: char, depth: u32) -> String {
+        if kind == 'B' || depth > 0 && self.chance(60) {
+            let templates = match kind {
+                'B' if depth == 0 => &BOOLEANS[..14],
+                'B' => BOOLEANS,
+                'N' => NUMERICS,
+                'S' => STRINGS,
+                _ => TERMS,
+            };
+            return self.expand(templates, depth.saturating_sub(1));
+        }
+        let (variables, like) = match kind {
+            'N' => (NUMBERS, "?x"),
+            'S' => (&["?s"][..], "?s"),
+            _ if self.chance(50) => (NODES, "?a"),
+            _ => (&["?u", "?x", "?s"][..], "?u"),
+        };
+        match self.below(20) {
+            0 => self.variable(),
+            1..14 if self.used.iter().any(|used| variables.contains(&used.as_str())) => self.variable_of(variables),
+            _ => self.constant_for(like),
+        }
+    }
+
+    fn expand(&mut self, templates: &[&str], depth: u32) -> String {
+        let template = self.pick(templates);
+        let word = |word: &str| match word {
+            "V" => format!(" {}", self.variable()),
+            "B" | "N" | "S" | "T" => format!(" {}", self.expression(word.as_bytes()[0].into(), depth)),
+            _ => format!(" {word}"),
+        };
+        template.split(' ').map(word).collect()
+    }
+
+    fn constant_for(&mut self, variable: &str) -> String {
+        match variable {
+            "?x" | "?y" => self.world.number(&mut self.random),
+            "?s" => self.world.string(&mut self.random),
+            "?u" => self.world.term(&mut self.random),
+            "?g" => self.pick(GRAPHS),
+            _ => self.node(),
+        }
+    }
+
+    /// A variable for `AS`. Often one that patterns elsewhere use, so that computed terms meet stored ones.
+    fn alias(&mut self, scope: &[String], taken: &[String]) -> String {
+        let alias = self.pick(&["?x", "?y", "?s", "?u", "?d"]);
+        if self.is_in_exists || scope.contains(&alias) || taken.contains(&alias) {
+            return self.fresh();
+        }
+        add(&mut self.used, &alias);
+        alias
+    }
+
+    fn fresh(&mut self) -> String {
+        let variable = format!("?v{}", self.used.len());
+        self.used.push(variable.clone());
+        variable
+    }
+
+    /// Most often one that is already in use, so that patterns connect.
+    fn variable_of(&mut self, names: &[&str]) -> String {
+        let used: Vec<_> = self.used.iter().filter(|used| names.contains(&used.as_str())).cloned().collect();
+        if used.is_empty() || self.chance(8) { self.pick(names) } else { self.pick(&used) }
+    }
+
+    fn variable(&mut self) -> String {
+        self.used.choose(&mut self.random).cloned().unwrap_or("?a".into())
+    }
+
+    fn note(&mut self, term: &str, scope: &mut Vec<String>) {
+        if term.starts_with('?') {
+            add(scope, term);
+            add(&mut self.used, term);
+        }
+    }
+
+    fn node(&mut self) -> String {
+        self.world.node(&mut self.random)
+    }
+
+    fn pick(&mut self, choices: &[impl AsRef<str>]) -> String {
+        pick(choices, &mut self.random)
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.random.random_range(0..bound)
+    }
+
+    fn chance(&mut self, percent: u32) -> bool {
+        self.random.random_ratio(percent, 100)
+    }
+}
+
+fn add(variables: &mut Vec<String>, variable: &str) {
+    if !variables.iter().any(|known| known == variable) {
+        variables.push(variable.to_owned());
+    }
+}

@@ -1,0 +1,208 @@
+//! Random queries and updates over random graphs, on real clusters, against the specification.
+//!
+//! Each answer must be the one that `reference` gives. That in turn must be spareval's, and Apache Jena's if it is
+//! installed, except where they are known to depart from the specification. A failure is shrunk, and printed as a
+//! line for `cases.txt`.
+//!
+//! | variable | meaning |
+//! | --- | --- |
+//! | `HEXAD_FUZZ_QUERIES` | how many answers each test compares |
+//! | `HEXAD_FUZZ_SEED` | the first graph; each later one takes the next seed |
+//! | `HEXAD_JENA` | a Java class path with Jena on it; on Debian, `/usr/share/java/*` with `libapache-jena-java` |
+
+mod departures;
+mod generate;
+mod libraries;
+mod reference;
+mod shrink;
+mod world;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use generate::Generator;
+use hexad_tests::answers::{Answer, Endpoint, data_block};
+use hexad_tests::{Builder, Cluster};
+use libraries::Libraries;
+use oxrdf::Dataset;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use reference::Expected;
+use spargebra::SparqlParser;
+use world::World;
+
+const QUERIES_BY_DEFAULT: usize = 400;
+const REQUESTS_PER_WORLD: usize = 100;
+const REQUESTS_PER_UPDATE: usize = 10;
+
+#[test]
+fn one_node() -> Result<()> {
+    Fuzzer::on(Cluster::builder().nodes(1))?.run("1 node", 1)
+}
+
+#[test]
+fn three_nodes() -> Result<()> {
+    Fuzzer::on(Cluster::builder().nodes(3).set("shards", "3"))?.run("3 nodes", 2)
+}
+
+#[test]
+fn twelve_nodes() -> Result<()> {
+    Fuzzer::on(Cluster::builder().nodes(12))?.run("12 nodes", 3)
+}
+
+fn number(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
+}
+
+fn store_of(prologue: &str, data: &str) -> Result<Dataset> {
+    let update = SparqlParser::new().parse_update(&format!("{prologue} INSERT DATA {{ {data} }}"))?;
+    Ok(reference::apply(&update, &Dataset::new()).expect("inserting data is never open or too large"))
+}
+
+struct Fuzzer {
+    cluster: Option<Cluster>,
+    requests: u32,
+    libraries: Libraries,
+    counts: BTreeMap<String, usize>,
+}
+
+impl Fuzzer {
+    /// Hubs form, and runs are flushed and compacted, all through the test.
+    fn on(builder: Builder) -> Result<Self> {
+        let builder = builder.set("hub_entries_min", "8").set("review_interval", "100ms").set("flush_interval", "200ms");
+        Ok(Self { cluster: Some(builder.start()), ..Self::without_cluster()? })
+    }
+
+    fn without_cluster() -> Result<Self> {
+        Ok(Self { cluster: None, requests: 0, libraries: Libraries::start()?, counts: BTreeMap::new() })
+    }
+
+    /// Each node in turn.
+    fn endpoint(&mut self) -> Option<Endpoint> {
+        self.requests += 1;
+        let cluster = self.cluster.as_ref()?;
+        Some(Endpoint { url: cluster.url(1 + self.requests % cluster.ids().len() as u32).to_owned() })
+    }
+
+    fn count(&mut self, what: &str) {
+        *self.counts.entry(what.to_owned()).or_default() += 1;
+    }
+
+    /// Tests with different `stream`s see different graphs.
+    fn run(&mut self, name: &str, stream: u64) -> Result<()> {
+        let queries = number("HEXAD_FUZZ_QUERIES", QUERIES_BY_DEFAULT);
+        for seed in number("HEXAD_FUZZ_SEED", 0) as u64.. {
+            if self.counts.get("queries").is_some_and(|count| *count >= queries) {
+                break;
+            }
+            let outcome = self.run_world(stream << 32 | seed).with_context(|| format!("{name}, seed {seed}"));
+            if std::env::var("KEEP").is_ok() && let Err(error) = &outcome { println!("{error:#}\n"); self.count("FAIL"); if self.counts["FAIL"] >= number("KEEP", 0) { break } } else { outcome?; }
+        }
+        println!("{name}: {:?}", self.counts);
+        Ok(())
+    }
+
+    fn run_world(&mut self, seed: u64) -> Result<()> {
+        let mut random = StdRng::seed_from_u64(seed);
+        let world = World::new(&mut random);
+        let mut store = store_of(&world.prologue, &world.data(world.quads, true, &mut random))?;
+        self.load(&store)?;
+        for request in 1..=REQUESTS_PER_WORLD {
+            let generator = Generator::new(&world, random.random());
+            let text = if request % REQUESTS_PER_UPDATE == 0 { generator.update() } else { generator.query() };
+            match self.check(&[&world.prologue, &*text].concat(), &store) {
+                Ok(Some(updated)) => store = updated,
+                Ok(None) => {}
+                Err(error) => return Err(self.shrink(&world.prologue, &text, &store, &error)),
+            }
+        }
+        Ok(())
+    }
+
+    fn load(&mut self, store: &Dataset) -> Result<()> {
+        self.endpoint().map_or(Ok(()), |endpoint| endpoint.replace_contents(store))
+    }
+
+    /// Runs a query or an update on a cluster that holds `store`. Returns the new store after an update.
+    fn check(&mut self, text: &str, store: &Dataset) -> Result<Option<Dataset>> {
+        match (SparqlParser::new().parse_query(text), SparqlParser::new().parse_update(text)) {
+            (Ok(query), _) => self.check_query(text, &query, store).map(|()| None),
+            (_, Ok(update)) => self.check_update(text, &update, store),
+            (Err(error), _) => bail!("the generator: {error}"),
+        }
+    }
+
+    fn check_query(&mut self, text: &str, query: &spargebra::Query, store: &Dataset) -> Result<()> {
+        let expected = match Expected::of(query, store) {
+            Ok(expected) => expected,
+            Err(why) => {
+                self.count(&format!("not run: {why:?}"));
+                return Ok(());
+            }
+        };
+        self.count("queries");
+        if expected.exact.as_ref().is_none_or(|answer| !answer.0.is_empty()) {
+            self.count("queries with rows");
+        }
+        for library in self.libraries.present() {
+            if !expected.departures.iter().any(|departure| departure.affects(library)) {
+                let answer = self.libraries.answer(library, text, query, store);
+                let Some(answer) = answer? else {
+                    self.count(&format!("queries that {library:?} threw on"));
+                    continue;
+                };
+                expected.check(&answer).with_context(|| format!("{library:?}"))?;
+                self.count(&format!("queries also on {library:?}"));
+            }
+        }
+        let Some(endpoint) = self.endpoint() else { return Ok(()) };
+        endpoint.query(text).and_then(|answer| expected.check(&answer)).context("hexad")
+    }
+
+    fn check_update(&mut self, text: &str, update: &spargebra::Update, store: &Dataset) -> Result<Option<Dataset>> {
+        let updated = reference::apply(update, store).ok().filter(|updated| updated.len() < 2 * store.len() + 100);
+        let Some(updated) = updated else { return Ok(None) };
+        self.count("updates");
+        if let Some((writer, reader)) = self.endpoint().zip(self.endpoint()) {
+            let expected = Answer::of_quads(updated.iter().map(|quad| quad.into_owned()));
+            writer.update(text).and_then(|()| reader.contents()?.check_equals(&expected)).context("hexad")?;
+        }
+        Ok(Some(updated))
+    }
+
+    fn shrink(&mut self, prologue: &str, text: &str, store: &Dataset, error: &anyhow::Error) -> anyhow::Error {
+        // Who is at fault, and whether by a wrong answer or a refusal.
+        let kind = |error: &anyhow::Error| format!("{error:#}").split(' ').take(2).collect::<String>();
+        let (culprit, counts) = (kind(error), self.counts.clone());
+        let (mut loaded, mut last) = (None, format!("{error:#}"));
+        let (text, store) = shrink::shrink(text, store, |text, store| {
+            let text = [prologue, text].concat();
+            let is_update = SparqlParser::new().parse_update(&text).is_ok();
+            if is_update || loaded.as_ref() != Some(store) {
+                loaded = self.load(store).ok().filter(|()| !is_update).map(|()| store.clone());
+            }
+            let error = self.check(&text, store).err().filter(|error| kind(error) == culprit);
+            error.map(|error| last = format!("{error:#}")).is_some()
+        });
+        self.counts = counts;
+        let namespace = prologue.split(['<', '>']).nth(1).unwrap_or_default();
+        let data = data_block(&store).replace('\n', " ").replace(namespace, "http://e/");
+        anyhow::anyhow!("{}\n{text} ON {}", last.replace(namespace, ":"), abbreviate(&data))
+    }
+}
+
+fn abbreviate(data: &str) -> String {
+    let word = |word: &str| match word.strip_suffix('>') {
+        Some(iri) if iri.contains("<http://e/") => iri.replace("<http://e/", ":"),
+        Some(iri) if iri.contains("XMLSchema#") => iri.replace("<http://www.w3.org/2001/XMLSchema#", "xsd:"),
+        Some(iri) if iri.ends_with("#type") => "a".to_owned(),
+        _ => word.to_owned(),
+    };
+    data.split_whitespace().map(word).collect::<Vec<_>>().join(" ")
+}
+
+/// Needs no cluster, so it is the quick way to check a change to the reference or the generator.
+#[test]
+fn the_libraries_agree_with_the_reference() -> Result<()> {
+    Fuzzer::without_cluster()?.run("no cluster", 0)
+}

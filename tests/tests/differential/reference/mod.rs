@@ -1,0 +1,240 @@
+//! [The specification's evaluation rules](https://www.w3.org/TR/sparql11-query/#sparqlAlgebraEval), word for word:
+//! bottom up, by nested loops, on terms. It shares no code with the engine.
+//!
+//! It is here because a library cannot say when the specification leaves an answer open (a `LIMIT` that cuts
+//! through a tie), and because each library departs from the specification somewhere. It notes when a query comes
+//! near such a [`Departure`]; everywhere else the libraries must agree with it, which is what checks it in turn.
+
+mod expressions;
+mod forms;
+mod modifiers;
+mod paths;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub use forms::{Expected, apply};
+use hexad_tests::answers::Solution;
+use oxrdf::{Dataset, Graph, GraphNameRef, NamedNode, NamedOrBlankNode, Term, Triple, TripleRef};
+use spargebra::algebra::{GraphPattern, QueryDataset};
+use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+
+use crate::departures::Departure;
+
+const STEPS_MAX: usize = 400_000;
+const ROWS_MAX: usize = 4000;
+
+/// Why a query has no answer to compare with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unusable {
+    TooLarge,
+    /// The specification allows several.
+    Open,
+}
+
+type Result<T> = std::result::Result<T, Unusable>;
+
+struct Reference {
+    default: Graph,
+    named: BTreeMap<NamedNode, Graph>,
+    base: Option<NamedNode>,
+    steps: Cell<usize>,
+    departures: RefCell<BTreeSet<Departure>>,
+}
+
+/// Where a pattern is evaluated: its active graph, and the values that `EXISTS` has substituted.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    graph: &'a Graph,
+    outer: &'a Solution,
+}
+
+impl Reference {
+    fn new(store: &Dataset, from: Option<&QueryDataset>, base: Option<&str>) -> Self {
+ let base = base.map(NamedNode::new_unchecked);
+        let mut reference =
+            Self { default: Graph::new(), named: BTreeMap::new(), base, steps: Cell::new(0), departures: RefCell::default() };
+        for quad in store {
+            let name = if let GraphNameRef::NamedNode(name) = quad.graph_name { Some(name.into_owned()) } else { None };
+            let is_default = from.map_or(name.is_none(), |from| name.as_ref().is_some_and(|n| from.default.contains(n)));
+            if is_default && !reference.default.insert(quad) {
+                reference.note(Departure::TripleInSeveralDefaultGraphs);
+            }
+            let allowed = from.and_then(|from| from.named.as_ref());
+            if let Some(name) = name.filter(|name| allowed.is_none_or(|allowed| allowed.contains(name))) {
+                reference.named.entry(name).or_default().insert(quad);
+            }
+        }
+        if from.and_then(|from| from.named.as_ref()).is_some_and(|names| names.len() > reference.named.len()) {
+            reference.note(Departure::EmptyNamedGraph);
+        }
+        reference
+    }
+
+    fn note(&self, departure: Departure) {
+        self.departures.borrow_mut().insert(departure);
+    }
+
+    fn spend(&self, steps: usize) -> Result<()> {
+        self.steps.set(self.steps.get() + steps);
+        if self.steps.get() > STEPS_MAX { Err(Unusable::TooLarge) } else { Ok(()) }
+    }
+
+    fn solve(&self, pattern: &GraphPattern) -> Result<Vec<Solution>> {
+        self.pattern(pattern, Place { graph: &self.default, outer: &Solution::new() })
+    }
+
+    fn pattern(&self, pattern: &GraphPattern, place: Place<'_>) -> Result<Vec<Solution>> {
+        use GraphPattern as P;
+        let mut rows = Vec::new();
+        match pattern {
+            P::Bgp { patterns } => {
+                rows.push(Solution::new());
+                for triple in patterns {
+                    rows = self.join(&rows, &self.triple(triple, place)?)?;
+                }
+            }
+            P::Path { subject, path, object } => {
+                let (start, end) = (constant(subject, place), constant(object, place));
+                let pairs = self.path(path, start.as_ref(), end.as_ref(), place.graph)?;
+                rows.extend(pairs.into_iter().filter_map(|(start, end)| bind([(subject, start), (object, end)], place)));
+            }
+            P::Join { left, right } => rows = self.join(&self.pattern(left, place)?, &self.pattern(right, place)?)?,
+            P::Union { left, right } => rows = [self.pattern(left, place)?, self.pattern(right, place)?].concat(),
+            P::LeftJoin { left, right, expression } => {
+                let right = self.pattern(right, place)?;
+                for row in self.pattern(left, place)? {
+                    let before = rows.len();
+                    for joined in self.join(std::slice::from_ref(&row), &right)? {
+                        if expression.as_ref().map_or(Ok(true), |condition| self.passes(condition, &joined, place))? {
+                            rows.push(joined);
+                        }
+                    }
+                    if rows.len() == before {
+                        rows.push(row);
+                    }
+                }
+            }
+            P::Minus { left, right } => {
+                let mut variables = BTreeSet::new();
+                left.on_in_scope_variable(|variable| variables.extend([variable.as_str()]));
+                let (left, right) = (self.pattern(left, place)?, self.pattern(right, place)?);
+                if left.iter().any(|row| variables.iter().any(|name| !row.contains_key(*name))) {
+                    self.note(Departure::MinusWithUnbound);
+                }
+                self.spend(left.len() * right.len())?;
+                let removes = |a: &Solution, b: &Solution| compatible(a, b) && a.keys().any(|key| b.contains_key(key));
+                rows.extend(left.into_iter().filter(|row| !right.iter().any(|other| removes(row, other))));
+            }
+            P::Filter { expr, inner } => {
+                for row in self.pattern(inner, place)? {
+                    if self.passes(expr, &row, place)? {
+                        rows.push(row);
+                    }
+                }
+            }
+            P::Extend { inner, variable, expression } => {
+                for mut row in self.pattern(inner, place)? {
+                    let value = self.value(expression, &row, place)?;
+                    row.extend(value.map(|value| (variable.as_str().to_owned(), value)));
+                    rows.push(row);
+                }
+            }
+            P::Values { variables, bindings } => {
+                for terms in bindings {
+                    let cells = variables.iter().zip(terms);
+                    let row = cells.filter_map(|(name, term)| Some((name.as_str().into(), term.clone()?.into()))).collect();
+                    rows.extend(Some(row).filter(|row| compatible(row, place.outer)));
+                }
+            }
+            P::Graph { name, inner } => {
+                self.note_graph(name, inner);
+                for (iri, graph) in &self.named {
+                    if let Some(named) = bind([(&name.clone().into(), iri.clone().into())], place) {
+                        rows.extend(self.join(&self.pattern(inner, Place { graph, ..place })?, &[named])?);
+                    }
+                }
+            }
+            P::Group { inner, variables, aggregates } => {
+                rows = self.group(self.pattern(inner, place)?, variables, aggregates, place)?;
+            }
+            P::Project { .. } | P::Distinct { .. } | P::Reduced { .. } | P::Slice { .. } | P::OrderBy { .. } => {
+                rows = self.select(pattern, place)?.exact()?;
+            }
+            P::Service { .. } => unreachable!("the generator makes no SERVICE"),
+        }
+        self.spend(rows.len())?;
+        if rows.len() > ROWS_MAX { Err(Unusable::TooLarge) } else { Ok(rows) }
+    }
+
+    fn note_graph(&self, name: &NamedNodePattern, inner: &GraphPattern) {
+        let is_missing = matches!(name, NamedNodePattern::NamedNode(iri) if !self.named.contains_key(iri));
+        let is_plain = matches!(inner, GraphPattern::Bgp { patterns } if !patterns.is_empty());
+        if !is_plain && (is_missing || matches!(name, NamedNodePattern::Variable(_))) {
+            self.note(Departure::GraphAroundMoreThanTriples);
+        }
+    }
+
+    fn triple(&self, pattern: &TriplePattern, place: Place<'_>) -> Result<Vec<Solution>> {
+        let TriplePattern { subject, predicate, object } = pattern;
+        let predicate = predicate.clone().into();
+        let [s, p, o] = [subject, &predicate, object].map(|term| constant(term, place));
+        let found = self.matches(place.graph, s.as_ref(), p.as_ref(), o.as_ref())?.into_iter();
+        let row = |t: Triple| bind([(subject, t.subject.into()), (&predicate, t.predicate.into()), (object, t.object)], place);
+        Ok(found.filter_map(row).collect())
+    }
+
+    fn matches(&self, graph: &Graph, s: Option<&Term>, p: Option<&Term>, o: Option<&Term>) -> Result<Vec<Triple>> {
+        let candidates: Vec<TripleRef<'_>> = match (s.cloned().map(NamedOrBlankNode::try_from), p, o) {
+            (Some(Ok(subject)), ..) => graph.triples_for_subject(&subject).collect(),
+            (_, _, Some(object)) => graph.triples_for_object(object).collect(),
+            (_, Some(Term::NamedNode(predicate)), _) => graph.triples_for_predicate(predicate).collect(),
+            _ => graph.iter().collect(),
+        };
+        self.spend(1 + candidates.len())?;
+        let fits = |triple: &TripleRef<'_>| {
+            let terms = [(s, triple.subject.into()), (p, triple.predicate.into()), (o, triple.object)];
+            terms.into_iter().all(|(wanted, term)| wanted.is_none_or(|wanted| wanted.as_ref() == term))
+        };
+        Ok(candidates.into_iter().filter(fits).map(TripleRef::into_owned).collect())
+    }
+
+    fn join(&self, left: &[Solution], right: &[Solution]) -> Result<Vec<Solution>> {
+        self.spend(left.len() * right.len())?;
+        let pairs = left.iter().flat_map(|a| right.iter().filter(|b| compatible(a, b)).map(move |b| merge(a, b)));
+        let rows: Vec<_> = pairs.take(ROWS_MAX + 1).collect();
+        self.spend(10 * rows.len())?;
+        if rows.len() > ROWS_MAX { Err(Unusable::TooLarge) } else { Ok(rows) }
+    }
+}
+
+fn compatible(a: &Solution, b: &Solution) -> bool {
+    a.iter().all(|(name, term)| b.get(name).is_none_or(|other| other == term))
+}
+
+fn merge(a: &Solution, b: &Solution) -> Solution {
+    a.iter().chain(b).map(|(name, term)| (name.clone(), term.clone())).collect()
+}
+
+fn constant(pattern: &TermPattern, place: Place<'_>) -> Option<Term> {
+    match pattern {
+        TermPattern::NamedNode(iri) => Some(iri.clone().into()),
+        TermPattern::Literal(literal) => Some(literal.clone().into()),
+        TermPattern::Variable(variable) => place.outer.get(variable.as_str()).cloned(),
+        TermPattern::BlankNode(_) => None,
+    }
+}
+
+/// A blank node in a pattern is a variable that cannot be selected.
+fn bind<const N: usize>(pairs: [(&TermPattern, Term); N], place: Place<'_>) -> Option<Solution> {
+    let mut row = Solution::new();
+    for (pattern, term) in pairs {
+        let earlier = constant(pattern, place).or_else(|| {
+            row.insert(pattern.to_string().trim_start_matches('?').to_owned(), term.clone())
+        });
+        if earlier.is_some_and(|earlier| earlier != term) {
+            return None;
+        }
+    }
+    Some(row)
+}

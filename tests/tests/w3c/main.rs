@@ -1,0 +1,86 @@
+//! The [W3C's SPARQL 1.0 and 1.1 tests](https://github.com/w3c/rdf-tests), over HTTP, on a cluster of four shards.
+//!
+//! ```text
+//! HEXAD_RDF_TESTS=path/to/rdf-tests cargo test -p hexad-tests --test w3c -- --ignored --nocapture
+//! ```
+//!
+//! Every test in the manifests runs, approved or not. `HEXAD_W3C_ONLY=text` keeps those with `text` in their
+//! name. A test that is listed as skipped still runs, and is reported if it passes, so the list cannot go stale.
+
+mod evaluation;
+mod manifest;
+mod protocol;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use hexad_tests::Cluster;
+use hexad_tests::answers::Endpoint;
+use manifest::{MF, Node, Suite};
+
+const MANIFESTS: [&str; 2] = ["sparql10/manifest.ttl", "sparql11/manifest-all.ttl"];
+/// Entailment regimes are a specification of their own, which a store need not implement.
+const OUT_OF_SCOPE: &str = "sparql11/entailment/manifest.ttl";
+
+/// How a test's name begins, and why it cannot pass.
+const SKIPS: &[(&str, &str)] = &[
+    ("sparql11/service/", "needs SERVICE"),
+];
+
+#[derive(Default)]
+struct Counts {
+    passed: usize,
+    failed: usize,
+    skipped: usize,
+}
+
+#[test]
+#[ignore = "needs HEXAD_RDF_TESTS, the path of a checkout of w3c/rdf-tests"]
+fn the_w3c_suites_pass() -> Result<()> {
+    let suite = Suite::new(std::env::var("HEXAD_RDF_TESTS")?.as_ref());
+    let only = std::env::var("HEXAD_W3C_ONLY").unwrap_or_default();
+    let cluster = Cluster::builder().nodes(6).set("shards", "4").start();
+    let mut kinds: BTreeMap<String, Counts> = BTreeMap::new();
+    let mut nodes = (1..=6).cycle();
+    for (name, test) in suite.tests(&MANIFESTS, OUT_OF_SCOPE)? {
+        if !name.contains(&only) {
+            continue;
+        }
+        let endpoint = Endpoint { url: cluster.url(nodes.next().unwrap_or(1)).to_owned() };
+        let kind = test.kind().trim_start_matches(MF).trim_end_matches("11").to_owned();
+        let outcome = run(&suite, &kind, &test, &endpoint);
+        let counts = kinds.entry(kind).or_default();
+        match (outcome, SKIPS.iter().find(|(start, _)| name.starts_with(start))) {
+            (Ok(()), None) => counts.passed += 1,
+            (Err(_), Some((_, reason))) => {
+                println!("skipped {name}: {reason}");
+                counts.skipped += 1;
+            }
+            (outcome, _) => {
+                let why = outcome.err().map_or("it passes, but is listed as skipped".into(), |e| format!("{e:#}"));
+                println!("FAILED {name}: {why}");
+                counts.failed += 1;
+            }
+        }
+    }
+    for (kind, Counts { passed, failed, skipped }) in &kinds {
+        println!("{kind:>26} {passed:>4} pass {failed:>4} fail {skipped:>4} skip");
+    }
+    let total = |count: fn(&Counts) -> usize| kinds.values().map(count).sum::<usize>();
+    let (passed, failed) = (total(|counts| counts.passed), total(|counts| counts.failed));
+    println!("w3c: {passed} passed, {failed} failed, {} skipped", total(|counts| counts.skipped));
+    assert!(passed > 0 && failed == 0);
+    Ok(())
+}
+
+fn run(suite: &Suite, kind: &str, test: &Node, endpoint: &Endpoint) -> Result<()> {
+    match kind {
+        "PositiveSyntaxTest" | "PositiveUpdateSyntaxTest" => evaluation::syntax(suite, test, endpoint, true),
+        "NegativeSyntaxTest" | "NegativeUpdateSyntaxTest" => evaluation::syntax(suite, test, endpoint, false),
+        "QueryEvaluationTest" | "CSVResultFormatTest" => evaluation::query(suite, test, endpoint),
+        "UpdateEvaluationTest" => evaluation::update(suite, test, endpoint),
+        "ProtocolTest" | "GraphStoreProtocolTest" => protocol::exchange(suite, test, endpoint),
+        "ServiceDescriptionTest" => protocol::service_description(test, endpoint),
+        _ => bail!("the runner does not know this kind of test"),
+    }
+}
