@@ -46,8 +46,11 @@ impl Answer {
     pub fn parse(media_type: &str, body: &[u8]) -> Result<Self> {
         let essence = media_type.split(';').next().unwrap_or_default();
         if !essence.contains("sparql-results") && !essence.contains("tab-separated") {
-            let format = RdfFormat::from_media_type(media_type).with_context(|| format!("media type {media_type}"))?;
-            return Ok(Self::of_quads(RdfParser::from_format(format).for_slice(body).collect::<Result<Vec<_>, _>>()?));
+            let format =
+                RdfFormat::from_media_type(media_type).with_context(|| format!("media type {media_type}"))?;
+            return Ok(Self::of_quads(
+                RdfParser::from_format(format).for_slice(body).collect::<Result<Vec<_>, _>>()?,
+            ));
         }
         let format = QueryResultsFormat::from_media_type(essence).context("not a results format")?;
         Ok(match QueryResultsParser::from_format(format).for_slice(body)? {
@@ -94,7 +97,8 @@ impl Answer {
         self.lines().into_iter().for_each(|line| *surplus.entry(line).or_default() += 1);
         expected.lines().into_iter().for_each(|line| *surplus.entry(line).or_default() -= 1);
         let differences = surplus.iter().filter(|(_, count)| **count != 0);
-        let shown: String = differences.take(8).map(|(line, count)| format!("\n  {count:+} {line}")).collect();
+        let shown: String =
+            differences.take(8).map(|(line, count)| format!("\n  {count:+} {line}")).collect();
         ensure!(shown.is_empty(), "got {} rows and expected {}:{shown}", self.0.len(), expected.0.len());
         Ok(())
     }
@@ -111,7 +115,10 @@ impl Endpoint {
     pub const JSON_OR_TRIPLES: &str = "application/sparql-results+json, application/n-triples";
 
     pub fn post(&self, content_type: &str, accept: &str, text: &str) -> Reply {
-        Request::new("POST", format!("{}/sparql", self.url)).header("Accept", accept).body(content_type, text).send()
+        Request::new("POST", format!("{}/sparql", self.url))
+            .header("Accept", accept)
+            .body(content_type, text)
+            .send()
     }
 
     pub fn fetch(&self, query: &str, accept: &str) -> Result<Reply> {
@@ -126,7 +133,10 @@ impl Endpoint {
         successful(self.post("application/sparql-update", "*/*", update)).map(drop)
     }
 
-    pub fn replace_contents<'a>(&self, quads: impl IntoIterator<Item = impl Into<QuadRef<'a>>>) -> Result<()> {
+    pub fn replace_contents<'a>(
+        &self,
+        quads: impl IntoIterator<Item = impl Into<QuadRef<'a>>>,
+    ) -> Result<()> {
         self.update(&format!("DROP ALL ; INSERT DATA {{ {} }}", data_block(quads)))
     }
 

@@ -42,6 +42,11 @@ impl Request {
         Self { body: body.into(), ..self.header("Content-Type", content_type) }
     }
 
+    /// With whatever `Content-Type` has been set, or none.
+    pub fn bare_body(self, body: Vec<u8>) -> Self {
+        Self { body, ..self }
+    }
+
     pub fn send(self) -> Reply {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent: ureq::Agent = config.timeout_global(Some(PATIENCE)).build().into();

@@ -10,6 +10,7 @@
 //! Everything blocks, so a test reads as a script and makes its load with plain threads. Tests may run in
 //! parallel, even from different processes.
 
+pub mod answers;
 mod binary;
 mod cluster;
 mod http;

@@ -33,7 +33,14 @@ impl Departure {
     pub fn affects(self, library: Library) -> bool {
         match self {
             Self::Describe => true,
-            Self::ConcatOfNothing | Self::TimeOfDate | Self::MinusWithUnbound | Self::OuterVariableInExists | Self::SpellingOfComputedNumber | Self::StringOfBlankNode | Self::TieOfEqualNumbers | Self::EqualityAcrossDatatypes => library == Library::Jena,
+            Self::ConcatOfNothing
+            | Self::TimeOfDate
+            | Self::MinusWithUnbound
+            | Self::OuterVariableInExists
+            | Self::SpellingOfComputedNumber
+            | Self::StringOfBlankNode
+            | Self::TieOfEqualNumbers
+            | Self::EqualityAcrossDatatypes => library == Library::Jena,
             _ => library == Library::Spareval,
         }
     }

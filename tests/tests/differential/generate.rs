@@ -14,31 +14,114 @@ const NUMBERS: &[&str] = &["?x", "?y"];
 
 /// In these templates a capital letter stands for a boolean, number, string or any term, and `V` for a variable.
 const BOOLEANS: &[&str] = &[
-    "( N < N )", "( N <= N )", "( N > N )", "( N >= N )", "( N = N )", "( N != N )", "( V = T )", "( V != T )",
-    "( V = V )", "( V != V )", "( T < T )", "( S < S )", "( S = S )", "sameTerm( V , T )", "( B && B )",
-    "( B || B )", "( B || B )", "( ! B )", "BOUND( V )", "( ! BOUND( V ) )", "isIRI( T )", "isBlank( V )",
-    "isLiteral( T )", "isNumeric( T )", "( V IN ( T , T , T ) )", "( V NOT IN ( T , T ) )", "CONTAINS( S , S )",
-    "STRSTARTS( S , S )", "STRENDS( STR( V ) , '1' )", "REGEX( S , '^a.?$' )", "REGEX( STR( V ) , 'N[0-3]' , 'i' )",
-    "LANGMATCHES( LANG( S ) , 'en' )", "xsd:boolean( T )", "COALESCE( T )", "IF( B , B , B )",
+    "( N < N )",
+    "( N <= N )",
+    "( N > N )",
+    "( N >= N )",
+    "( N = N )",
+    "( N != N )",
+    "( V = T )",
+    "( V != T )",
+    "( V = V )",
+    "( V != V )",
+    "( T < T )",
+    "( S < S )",
+    "( S = S )",
+    "sameTerm( V , T )",
+    "( B && B )",
+    "( B || B )",
+    "( B || B )",
+    "( ! B )",
+    "BOUND( V )",
+    "( ! BOUND( V ) )",
+    "isIRI( T )",
+    "isBlank( V )",
+    "isLiteral( T )",
+    "isNumeric( T )",
+    "( V IN ( T , T , T ) )",
+    "( V NOT IN ( T , T ) )",
+    "CONTAINS( S , S )",
+    "STRSTARTS( S , S )",
+    "STRENDS( STR( V ) , '1' )",
+    "REGEX( S , '^a.?$' )",
+    "REGEX( STR( V ) , 'N[0-3]' , 'i' )",
+    "LANGMATCHES( LANG( S ) , 'en' )",
+    "xsd:boolean( T )",
+    "COALESCE( T )",
+    "IF( B , B , B )",
 ];
 const NUMERICS: &[&str] = &[
-    "( N + N )", "( N - N - N )", "( N * N )", "( N / 4 * N )", "( N / N )", "( - N )", "ABS( N )", "ROUND( N )",
-    "FLOOR( N )", "CEIL( N )", "STRLEN( S )", "xsd:integer( T )", "xsd:decimal( N )", "xsd:double( N )",
-    "xsd:float( N )", "YEAR( ?u )", "HOURS( ?u )", "SECONDS( ?u )", "IF( B , N , N )", "COALESCE( N , N )",
+    "( N + N )",
+    "( N - N - N )",
+    "( N * N )",
+    "( N / 4 * N )",
+    "( N / N )",
+    "( - N )",
+    "ABS( N )",
+    "ROUND( N )",
+    "FLOOR( N )",
+    "CEIL( N )",
+    "STRLEN( S )",
+    "xsd:integer( T )",
+    "xsd:decimal( N )",
+    "xsd:double( N )",
+    "xsd:float( N )",
+    "YEAR( ?u )",
+    "HOURS( ?u )",
+    "SECONDS( ?u )",
+    "IF( B , N , N )",
+    "COALESCE( N , N )",
 ];
 const STRINGS: &[&str] = &[
-    "STR( T )", "STR( V )", "LANG( T )", "UCASE( S )", "LCASE( S )", "CONCAT( S , S )", "SUBSTR( S , 2 )",
-    "SUBSTR( S , 1 , 1 )", "STRBEFORE( S , 'b' )", "STRAFTER( S , S )", "REPLACE( S , '(a)' , '$1$1' )",
-    "ENCODE_FOR_URI( S )", "MD5( S )", "SHA256( S )", "TZ( ?u )", "STRLANG( S , 'en' )", "xsd:string( S )",
+    "STR( T )",
+    "STR( V )",
+    "LANG( T )",
+    "UCASE( S )",
+    "LCASE( S )",
+    "CONCAT( S , S )",
+    "SUBSTR( S , 2 )",
+    "SUBSTR( S , 1 , 1 )",
+    "STRBEFORE( S , 'b' )",
+    "STRAFTER( S , S )",
+    "REPLACE( S , '(a)' , '$1$1' )",
+    "ENCODE_FOR_URI( S )",
+    "MD5( S )",
+    "SHA256( S )",
+    "TZ( ?u )",
+    "STRLANG( S , 'en' )",
+    "xsd:string( S )",
 ];
 const TERMS: &[&str] = &[
-    "B", "N", "S", "DATATYPE( T )", "IRI( STR( ?a ) )", "IRI( CONCAT( STR( ?b ) , '1' ) )", "STRDT( S , :type )",
-    "STRDT( STR( N ) , xsd:decimal )", "COALESCE( V , T )", "IF( B , T , T )", "TIMEZONE( ?u )",
+    "B",
+    "N",
+    "S",
+    "DATATYPE( T )",
+    "IRI( STR( ?a ) )",
+    "IRI( CONCAT( STR( ?b ) , '1' ) )",
+    "STRDT( S , :type )",
+    "STRDT( STR( N ) , xsd:decimal )",
+    "COALESCE( V , T )",
+    "IF( B , T , T )",
+    "TIMEZONE( ?u )",
 ];
 const AGGREGATES: &[&str] = &[
-    "COUNT( * )", "COUNT( * )", "COUNT( DISTINCT * )", "COUNT( V )", "COUNT( DISTINCT V )", "COUNT( T )", "SUM( N )",
-    "SUM( DISTINCT N )", "AVG( N )", "AVG( DISTINCT N )", "MIN( N )", "MAX( N )", "MIN( STR( V ) )", "MAX( V )",
-    "SAMPLE( V )", "STRLEN( GROUP_CONCAT( STR( V ) ) )", "STRLEN( GROUP_CONCAT( DISTINCT STR( V ) ; SEPARATOR = '--' ) )",
+    "COUNT( * )",
+    "COUNT( * )",
+    "COUNT( DISTINCT * )",
+    "COUNT( V )",
+    "COUNT( DISTINCT V )",
+    "COUNT( T )",
+    "SUM( N )",
+    "SUM( DISTINCT N )",
+    "AVG( N )",
+    "AVG( DISTINCT N )",
+    "MIN( N )",
+    "MAX( N )",
+    "MIN( STR( V ) )",
+    "MAX( V )",
+    "SAMPLE( V )",
+    "STRLEN( GROUP_CONCAT( STR( V ) ) )",
+    "STRLEN( GROUP_CONCAT( DISTINCT STR( V ) ; SEPARATOR = '--' ) )",
     "( SUM( N ) / COUNT( * ) )",
 ];
 
@@ -74,23 +157,32 @@ impl<'a> Generator<'a> {
     }
 
     pub fn update(mut self) -> String {
-        let operations: Vec<_> = (0..*[1, 1, 2, 3].choose(&mut self.random).unwrap()).map(|at| self.operation(at)).collect();
+        let operations: Vec<_> =
+            (0..*[1, 1, 2, 3].choose(&mut self.random).unwrap()).map(|at| self.operation(at)).collect();
         operations.join(" ; ")
     }
 
     fn operation(&mut self, index: usize) -> String {
         self.used.clear();
-        let (world, mut place) = (self.world, || pick(&["DEFAULT", ":g", ":h", ":n1", ":new"], &mut self.random));
+        let (world, mut place) =
+            (self.world, || pick(&["DEFAULT", ":g", ":h", ":n1", ":new"], &mut self.random));
         let (from, to) = (place(), place());
         match self.below(20) {
-            0..5 => format!("INSERT DATA {{ {} }}", world.data(world.quads / 8, index == 0, &mut self.random)),
+            0..5 => {
+                format!("INSERT DATA {{ {} }}", world.data(world.quads / 8, index == 0, &mut self.random))
+            }
             5..8 => format!("DELETE DATA {{ {} }}", world.data(world.quads / 4, false, &mut self.random)),
             8 => format!("{} SILENT GRAPH {}", self.pick(&["CLEAR", "DROP"]), self.pick(GRAPHS)),
             9 if self.chance(20) => format!("CLEAR {}", self.pick(&["DEFAULT", "NAMED"])),
             9 | 10 => format!("{} SILENT {from} TO {to}", self.pick(&["ADD", "ADD", "COPY", "MOVE"])),
-            11 => format!("DELETE WHERE {{ ?a {} ?b . GRAPH ?g {{ ?b ?p {} }} }}", self.pick(LINKS), self.node()),
+            11 => format!(
+                "DELETE WHERE {{ ?a {} ?b . GRAPH ?g {{ ?b ?p {} }} }}",
+                self.pick(LINKS),
+                self.node()
+            ),
             _ => {
-                let with = if self.chance(20) { format!("WITH {}", self.pick(GRAPHS)) } else { String::new() };
+                let with =
+                    if self.chance(20) { format!("WITH {}", self.pick(GRAPHS)) } else { String::new() };
                 let (using, pattern) = (self.dataset("USING"), self.group(1, &mut Vec::new()));
                 let (delete, insert) = (self.quad_template(false), self.quad_template(true));
                 format!("{with} DELETE {{ {delete} }} INSERT {{ {insert} }} {using} WHERE {pattern}")
@@ -118,8 +210,9 @@ impl<'a> Generator<'a> {
 
     fn dataset(&mut self, keyword: &str) -> String {
         let clauses = if self.chance(10) { 1 + self.below(4) } else { 0 };
-        let mut all: Vec<_> =
-            (0..clauses).map(|_| format!("{keyword} {} {} ", self.pick(&["", "NAMED"]), self.pick(GRAPHS))).collect();
+        let mut all: Vec<_> = (0..clauses)
+            .map(|_| format!("{keyword} {} {} ", self.pick(&["", "NAMED"]), self.pick(GRAPHS)))
+            .collect();
         all.sort();
         all.dedup();
         all.concat()
@@ -162,15 +255,19 @@ impl<'a> Generator<'a> {
         }
         let is_ordered = !columns.is_empty() && self.chance(35);
         if is_ordered {
-            let sortable = if is_grouped || self.chance(80) { columns.clone() } else { [&scope, &columns[..]].concat() };
+            let sortable =
+                if is_grouped || self.chance(80) { columns.clone() } else { [&scope, &columns[..]].concat() };
             let count = if self.chance(70) { sortable.len() } else { 1 };
             modifiers += "ORDER BY ";
             for key in sortable.choose_multiple(&mut self.random, count).cloned().collect::<Vec<_>>() {
-                modifiers += &self.pick(&["@ ", "@ ", "DESC( @ ) ", "STR( @ ) ", "DESC( STR( @ ) ) "]).replace('@', &key);
+                modifiers += &self
+                    .pick(&["@ ", "@ ", "DESC( @ ) ", "STR( @ ) ", "DESC( STR( @ ) ) "])
+                    .replace('@', &key);
             }
         }
         if self.chance(if is_ordered { 60 } else { 4 }) {
-            modifiers += &self.pick(&["LIMIT 1", "LIMIT 3", "LIMIT 10", "LIMIT 5 OFFSET 2", "OFFSET 3", "LIMIT 0"]);
+            modifiers +=
+                &self.pick(&["LIMIT 1", "LIMIT 3", "LIMIT 10", "LIMIT 5 OFFSET 2", "OFFSET 3", "LIMIT 0"]);
         }
         columns.iter().for_each(|column| add(outer, column));
         let distinct = if self.chance(25) { "DISTINCT" } else { "" };
@@ -202,13 +299,15 @@ impl<'a> Generator<'a> {
             5..9 => format!("OPTIONAL {}", self.group(inner, scope)),
             9..11 => format!("{} UNION {}", self.group(inner, scope), self.group(inner, scope)),
             11 | 12 => {
-                let name = if self.chance(60) { self.pick(&["?g", "?g", "?g", "?a"]) } else { self.pick(GRAPHS) };
+                let name =
+                    if self.chance(60) { self.pick(&["?g", "?g", "?g", "?a"]) } else { self.pick(GRAPHS) };
                 self.note(&name, scope);
                 format!("GRAPH {name} {}", self.group(inner, scope))
             }
             13 | 14 => {
                 let exists = self.exists(inner);
-                let template = self.pick(&["@", "NOT @", "NOT @", "( NOT @ || B )", "( IF( @ , B , true ) )"]);
+                let template =
+                    self.pick(&["@", "NOT @", "NOT @", "( NOT @ || B )", "( IF( @ , B , true ) )"]);
                 format!("FILTER {}", self.expand(&[&template], 1).replace(" @", &format!(" {exists}")))
             }
             15 if self.chance(30) => {
@@ -234,7 +333,9 @@ impl<'a> Generator<'a> {
         variables.truncate(1 + self.below(2));
         let mut rows = String::new();
         for _ in 0..self.below(6) {
-            let cell = |variable: &String| if self.chance(15) { "UNDEF".into() } else { self.constant_for(variable) };
+            let cell = |variable: &String| {
+                if self.chance(15) { "UNDEF".into() } else { self.constant_for(variable) }
+            };
             rows += &format!("( {} ) ", variables.iter().map(cell).collect::<Vec<_>>().join(" "));
         }
         variables.iter().for_each(|variable| self.note(variable, scope));
@@ -254,20 +355,32 @@ impl<'a> Generator<'a> {
             _ => (self.pick(LINKS), other),
         };
         let is_turned = NODES.contains(&object.as_str()) && self.chance(30);
-        let [subject, object] = if is_turned { [object, subject] } else { [subject, object] }.map(|variable| {
-            match self.below(100) {
-                0..17 => self.constant_for(&variable),
-                17..20 => "[]".into(),
-                _ => variable,
-            }
-        });
+        let [subject, object] =
+            if is_turned { [object, subject] } else { [subject, object] }.map(|variable| {
+                match self.below(100) {
+                    0..17 => self.constant_for(&variable),
+                    17..20 => "[]".into(),
+                    _ => variable,
+                }
+            });
         [&subject, &predicate, &object].into_iter().for_each(|term| self.note(term, scope));
         format!("{subject} {predicate} {object} .")
     }
 
     fn path(&mut self, depth: u32) -> String {
         if depth == 0 || depth == 1 && self.chance(60) {
-            return self.pick(&[":p", ":p", ":q", ":q", ":r", "a", "^:p", ":any", "!:p", "!(:p|^:q|:number)"]);
+            return self.pick(&[
+                ":p",
+                ":p",
+                ":q",
+                ":q",
+                ":r",
+                "a",
+                "^:p",
+                ":any",
+                "!:p",
+                "!(:p|^:q|:number)",
+            ]);
         }
         let (a, b) = (self.path(depth - 1), self.path(depth - 1));
         match self.below(8) {
@@ -299,7 +412,9 @@ impl<'a> Generator<'a> {
         };
         match self.below(20) {
             0 => self.variable(),
-            1..14 if self.used.iter().any(|used| variables.contains(&used.as_str())) => self.variable_of(variables),
+            1..14 if self.used.iter().any(|used| variables.contains(&used.as_str())) => {
+                self.variable_of(variables)
+            }
             _ => self.constant_for(like),
         }
     }

@@ -17,7 +17,9 @@ pub struct Libraries {
 
 impl Libraries {
     pub fn start() -> Result<Self> {
-        Ok(Self { jena: std::env::var("HEXAD_JENA").ok().map(|class_path| Jena::start(&class_path)).transpose()? })
+        Ok(Self {
+            jena: std::env::var("HEXAD_JENA").ok().map(|class_path| Jena::start(&class_path)).transpose()?,
+        })
     }
 
     pub fn present(&self) -> Vec<Library> {
@@ -25,7 +27,13 @@ impl Libraries {
     }
 
     /// `None` if Jena throws, as it does on `TZ` of an IRI, and on `(?a + 1 AS ?a)` where `?a` is not in scope.
-    pub fn answer(&mut self, library: Library, text: &str, query: &Query, store: &Dataset) -> Result<Option<Answer>> {
+    pub fn answer(
+        &mut self,
+        library: Library,
+        text: &str,
+        query: &Query,
+        store: &Dataset,
+    ) -> Result<Option<Answer>> {
         match library {
             Library::Spareval => spareval(query, store).map(Some),
             Library::Jena => self.jena.as_mut().context("Jena is not running")?.query(text, store),
@@ -36,7 +44,9 @@ impl Libraries {
 fn spareval(query: &Query, store: &Dataset) -> Result<Answer> {
     Ok(match QueryEvaluator::new().without_optimizations().prepare(query).execute(store)? {
         QueryResults::Boolean(value) => Answer::of_boolean(value),
-        QueryResults::Solutions(rows) => Answer(rows.map(|row| Ok(Answer::solution(&row?))).collect::<Result<_>>()?),
+        QueryResults::Solutions(rows) => {
+            Answer(rows.map(|row| Ok(Answer::solution(&row?))).collect::<Result<_>>()?)
+        }
         QueryResults::Graph(triples) => {
             let quads = triples.map(|triple| Ok(triple?.in_graph(GraphName::DefaultGraph)));
             Answer::of_quads(quads.collect::<Result<std::collections::HashSet<_>>>()?)
@@ -59,7 +69,8 @@ impl Jena {
         let folder = tempfile::tempdir()?;
         let class_path = format!("{}:{class_path}", folder.path().display());
         command.args(["-XX:ActiveProcessorCount=2", "-Xmx1g", "-cp", &class_path, source]).arg(folder.path());
-        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("starting java")?;
+        let mut process =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("starting java")?;
         let output = BufReader::new(process.stdout.take().context("no output")?);
         Ok(Self { process, output, store: Dataset::new(), _folder: folder })
     }

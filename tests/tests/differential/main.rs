@@ -42,12 +42,19 @@ fn one_node() -> Result<()> {
 
 #[test]
 fn three_nodes() -> Result<()> {
-    Fuzzer::on(Cluster::builder().nodes(3).set("shards", "3"))?.run("3 nodes", 2)
+    Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=3"))?.run("3 nodes", 2)
 }
 
 #[test]
 fn twelve_nodes() -> Result<()> {
     Fuzzer::on(Cluster::builder().nodes(12))?.run("12 nodes", 3)
+}
+
+/// Operators have room for a few rows, and batches hold four, so these small graphs spill and split.
+#[test]
+fn spilling() -> Result<()> {
+    let builder = Cluster::builder().nodes(3).flag("--shards=4").memory("128MiB");
+    Fuzzer::on(builder.set("operator_bytes_max", "256").set("batch_rows_max", "4"))?.run("spilling", 4)
 }
 
 fn number(name: &str, default: usize) -> usize {
@@ -69,7 +76,10 @@ struct Fuzzer {
 impl Fuzzer {
     /// Hubs form, and runs are flushed and compacted, all through the test.
     fn on(builder: Builder) -> Result<Self> {
-        let builder = builder.set("hub_entries_min", "8").set("review_interval", "100ms").set("flush_interval", "200ms");
+        let builder = builder
+            .set("hub_entries_min", "8")
+            .set("review_interval", "100ms")
+            .set("flush_interval", "200ms");
         Ok(Self { cluster: Some(builder.start()), ..Self::without_cluster()? })
     }
 
@@ -96,7 +106,17 @@ impl Fuzzer {
                 break;
             }
             let outcome = self.run_world(stream << 32 | seed).with_context(|| format!("{name}, seed {seed}"));
-            if std::env::var("KEEP").is_ok() && let Err(error) = &outcome { println!("{error:#}\n"); self.count("FAIL"); if self.counts["FAIL"] >= number("KEEP", 0) { break } } else { outcome?; }
+            if std::env::var("KEEP").is_ok()
+                && let Err(error) = &outcome
+            {
+                println!("{error:#}\n");
+                self.count("FAIL");
+                if self.counts["FAIL"] >= number("KEEP", 0) {
+                    break;
+                }
+            } else {
+                outcome?;
+            }
         }
         println!("{name}: {:?}", self.counts);
         Ok(())
@@ -109,7 +129,8 @@ impl Fuzzer {
         self.load(&store)?;
         for request in 1..=REQUESTS_PER_WORLD {
             let generator = Generator::new(&world, random.random());
-            let text = if request % REQUESTS_PER_UPDATE == 0 { generator.update() } else { generator.query() };
+            let text =
+                if request % REQUESTS_PER_UPDATE == 0 { generator.update() } else { generator.query() };
             match self.check(&[&world.prologue, &*text].concat(), &store) {
                 Ok(Some(updated)) => store = updated,
                 Ok(None) => {}
@@ -159,8 +180,14 @@ impl Fuzzer {
         endpoint.query(text).and_then(|answer| expected.check(&answer)).context("hexad")
     }
 
-    fn check_update(&mut self, text: &str, update: &spargebra::Update, store: &Dataset) -> Result<Option<Dataset>> {
-        let updated = reference::apply(update, store).ok().filter(|updated| updated.len() < 2 * store.len() + 100);
+    fn check_update(
+        &mut self,
+        text: &str,
+        update: &spargebra::Update,
+        store: &Dataset,
+    ) -> Result<Option<Dataset>> {
+        let updated =
+            reference::apply(update, store).ok().filter(|updated| updated.len() < 2 * store.len() + 100);
         let Some(updated) = updated else { return Ok(None) };
         self.count("updates");
         if let Some((writer, reader)) = self.endpoint().zip(self.endpoint()) {
@@ -170,7 +197,13 @@ impl Fuzzer {
         Ok(Some(updated))
     }
 
-    fn shrink(&mut self, prologue: &str, text: &str, store: &Dataset, error: &anyhow::Error) -> anyhow::Error {
+    fn shrink(
+        &mut self,
+        prologue: &str,
+        text: &str,
+        store: &Dataset,
+        error: &anyhow::Error,
+    ) -> anyhow::Error {
         // Who is at fault, and whether by a wrong answer or a refusal.
         let kind = |error: &anyhow::Error| format!("{error:#}").split(' ').take(2).collect::<String>();
         let (culprit, counts) = (kind(error), self.counts.clone());

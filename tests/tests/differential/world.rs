@@ -9,11 +9,47 @@ pub const LINKS: &[&str] = &[":p", ":p", ":q", ":q", ":r", "a"];
 pub const GRAPHS: &[&str] = &[":g", ":g", ":h", ":n1"];
 
 const NUMBERS: &[&str] = &[
-    "0", "1", "1", "2", "2", "3", "5", "7", "-1", "-4", "10", "100", "01", "'+2'^^xsd:integer", "1.0", "1.50", "1.5", "-0.25", "2.5",
-    "1e0", "2.5E0", "'1'^^xsd:int", "'3'^^xsd:unsignedByte", "'0.5'^^xsd:float", "576460752303423488",
+    "0",
+    "1",
+    "1",
+    "2",
+    "2",
+    "3",
+    "5",
+    "7",
+    "-1",
+    "-4",
+    "10",
+    "100",
+    "01",
+    "'+2'^^xsd:integer",
+    "1.0",
+    "1.50",
+    "1.5",
+    "-0.25",
+    "2.5",
+    "1e0",
+    "2.5E0",
+    "'1'^^xsd:int",
+    "'3'^^xsd:unsignedByte",
+    "'0.5'^^xsd:float",
+    "576460752303423488",
 ];
-const STRINGS: &[&str] =
-    &["''", "'a'", "'a'", "'b'", "'ab'", "'Ab_c'", "'é'", "'1'", "'a\\n\\\"'", "'a'@en", "'b'@en", "'ab'@en-gb", "'a'@fr"];
+const STRINGS: &[&str] = &[
+    "''",
+    "'a'",
+    "'a'",
+    "'b'",
+    "'ab'",
+    "'Ab_c'",
+    "'é'",
+    "'1'",
+    "'a\\n\\\"'",
+    "'a'@en",
+    "'b'@en",
+    "'ab'@en-gb",
+    "'a'@fr",
+];
 const OTHERS: &[&str] = &[
     "true",
     "false",
@@ -45,9 +81,12 @@ impl World {
         let nodes = *[4, 8, 8, 15, 15, 30, 100].choose(random).unwrap();
         // A new namespace now and then, so that terms keep being new, and keep turning into hubs.
         let namespace = random.random_range(0..200);
-        let mut some = |all: &[&'static str]| all.choose_multiple(random, all.len() * 2 / 3).copied().collect();
+        let mut some =
+            |all: &[&'static str]| all.choose_multiple(random, all.len() * 2 / 3).copied().collect();
         Self {
-            prologue: format!("BASE <http://e/{namespace}/> PREFIX : <> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> "),
+            prologue: format!(
+                "BASE <http://e/{namespace}/> PREFIX : <> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> "
+            ),
             numbers: some(NUMBERS),
             strings: some(STRINGS),
             others: some(OTHERS),

@@ -20,10 +20,16 @@ fn request(suite: &Suite, file: &Node) -> Result<String> {
 /// comes with a line number.
 pub fn syntax(suite: &Suite, test: &Node, endpoint: &Endpoint, is_valid: bool) -> Result<()> {
     let file = test.one("mf:action")?;
-    let content_type = if file.text().ends_with(".ru") { "application/sparql-update" } else { "application/sparql-query" };
+    let content_type =
+        if file.text().ends_with(".ru") { "application/sparql-update" } else { "application/sparql-query" };
     let reply = endpoint.post(content_type, "*/*", &request(suite, &file)?);
     let is_syntax_error = reply.status == 400 && reply.json()["line"].is_u64();
-    ensure!((200..500).contains(&reply.status) && is_syntax_error != is_valid, "{}: {}", reply.status, reply.text());
+    ensure!(
+        (200..500).contains(&reply.status) && is_syntax_error != is_valid,
+        "{}: {}",
+        reply.status,
+        reply.text()
+    );
     Ok(())
 }
 
@@ -34,7 +40,8 @@ pub fn dataset(suite: &Suite, description: &Node) -> Result<Vec<Quad>> {
         quads.extend(suite.quads(file.text())?);
     }
     for graph in [description.all("qt:graphData"), description.all("ut:graphData")].concat() {
-        let (file, name) = (graph.get("ut:graph").unwrap_or(graph.clone()), graph.get("rdfs:label").unwrap_or(graph));
+        let (file, name) =
+            (graph.get("ut:graph").unwrap_or(graph.clone()), graph.get("rdfs:label").unwrap_or(graph));
         quads.extend(named_graph(suite, file.text(), name.text())?);
     }
     Ok(quads)
@@ -59,7 +66,8 @@ pub fn query(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
     let query = SparqlParser::new().parse_query(&text)?;
     let mut quads = dataset(suite, &action)?;
     // The suite expects `FROM` to fetch its file. Here it names a graph of the store.
-    let from = query.dataset().into_iter().flat_map(|from| from.default.iter().chain(from.named.iter().flatten()));
+    let from =
+        query.dataset().into_iter().flat_map(|from| from.default.iter().chain(from.named.iter().flatten()));
     for name in from {
         if !quads.iter().any(|quad| quad.graph_name == name.clone().into()) {
             quads.extend(named_graph(suite, name.as_str(), name.as_str())?);
@@ -80,7 +88,10 @@ pub fn query(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
         Endpoint::JSON_OR_TRIPLES => result_in_rdf(suite.quads(result.text())?, &query)?,
         _ => Answer::parse(accept, suite.text(result.text())?.as_bytes())?,
     };
-    if test.get("mf:resultCardinality").is_some_and(|cardinality| cardinality.text().ends_with("LaxCardinality")) {
+    if test
+        .get("mf:resultCardinality")
+        .is_some_and(|cardinality| cardinality.text().ends_with("LaxCardinality"))
+    {
         for Answer(solutions) in [&mut actual, &mut expected] {
             let mut seen = HashSet::new();
             solutions.retain(|solution| seen.insert(solution.clone()));
@@ -90,7 +101,11 @@ pub fn query(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
         respell_computed_numbers(answer, &text);
     }
     actual.check_equals(&expected)?;
-    ensure!(!is_ordered(&query) || actual.lines() == expected.lines(), "in the wrong order: {:#?}", actual.lines());
+    ensure!(
+        !is_ordered(&query) || actual.lines() == expected.lines(),
+        "in the wrong order: {:#?}",
+        actual.lines()
+    );
     Ok(())
 }
 
@@ -104,16 +119,20 @@ fn result_in_rdf(quads: Vec<Quad>, query: &Query) -> Result<Answer> {
         return Ok(Answer::of_boolean(boolean.text() == "true"));
     }
     let mut solutions = results.all("rs:solution");
-    solutions.sort_by_key(|solution| solution.get("rs:index").and_then(|index| index.text().parse::<u32>().ok()));
-    let binding = |binding: &Node| Ok((binding.one("rs:variable")?.text().to_owned(), binding.one("rs:value")?.term));
-    let solution = |solution: &Node| solution.all("rs:binding").iter().map(binding).collect::<Result<Solution>>();
+    solutions
+        .sort_by_key(|solution| solution.get("rs:index").and_then(|index| index.text().parse::<u32>().ok()));
+    let binding =
+        |binding: &Node| Ok((binding.one("rs:variable")?.text().to_owned(), binding.one("rs:value")?.term));
+    let solution =
+        |solution: &Node| solution.all("rs:binding").iter().map(binding).collect::<Result<Solution>>();
     Ok(Answer(solutions.iter().map(solution).collect::<Result<_>>()?))
 }
 
 /// SPARQL does not say how a computed number is spelled, and the suite has `2`, `2.0` and `2.0E0`. So those are
 /// compared by value and datatype. A variable that is not set by `AS` must come back exactly as it was stored.
 fn respell_computed_numbers(answer: &mut Answer, query: &str) {
-    let words: Vec<_> = query.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|w| !w.is_empty()).collect();
+    let words: Vec<_> =
+        query.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|w| !w.is_empty()).collect();
     for (variable, term) in answer.0.iter_mut().flatten() {
         if let Term::Literal(literal) = term
             && [xsd::DECIMAL, xsd::FLOAT, xsd::DOUBLE].contains(&literal.datatype())
@@ -128,7 +147,10 @@ fn respell_computed_numbers(answer: &mut Answer, query: &str) {
 fn is_ordered(query: &Query) -> bool {
     let Query::Select { pattern, .. } = query else { return false };
     let mut pattern = pattern;
-    while let GraphPattern::Slice { inner, .. } | GraphPattern::Distinct { inner } | GraphPattern::Reduced { inner } = pattern {
+    while let GraphPattern::Slice { inner, .. }
+    | GraphPattern::Distinct { inner }
+    | GraphPattern::Reduced { inner } = pattern
+    {
         pattern = inner;
     }
     matches!(pattern, GraphPattern::Project { inner, .. } if matches!(**inner, GraphPattern::OrderBy { .. }))

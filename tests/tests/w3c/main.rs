@@ -23,9 +23,7 @@ const MANIFESTS: [&str; 2] = ["sparql10/manifest.ttl", "sparql11/manifest-all.tt
 const OUT_OF_SCOPE: &str = "sparql11/entailment/manifest.ttl";
 
 /// How a test's name begins, and why it cannot pass.
-const SKIPS: &[(&str, &str)] = &[
-    ("sparql11/service/", "needs SERVICE"),
-];
+const SKIPS: &[(&str, &str)] = &[("sparql11/service/", "needs SERVICE")];
 
 #[derive(Default)]
 struct Counts {
@@ -39,7 +37,7 @@ struct Counts {
 fn the_w3c_suites_pass() -> Result<()> {
     let suite = Suite::new(std::env::var("HEXAD_RDF_TESTS")?.as_ref());
     let only = std::env::var("HEXAD_W3C_ONLY").unwrap_or_default();
-    let cluster = Cluster::builder().nodes(6).set("shards", "4").start();
+    let cluster = Cluster::builder().nodes(6).flag("--shards=4").start();
     let mut kinds: BTreeMap<String, Counts> = BTreeMap::new();
     let mut nodes = (1..=6).cycle();
     for (name, test) in suite.tests(&MANIFESTS, OUT_OF_SCOPE)? {
@@ -57,7 +55,8 @@ fn the_w3c_suites_pass() -> Result<()> {
                 counts.skipped += 1;
             }
             (outcome, _) => {
-                let why = outcome.err().map_or("it passes, but is listed as skipped".into(), |e| format!("{e:#}"));
+                let why =
+                    outcome.err().map_or("it passes, but is listed as skipped".into(), |e| format!("{e:#}"));
                 println!("FAILED {name}: {why}");
                 counts.failed += 1;
             }

@@ -33,7 +33,8 @@ impl Suite {
     }
 
     pub fn text(&self, iri: &str) -> Result<String> {
-        let path = self.folder.join(iri.strip_prefix(PUBLISHED_AT).with_context(|| format!("{iri} is not a file"))?);
+        let path =
+            self.folder.join(iri.strip_prefix(PUBLISHED_AT).with_context(|| format!("{iri} is not a file"))?);
         std::fs::read_to_string(&path).with_context(|| path.display().to_string())
     }
 
@@ -54,8 +55,11 @@ impl Suite {
             }
             let folder = iri[PUBLISHED_AT.len()..].rsplit_once('/').unwrap_or_default().0;
             for manifest in Node::instances(self.quads(&iri)?, "mf:Manifest") {
-                pending.extend(manifest.list("mf:include").iter().rev().map(|included| included.text().to_owned()));
-                let name = |test: &Node| format!("{folder}/{}", test.text().rsplit('#').next().unwrap_or_default());
+                pending.extend(
+                    manifest.list("mf:include").iter().rev().map(|included| included.text().to_owned()),
+                );
+                let name =
+                    |test: &Node| format!("{folder}/{}", test.text().rsplit('#').next().unwrap_or_default());
                 tests.extend(manifest.list("mf:entries").into_iter().map(|test| (name(&test), test)));
             }
         }
@@ -81,7 +85,8 @@ impl Node {
     pub fn all(&self, property: &str) -> Vec<Self> {
         let Ok(subject) = NamedOrBlankNode::try_from(self.term.clone()) else { return Vec::new() };
         let property = expand(property);
-        let objects = self.graph.objects_for_subject_predicate(&subject, NamedNodeRef::new_unchecked(&property));
+        let objects =
+            self.graph.objects_for_subject_predicate(&subject, NamedNodeRef::new_unchecked(&property));
         objects.map(|object| Self { graph: self.graph.clone(), term: object.into_owned() }).collect()
     }
 

@@ -15,9 +15,12 @@ pub fn exchange(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
     // A placeholder in later requests, and the `Location` that it stands for.
     let mut location: Option<(String, String)> = None;
     for (index, request) in test.one("mf:action")?.list("ht:requests").iter().enumerate() {
-        let fill = |text: &str| location.as_ref().map_or(text.to_owned(), |(name, value)| text.replace(name, value));
+        let fill =
+            |text: &str| location.as_ref().map_or(text.to_owned(), |(name, value)| text.replace(name, value));
         let path = fill(request.one("ht:absolutePath")?.text());
-        let path = path.strip_prefix("/gsp").map_or(path.replacen("/sparql/", "/sparql", 1), |rest| format!("/store{rest}"));
+        let path = path
+            .strip_prefix("/gsp")
+            .map_or(path.replacen("/sparql/", "/sparql", 1), |rest| format!("/store{rest}"));
         let mut sent = Request::new(request.one("ht:methodName")?.text(), [&endpoint.url, &*path].concat());
         for header in request.list("ht:headers") {
             sent = sent.header(header.one("ht:fieldName")?.text(), header.one("ht:fieldValue")?.text());
@@ -25,13 +28,16 @@ pub fn exchange(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
         if let Some(body) = request.get("ht:body") {
             let text = fill(body.one("cnt:chars")?.text());
             sent = sent.bare_body(match body.get("cnt:characterEncoding") {
-                Some(encoding) if encoding.text() == "UTF-16" => text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+                Some(encoding) if encoding.text() == "UTF-16" => {
+                    text.encode_utf16().flat_map(u16::to_be_bytes).collect()
+                }
                 _ => text.into_bytes(),
             });
         }
         let (reply, expected) = (sent.send(), request.one("ht:resp")?);
         if let Some(name) = expected.get("mf:expectedLocation") {
-            location = Some((name.text().to_owned(), reply.header("Location").context("no Location")?.to_owned()));
+            location =
+                Some((name.text().to_owned(), reply.header("Location").context("no Location")?.to_owned()));
         }
         check(&reply, &expected).with_context(|| format!("request {}", index + 1))?;
     }
@@ -58,7 +64,8 @@ fn check(reply: &Reply, expected: &Node) -> Result<()> {
         ensure!(is_format, "{media_type} is not {}", format.text());
     }
     if let Some(boolean) = expected.get("mf:expectedBoolean") {
-        Answer::parse(media_type, body.as_bytes())?.check_equals(&Answer::of_boolean(boolean.text() == "true"))?;
+        Answer::parse(media_type, body.as_bytes())?
+            .check_equals(&Answer::of_boolean(boolean.text() == "true"))?;
     }
     if let Some(content) = expected.get("ht:body") {
         let graph = Answer::parse(media_type, content.one("cnt:chars")?.text().as_bytes())?;
@@ -78,8 +85,14 @@ pub fn service_description(test: &Node, endpoint: &Endpoint) -> Result<()> {
         "returns-rdf" => {}
         "has-endpoint-triple" => ensure!(service.one("sd:endpoint")?.text() == url),
         "conforms-to-schema" => {
-            let properties = ["sd:endpoint", "sd:supportedLanguage", "sd:resultFormat", "sd:inputFormat", "sd:feature"];
-            ensure!(properties.iter().flat_map(|property| service.all(property)).all(|value| value.term.is_named_node()));
+            let properties =
+                ["sd:endpoint", "sd:supportedLanguage", "sd:resultFormat", "sd:inputFormat", "sd:feature"];
+            ensure!(
+                properties
+                    .iter()
+                    .flat_map(|property| service.all(property))
+                    .all(|value| value.term.is_named_node())
+            );
             for dataset in service.all("sd:defaultDataset") {
                 dataset.one("sd:defaultGraph")?;
                 dataset.all("sd:namedGraph").iter().try_for_each(|graph| graph.one("sd:name").map(drop))?;

@@ -25,7 +25,9 @@ impl Reference {
         let Some(Term::Literal(literal)) = self.value(expression, row, place)? else { return Ok(None) };
         let term = self.operand(literal.clone().into())?;
         let truth = evaluate(E::Not(term.into())).map(|negation| negation == Literal::from(false).into());
-        if truth.is_none() && (literal.language().is_some() || [xsd::INTEGER, xsd::DECIMAL].contains(&literal.datatype())) {
+        if truth.is_none()
+            && (literal.language().is_some() || [xsd::INTEGER, xsd::DECIMAL].contains(&literal.datatype()))
+        {
             self.note(Departure::TruthOfTaggedOrMisspeltLiteral);
             return Ok(Some(literal.language().is_some() && !literal.value().is_empty()));
         }
@@ -46,7 +48,11 @@ impl Reference {
             E::NamedNode(iri) => Some(iri.clone().into()),
             E::Literal(literal) => Some(literal.clone().into()),
             E::Variable(variable) => row.get(variable.as_str()).cloned().or_else(|| {
-                place.outer.get(variable.as_str()).cloned().inspect(|_| self.note(Departure::OuterVariableInExists))
+                place
+                    .outer
+                    .get(variable.as_str())
+                    .cloned()
+                    .inspect(|_| self.note(Departure::OuterVariableInExists))
             }),
             E::Bound(variable) => boolean(Some(value(&variable.clone().into())?.is_some())),
             E::Exists(pattern) => {
@@ -60,7 +66,9 @@ impl Reference {
                 let equal = |member: &E| truth(&E::Equal(a.clone(), Box::new(member.clone())));
                 boolean(list.iter().try_fold(Some(false), |any, member| Ok(or(any, equal(member)?)))?)
             }
-            E::If(test, yes, no) => truth(test)?.map_or(Ok(None), |test| value(if test { yes } else { no }))?,
+            E::If(test, yes, no) => {
+                truth(test)?.map_or(Ok(None), |test| value(if test { yes } else { no }))?
+            }
             E::Coalesce(list) => list.iter().map(value).find_map(Result::transpose).transpose()?,
             E::SameTerm(a, b) => boolean(value(a)?.zip(value(b)?).map(|(a, b)| a == b)),
             E::Equal(a, b) => binary(E::Equal, a, b)?,
@@ -73,14 +81,18 @@ impl Reference {
             E::Multiply(a, b) => binary(E::Multiply, a, b)?,
             E::Divide(a, b) => binary(E::Divide, a, b)?,
             E::UnaryMinus(a) | E::UnaryPlus(a) => match value(a)? {
-                Some(a) if matches!(expression, E::UnaryPlus(_)) => self.library(E::UnaryPlus(self.operand(a)?.into())),
+                Some(a) if matches!(expression, E::UnaryPlus(_)) => {
+                    self.library(E::UnaryPlus(self.operand(a)?.into()))
+                }
                 Some(a) => self.library(E::UnaryMinus(self.operand(a)?.into())),
                 None => None,
             },
-            E::FunctionCall(function, list) => match list.iter().map(value).collect::<Result<Option<Vec<_>>>>()? {
-                Some(arguments) => self.call(function, arguments)?,
-                None => None,
-            },
+            E::FunctionCall(function, list) => {
+                match list.iter().map(value).collect::<Result<Option<Vec<_>>>>()? {
+                    Some(arguments) => self.call(function, arguments)?,
+                    None => None,
+                }
+            }
         };
         if let Some(Term::Literal(literal)) = &result
             && !is_canonical(literal)
@@ -93,8 +105,11 @@ impl Reference {
     pub(super) fn binary(&self, make: fn(Box<E>, Box<E>) -> E, a: Term, b: Term) -> Result<Option<Term>> {
         let (x, y) = (number(&a), number(&b));
         let expression = make(self.operand(a.clone())?.into(), self.operand(b.clone())?.into());
-        let is_order = matches!(expression, E::Less(..) | E::LessOrEqual(..) | E::Greater(..) | E::GreaterOrEqual(..));
-        let both = |datatypes: &[_]| [&a, &b].iter().all(|t| matches!(t, Term::Literal(l) if datatypes.contains(&l.datatype())));
+        let is_order =
+            matches!(expression, E::Less(..) | E::LessOrEqual(..) | E::Greater(..) | E::GreaterOrEqual(..));
+        let both = |datatypes: &[_]| {
+            [&a, &b].iter().all(|t| matches!(t, Term::Literal(l) if datatypes.contains(&l.datatype())))
+        };
         if is_order && both(&[xsd::BOOLEAN]) {
             self.note(Departure::OrderOfBooleansOrNaN);
             let integer = |term| self.call(&Function::Custom(xsd::INTEGER.into()), vec![term]);
@@ -119,7 +134,9 @@ impl Reference {
         }
         // An operator outside the specification's table is an error, unless the implementation extends it.
         if is_order && result.is_some() && !(x.is_some() || both(&[xsd::STRING, xsd::DATE_TIME, xsd::DATE])) {
-            let language = |term: &Term| if let Term::Literal(l) = term { l.language().map(str::to_owned) } else { None };
+            let language = |term: &Term| {
+                if let Term::Literal(l) = term { l.language().map(str::to_owned) } else { None }
+            };
             self.note(Departure::OrderOfEqualTerms);
             return Ok(result.filter(|_| language(&a).is_some() || both(&[xsd::DAY_TIME_DURATION])));
         }
@@ -135,10 +152,14 @@ impl Reference {
         }
         Ok(match (function, &arguments[..]) {
             // Shrinking can turn an IRI and brackets into a call.
-            (Function::Custom(name), _) if !name.as_str().contains("XMLSchema#") => return Err(Unusable::Open),
+            (Function::Custom(name), _) if !name.as_str().contains("XMLSchema#") => {
+                return Err(Unusable::Open);
+            }
             (Function::Str, [Term::Literal(literal)]) => Some(Literal::from(literal.value()).into()),
             (Function::Datatype, [Term::Literal(literal)]) => Some(literal.datatype().into_owned().into()),
-            (Function::StrDt, [Term::Literal(value), Term::NamedNode(datatype)]) if value.datatype() == xsd::STRING => {
+            (Function::StrDt, [Term::Literal(value), Term::NamedNode(datatype)])
+                if value.datatype() == xsd::STRING =>
+            {
                 Some(Literal::new_typed_literal(value.value(), datatype.clone()).into())
             }
             (Function::IsIri, [term]) => Some(Literal::from(term.is_named_node()).into()),
@@ -146,14 +167,16 @@ impl Reference {
             (Function::IsLiteral, [term]) => Some(Literal::from(term.is_literal()).into()),
             (Function::Iri, [Term::Literal(text)]) if text.datatype() == xsd::STRING => {
                 let base = self.base.as_ref().and_then(|base| oxiri::Iri::parse(base.as_str()).ok());
-                base.and_then(|base| base.resolve(text.value()).ok()).map(|iri| oxrdf::NamedNode::from(iri).into())
+                base.and_then(|base| base.resolve(text.value()).ok())
+                    .map(|iri| oxrdf::NamedNode::from(iri).into())
             }
             _ if arguments.iter().any(Term::is_blank_node) => {
                 self.note(Departure::StringOfBlankNode);
                 (*function == Function::IsNumeric).then(|| Literal::from(false).into())
             }
             _ => {
-                let operands = arguments.iter().map(|term| self.operand(term.clone())).collect::<Result<_>>()?;
+                let operands =
+                    arguments.iter().map(|term| self.operand(term.clone())).collect::<Result<_>>()?;
                 self.library(E::FunctionCall(function.clone(), operands))
             }
         })
@@ -161,7 +184,8 @@ impl Reference {
 
     fn library(&self, expression: E) -> Option<Term> {
         let result = respell(evaluate(expression)?);
-        if matches!(&result, Term::Literal(l) if [xsd::DECIMAL, xsd::FLOAT, xsd::DOUBLE].contains(&l.datatype())) {
+        if matches!(&result, Term::Literal(l) if [xsd::DECIMAL, xsd::FLOAT, xsd::DOUBLE].contains(&l.datatype()))
+        {
             self.note(Departure::SpellingOfComputedNumber);
         }
         Some(result)
@@ -172,11 +196,12 @@ impl Reference {
             Term::NamedNode(iri) => iri.into(),
             // To an operator, it is as an IRI that equals only itself.
             Term::BlankNode(node) => oxrdf::NamedNode::new_unchecked(node.to_string()).into(),
-            Term::Literal(literal) if literal.datatype() != xsd::DOUBLE && is_huge(&literal) => return Err(Unusable::Open),
+            Term::Literal(literal) if literal.datatype() != xsd::DOUBLE && is_huge(&literal) => {
+                return Err(Unusable::Open);
+            }
             Term::Literal(literal) => literal.into(),
         })
     }
-
 }
 
 /// The same few terms meet again and again, so results are remembered.
@@ -191,7 +216,11 @@ fn evaluate(expression: E) -> Option<Term> {
 }
 
 fn ask_spareval(expression: E) -> Option<Term> {
-    let pattern = GraphPattern::Extend { inner: Box::default(), variable: Variable::new_unchecked("value"), expression };
+    let pattern = GraphPattern::Extend {
+        inner: Box::default(),
+        variable: Variable::new_unchecked("value"),
+        expression,
+    };
     let (query, store) = (Query::Select { dataset: None, pattern, base_iri: None }, Dataset::new());
     let results = QueryEvaluator::new().without_optimizations().prepare(&query).execute(&store);
     let Ok(QueryResults::Solutions(mut rows)) = results else { return None };
@@ -218,7 +247,8 @@ pub(super) fn number(term: &Term) -> Option<f64> {
 fn is_canonical(literal: &Literal) -> bool {
     let call = |function| evaluate(E::FunctionCall(function, vec![literal.clone().into()]));
     call(Function::Datatype) == Some(literal.datatype().into_owned().into())
-        && evaluate(E::FunctionCall(Function::Custom(xsd::STRING.into()), vec![literal.clone().into()])).is_none_or(|text| text == Literal::from(literal.value()).into())
+        && evaluate(E::FunctionCall(Function::Custom(xsd::STRING.into()), vec![literal.clone().into()]))
+            .is_none_or(|text| text == Literal::from(literal.value()).into())
 }
 
 /// Spells a computed float as XPath does, with an exponent when it is large or small.

@@ -26,20 +26,31 @@ impl Expected {
         let reference = Reference::new(store, query.dataset(), query.base_iri().map(|base| base.as_str()));
         let (exact, selection) = match query {
             Query::Select { pattern, .. } => {
-                let selection = reference.select(pattern, Place { graph: &reference.default, outer: &Solution::new() })?;
+                let selection = reference
+                    .select(pattern, Place { graph: &reference.default, outer: &Solution::new() })?;
                 (selection.exact().ok().map(Answer), Some(selection))
             }
-            Query::Ask { pattern, .. } => (Some(Answer::of_boolean(!reference.solve(pattern)?.is_empty())), None),
+            Query::Ask { pattern, .. } => {
+                (Some(Answer::of_boolean(!reference.solve(pattern)?.is_empty())), None)
+            }
             Query::Construct { template, pattern, .. } => {
-                let template: Vec<_> = template.iter().map(|t| (t.clone(), GraphNamePattern::DefaultGraph)).collect();
+                let template: Vec<_> =
+                    template.iter().map(|t| (t.clone(), GraphNamePattern::DefaultGraph)).collect();
                 (Some(Answer::of_quads(instantiate(&template, &reference.solve(pattern)?))), None)
             }
             // What a description holds is up to the store. In this one it is the triples of which it is the subject.
             Query::Describe { pattern, .. } => {
                 reference.note(Departure::Describe);
-                let subjects: HashSet<Term> = reference.solve(pattern)?.into_iter().flat_map(Solution::into_values).collect();
-                let triples = reference.default.iter().filter(|t| subjects.contains(&t.subject.into_owned().into()));
-                (Some(Answer::of_quads(triples.map(|triple| triple.into_owned().in_graph(GraphName::DefaultGraph)))), None)
+                let subjects: HashSet<Term> =
+                    reference.solve(pattern)?.into_iter().flat_map(Solution::into_values).collect();
+                let triples =
+                    reference.default.iter().filter(|t| subjects.contains(&t.subject.into_owned().into()));
+                (
+                    Some(Answer::of_quads(
+                        triples.map(|triple| triple.into_owned().in_graph(GraphName::DefaultGraph)),
+                    )),
+                    None,
+                )
             }
         };
         Ok(Self { exact, selection, departures: reference.departures.take() })
@@ -50,7 +61,12 @@ impl Expected {
             actual.check_equals(exact)?;
         }
         let Some(selection) = &self.selection else { return Ok(()) };
-        ensure!(actual.0.len() == selection.len(), "got {} rows and expected {}", actual.0.len(), selection.len());
+        ensure!(
+            actual.0.len() == selection.len(),
+            "got {} rows and expected {}",
+            actual.0.len(),
+            selection.len()
+        );
         let mut available: HashMap<Solution, usize> = HashMap::new();
         selection.all().into_iter().for_each(|row| *available.entry(row).or_default() += 1);
         for row in actual.0.iter().filter(|row| !row.values().any(Term::is_blank_node)) {
@@ -58,7 +74,11 @@ impl Expected {
             ensure!(*count > 0, "a row too many: {row:?}");
             *count -= 1;
         }
-        ensure!(selection.allows_order(&actual.0), "in the wrong order: {:#?}", &actual.lines()[..actual.0.len().min(12)]);
+        ensure!(
+            selection.allows_order(&actual.0),
+            "in the wrong order: {:#?}",
+            &actual.lines()[..actual.0.len().min(12)]
+        );
         Ok(())
     }
 }
@@ -71,17 +91,27 @@ pub fn apply(update: &Update, store: &Dataset) -> Result<Dataset> {
         let graph = |name: &term::GraphName| GraphNamePattern::from(name.clone());
         match operation {
             Operation::InsertData { data } => {
-                let quad = |q: &term::Quad| (triple(q.subject.clone(), q.predicate.clone(), q.object.clone()), graph(&q.graph_name));
+                let quad = |q: &term::Quad| {
+                    (triple(q.subject.clone(), q.predicate.clone(), q.object.clone()), graph(&q.graph_name))
+                };
                 inserts = instantiate(&data.iter().map(quad).collect::<Vec<_>>(), &[Solution::new()]);
             }
             Operation::DeleteData { data } => {
-                let quad = |q: &term::GroundQuad| (triple(q.subject.clone(), q.predicate.clone(), Term::from(q.object.clone())), graph(&q.graph_name));
+                let quad = |q: &term::GroundQuad| {
+                    (
+                        triple(q.subject.clone(), q.predicate.clone(), Term::from(q.object.clone())),
+                        graph(&q.graph_name),
+                    )
+                };
                 deletes = instantiate(&data.iter().map(quad).collect::<Vec<_>>(), &[Solution::new()]);
             }
             Operation::DeleteInsert { delete, insert, using, pattern } => {
-                let rows = Reference::new(&store, using.as_ref(), update.base_iri.as_deref()).solve(pattern)?;
-                let delete = delete.iter().cloned().map(|q| (triple(q.subject, q.predicate, q.object), q.graph_name));
-                let insert = insert.iter().cloned().map(|q| (triple(q.subject, q.predicate, q.object), q.graph_name));
+                let rows =
+                    Reference::new(&store, using.as_ref(), update.base_iri.as_deref()).solve(pattern)?;
+                let delete =
+                    delete.iter().cloned().map(|q| (triple(q.subject, q.predicate, q.object), q.graph_name));
+                let insert =
+                    insert.iter().cloned().map(|q| (triple(q.subject, q.predicate, q.object), q.graph_name));
                 deletes = instantiate(&delete.collect::<Vec<_>>(), &rows);
                 inserts = instantiate(&insert.collect::<Vec<_>>(), &rows);
             }
@@ -92,7 +122,9 @@ pub fn apply(update: &Update, store: &Dataset) -> Result<Dataset> {
                     GraphTarget::NamedGraphs => !name.is_default_graph(),
                     GraphTarget::AllGraphs => true,
                 };
-                deletes.extend(store.iter().filter(|quad| is_target(quad.graph_name)).map(|quad| quad.into_owned()));
+                deletes.extend(
+                    store.iter().filter(|quad| is_target(quad.graph_name)).map(|quad| quad.into_owned()),
+                );
             }
             Operation::Create { .. } | Operation::Load { .. } => unreachable!("the generator makes neither"),
         }
@@ -104,7 +136,11 @@ pub fn apply(update: &Update, store: &Dataset) -> Result<Dataset> {
     Ok(store)
 }
 
-fn triple(subject: impl Into<TermPattern>, predicate: impl Into<NamedNodePattern>, object: impl Into<TermPattern>) -> TriplePattern {
+fn triple(
+    subject: impl Into<TermPattern>,
+    predicate: impl Into<NamedNodePattern>,
+    object: impl Into<TermPattern>,
+) -> TriplePattern {
     TriplePattern { subject: subject.into(), predicate: predicate.into(), object: object.into() }
 }
 
@@ -123,9 +159,12 @@ fn instantiate(template: &[(TriplePattern, GraphNamePattern)], rows: &[Solution]
             let graph_name = match graph {
                 GraphNamePattern::DefaultGraph => GraphName::DefaultGraph,
                 GraphNamePattern::NamedNode(iri) => iri.into(),
-                GraphNamePattern::Variable(variable) => GraphName::NamedNode(term(variable.into())?.try_into().ok()?),
+                GraphNamePattern::Variable(variable) => {
+                    GraphName::NamedNode(term(variable.into())?.try_into().ok()?)
+                }
             };
-            let (subject, predicate) = (term(triple.subject)?.try_into().ok()?, term(triple.predicate.into())?.try_into().ok()?);
+            let (subject, predicate) =
+                (term(triple.subject)?.try_into().ok()?, term(triple.predicate.into())?.try_into().ok()?);
             Some(Quad { subject, predicate, object: term(triple.object)?, graph_name })
         }));
     }

@@ -51,12 +51,22 @@ struct Place<'a> {
 
 impl Reference {
     fn new(store: &Dataset, from: Option<&QueryDataset>, base: Option<&str>) -> Self {
- let base = base.map(NamedNode::new_unchecked);
-        let mut reference =
-            Self { default: Graph::new(), named: BTreeMap::new(), base, steps: Cell::new(0), departures: RefCell::default() };
+        let base = base.map(NamedNode::new_unchecked);
+        let mut reference = Self {
+            default: Graph::new(),
+            named: BTreeMap::new(),
+            base,
+            steps: Cell::new(0),
+            departures: RefCell::default(),
+        };
         for quad in store {
-            let name = if let GraphNameRef::NamedNode(name) = quad.graph_name { Some(name.into_owned()) } else { None };
-            let is_default = from.map_or(name.is_none(), |from| name.as_ref().is_some_and(|n| from.default.contains(n)));
+            let name = if let GraphNameRef::NamedNode(name) = quad.graph_name {
+                Some(name.into_owned())
+            } else {
+                None
+            };
+            let is_default =
+                from.map_or(name.is_none(), |from| name.as_ref().is_some_and(|n| from.default.contains(n)));
             if is_default && !reference.default.insert(quad) {
                 reference.note(Departure::TripleInSeveralDefaultGraphs);
             }
@@ -65,7 +75,8 @@ impl Reference {
                 reference.named.entry(name).or_default().insert(quad);
             }
         }
-        if from.and_then(|from| from.named.as_ref()).is_some_and(|names| names.len() > reference.named.len()) {
+        if from.and_then(|from| from.named.as_ref()).is_some_and(|names| names.len() > reference.named.len())
+        {
             reference.note(Departure::EmptyNamedGraph);
         }
         reference
@@ -97,16 +108,27 @@ impl Reference {
             P::Path { subject, path, object } => {
                 let (start, end) = (constant(subject, place), constant(object, place));
                 let pairs = self.path(path, start.as_ref(), end.as_ref(), place.graph)?;
-                rows.extend(pairs.into_iter().filter_map(|(start, end)| bind([(subject, start), (object, end)], place)));
+                rows.extend(
+                    pairs
+                        .into_iter()
+                        .filter_map(|(start, end)| bind([(subject, start), (object, end)], place)),
+                );
             }
-            P::Join { left, right } => rows = self.join(&self.pattern(left, place)?, &self.pattern(right, place)?)?,
-            P::Union { left, right } => rows = [self.pattern(left, place)?, self.pattern(right, place)?].concat(),
+            P::Join { left, right } => {
+                rows = self.join(&self.pattern(left, place)?, &self.pattern(right, place)?)?
+            }
+            P::Union { left, right } => {
+                rows = [self.pattern(left, place)?, self.pattern(right, place)?].concat()
+            }
             P::LeftJoin { left, right, expression } => {
                 let right = self.pattern(right, place)?;
                 for row in self.pattern(left, place)? {
                     let before = rows.len();
                     for joined in self.join(std::slice::from_ref(&row), &right)? {
-                        if expression.as_ref().map_or(Ok(true), |condition| self.passes(condition, &joined, place))? {
+                        if expression
+                            .as_ref()
+                            .map_or(Ok(true), |condition| self.passes(condition, &joined, place))?
+                        {
                             rows.push(joined);
                         }
                     }
@@ -123,7 +145,8 @@ impl Reference {
                     self.note(Departure::MinusWithUnbound);
                 }
                 self.spend(left.len() * right.len())?;
-                let removes = |a: &Solution, b: &Solution| compatible(a, b) && a.keys().any(|key| b.contains_key(key));
+                let removes =
+                    |a: &Solution, b: &Solution| compatible(a, b) && a.keys().any(|key| b.contains_key(key));
                 rows.extend(left.into_iter().filter(|row| !right.iter().any(|other| removes(row, other))));
             }
             P::Filter { expr, inner } => {
@@ -143,7 +166,9 @@ impl Reference {
             P::Values { variables, bindings } => {
                 for terms in bindings {
                     let cells = variables.iter().zip(terms);
-                    let row = cells.filter_map(|(name, term)| Some((name.as_str().into(), term.clone()?.into()))).collect();
+                    let row = cells
+                        .filter_map(|(name, term)| Some((name.as_str().into(), term.clone()?.into())))
+                        .collect();
                     rows.extend(Some(row).filter(|row| compatible(row, place.outer)));
                 }
             }
@@ -158,7 +183,11 @@ impl Reference {
             P::Group { inner, variables, aggregates } => {
                 rows = self.group(self.pattern(inner, place)?, variables, aggregates, place)?;
             }
-            P::Project { .. } | P::Distinct { .. } | P::Reduced { .. } | P::Slice { .. } | P::OrderBy { .. } => {
+            P::Project { .. }
+            | P::Distinct { .. }
+            | P::Reduced { .. }
+            | P::Slice { .. }
+            | P::OrderBy { .. } => {
                 rows = self.select(pattern, place)?.exact()?;
             }
             P::Service { .. } => unreachable!("the generator makes no SERVICE"),
@@ -180,11 +209,19 @@ impl Reference {
         let predicate = predicate.clone().into();
         let [s, p, o] = [subject, &predicate, object].map(|term| constant(term, place));
         let found = self.matches(place.graph, s.as_ref(), p.as_ref(), o.as_ref())?.into_iter();
-        let row = |t: Triple| bind([(subject, t.subject.into()), (&predicate, t.predicate.into()), (object, t.object)], place);
+        let row = |t: Triple| {
+            bind([(subject, t.subject.into()), (&predicate, t.predicate.into()), (object, t.object)], place)
+        };
         Ok(found.filter_map(row).collect())
     }
 
-    fn matches(&self, graph: &Graph, s: Option<&Term>, p: Option<&Term>, o: Option<&Term>) -> Result<Vec<Triple>> {
+    fn matches(
+        &self,
+        graph: &Graph,
+        s: Option<&Term>,
+        p: Option<&Term>,
+        o: Option<&Term>,
+    ) -> Result<Vec<Triple>> {
         let candidates: Vec<TripleRef<'_>> = match (s.cloned().map(NamedOrBlankNode::try_from), p, o) {
             (Some(Ok(subject)), ..) => graph.triples_for_subject(&subject).collect(),
             (_, _, Some(object)) => graph.triples_for_object(object).collect(),
@@ -201,7 +238,8 @@ impl Reference {
 
     fn join(&self, left: &[Solution], right: &[Solution]) -> Result<Vec<Solution>> {
         self.spend(left.len() * right.len())?;
-        let pairs = left.iter().flat_map(|a| right.iter().filter(|b| compatible(a, b)).map(move |b| merge(a, b)));
+        let pairs =
+            left.iter().flat_map(|a| right.iter().filter(|b| compatible(a, b)).map(move |b| merge(a, b)));
         let rows: Vec<_> = pairs.take(ROWS_MAX + 1).collect();
         self.spend(10 * rows.len())?;
         if rows.len() > ROWS_MAX { Err(Unusable::TooLarge) } else { Ok(rows) }
@@ -229,9 +267,8 @@ fn constant(pattern: &TermPattern, place: Place<'_>) -> Option<Term> {
 fn bind<const N: usize>(pairs: [(&TermPattern, Term); N], place: Place<'_>) -> Option<Solution> {
     let mut row = Solution::new();
     for (pattern, term) in pairs {
-        let earlier = constant(pattern, place).or_else(|| {
-            row.insert(pattern.to_string().trim_start_matches('?').to_owned(), term.clone())
-        });
+        let earlier = constant(pattern, place)
+            .or_else(|| row.insert(pattern.to_string().trim_start_matches('?').to_owned(), term.clone()));
         if earlier.is_some_and(|earlier| earlier != term) {
             return None;
         }

@@ -44,7 +44,9 @@ impl Key {
             None => Self::Unbound,
             Some(Term::BlankNode(node)) => Self::Blank(node.to_string()),
             Some(Term::NamedNode(iri)) => Self::Iri(iri.as_str().to_owned()),
-            Some(Term::Literal(literal)) if literal.datatype() == xsd::STRING => Self::String(literal.value().into()),
+            Some(Term::Literal(literal)) if literal.datatype() == xsd::STRING => {
+                Self::String(literal.value().into())
+            }
             // Beyond these sizes, a double cannot tell every two numbers apart.
             Some(term) => match number(term) {
                 Some(value) if value.abs() < 1e9 && (value * 1024.0).fract() == 0.0 => Self::Number(value),
@@ -57,16 +59,24 @@ impl Key {
     fn compare(&self, other: &Self) -> Option<Ordering> {
         match (self, other) {
             _ if self == other => Some(Ordering::Equal),
-            (Self::Number(_), Self::Number(_)) | (Self::String(_), Self::String(_)) => self.partial_cmp(other),
+            (Self::Number(_), Self::Number(_)) | (Self::String(_), Self::String(_)) => {
+                self.partial_cmp(other)
+            }
             (Self::Blank(_), Self::Blank(_)) => None,
-            (Self::Number(_) | Self::String(_) | Self::Other(_), Self::Number(_) | Self::String(_) | Self::Other(_)) => None,
+            (
+                Self::Number(_) | Self::String(_) | Self::Other(_),
+                Self::Number(_) | Self::String(_) | Self::Other(_),
+            ) => None,
             _ => self.partial_cmp(other),
         }
     }
 }
 
 fn compare(a: &Sorted, b: &Sorted, by: fn(&Key, &Key) -> Option<Ordering>) -> Option<Ordering> {
-    let each = a.1.iter().zip(&b.1).map(|((a, is_descending), (b, _))| if *is_descending { by(b, a) } else { by(a, b) });
+    let each =
+        a.1.iter()
+            .zip(&b.1)
+            .map(|((a, is_descending), (b, _))| if *is_descending { by(b, a) } else { by(a, b) });
     each.into_iter().find(|order| *order != Some(Ordering::Equal)).unwrap_or(Some(Ordering::Equal))
 }
 
@@ -84,7 +94,8 @@ impl Selection {
         for cut in [self.window.start, self.window.end].into_iter().filter(|_| !self.window.is_empty()) {
             let (before, after) = self.rows.split_at(cut);
             let is_settled = |a: &Sorted, b: &Sorted| {
-                !self.has_merged_keys && (a.0 == b.0 && a.1 == b.1 || compare(a, b, Key::compare) == Some(Ordering::Less))
+                !self.has_merged_keys
+                    && (a.0 == b.0 && a.1 == b.1 || compare(a, b, Key::compare) == Some(Ordering::Less))
             };
             if !before.iter().all(|a| after.iter().all(|b| is_settled(a, b))) {
                 return Err(Unusable::Open);
@@ -115,7 +126,9 @@ impl Reference {
         if let GraphPattern::Distinct { inner } = pattern {
             (pattern, is_distinct) = (inner, true);
         }
-        let GraphPattern::Project { inner, variables } = pattern else { unreachable!("{pattern} is not projected") };
+        let GraphPattern::Project { inner, variables } = pattern else {
+            unreachable!("{pattern} is not projected")
+        };
         pattern = inner;
         if let GraphPattern::OrderBy { inner, expression } = pattern {
             (pattern, order) = (inner, expression);
@@ -162,21 +175,33 @@ impl Reference {
         }
         let finish = |(mut key, rows): (Solution, Vec<Solution>)| {
             for (variable, aggregate) in aggregates {
-                key.extend(self.aggregate(aggregate, &rows, place)?.map(|value| (variable.as_str().to_owned(), value)));
+                key.extend(
+                    self.aggregate(aggregate, &rows, place)?
+                        .map(|value| (variable.as_str().to_owned(), value)),
+                );
             }
             Ok(key)
         };
         groups.into_iter().map(finish).collect()
     }
 
-    fn aggregate(&self, aggregate: &AggregateExpression, rows: &[Solution], place: Place<'_>) -> Result<Option<Term>> {
+    fn aggregate(
+        &self,
+        aggregate: &AggregateExpression,
+        rows: &[Solution],
+        place: Place<'_>,
+    ) -> Result<Option<Term>> {
         let integer = |count: usize| Term::from(Literal::from(count as i64));
         let AggregateExpression::FunctionCall { name, expr, distinct } = aggregate else {
             let is_distinct = *aggregate == AggregateExpression::CountSolutions { distinct: true };
             if is_distinct {
                 self.note(Departure::CountOfDistinctSolutions);
             }
-            return Ok(Some(integer(if is_distinct { rows.iter().collect::<HashSet<_>>().len() } else { rows.len() })));
+            return Ok(Some(integer(if is_distinct {
+                rows.iter().collect::<HashSet<_>>().len()
+            } else {
+                rows.len()
+            })));
         };
         let mut values = rows.iter().map(|row| self.value(expr, row, place)).collect::<Result<Vec<_>>>()?;
         let has_error = values.contains(&None);
@@ -185,19 +210,25 @@ impl Reference {
         let values: Vec<Term> = values.into_iter().flatten().collect();
         Ok(match name {
             AggregateFunction::Count => Some(integer(values.len())),
-            AggregateFunction::Sample if values.iter().any(|value| *value != values[0]) => return Err(Unusable::Open),
+            AggregateFunction::Sample if values.iter().any(|value| *value != values[0]) => {
+                return Err(Unusable::Open);
+            }
             AggregateFunction::Sample => values.into_iter().next(),
             _ if has_error => None,
             AggregateFunction::Sum => self.sum(&values)?,
             AggregateFunction::Avg => match self.sum(&values)? {
-                Some(sum) if !values.is_empty() => self.binary(Expression::Divide, sum, integer(values.len()))?,
+                Some(sum) if !values.is_empty() => {
+                    self.binary(Expression::Divide, sum, integer(values.len()))?
+                }
                 sum => sum,
             },
             AggregateFunction::Min => extreme(&values, Ordering::Less)?,
             AggregateFunction::Max => extreme(&values, Ordering::Greater)?,
             // The generator takes only its length, since the order is open.
             AggregateFunction::GroupConcat { separator } => {
-                if values.is_empty() { self.note(Departure::ConcatOfNothing); }
+                if values.is_empty() {
+                    self.note(Departure::ConcatOfNothing);
+                }
                 let separator = Term::from(Literal::from(separator.as_deref().unwrap_or(" ")));
                 let pieces = values.into_iter().flat_map(|value| [separator.clone(), value]).skip(1);
                 self.call(&Function::Concat, pieces.collect())?
@@ -208,23 +239,29 @@ impl Reference {
 
     fn sum(&self, values: &[Term]) -> Result<Option<Term>> {
         let is_float = |term: &Term| matches!(term, Term::Literal(l) if [xsd::FLOAT, xsd::DOUBLE].contains(&l.datatype()));
-        let is_small = |term: &Term| number(term).is_none_or(|value| value.abs() < 1e3 && (value * 16.0).fract() == 0.0);
+        let is_small =
+            |term: &Term| number(term).is_none_or(|value| value.abs() < 1e3 && (value * 16.0).fract() == 0.0);
         // Rounding depends on the order of the additions.
         if values.iter().any(is_float) && !values.iter().all(is_small) {
             return Err(Unusable::Open);
         }
         self.spend(5 * values.len())?;
-        if let [only] = values && number(only).is_some_and(|value| *only != Literal::from(value as i64).into()) {
+        if let [only] = values
+            && number(only).is_some_and(|value| *only != Literal::from(value as i64).into())
+        {
             self.note(Departure::SpellingOfComputedNumber);
         }
-        let add = |sum: Option<Term>, value: &Term| sum.map_or(Ok(None), |sum| self.binary(Expression::Add, sum, value.clone()));
+        let add = |sum: Option<Term>, value: &Term| {
+            sum.map_or(Ok(None), |sum| self.binary(Expression::Add, sum, value.clone()))
+        };
         values.iter().try_fold(Some(Literal::from(0).into()), add)
     }
 }
 
 fn extreme(values: &[Term], wanted: Ordering) -> Result<Option<Term>> {
     let keys: HashMap<&Term, Key> = values.iter().map(|value| (value, Key::of(Some(value)))).collect();
-    let wins = |(term, key): &(&&Term, &Key)| keys.iter().all(|(t, k)| t == *term || key.compare(k) == Some(wanted));
+    let wins =
+        |(term, key): &(&&Term, &Key)| keys.iter().all(|(t, k)| t == *term || key.compare(k) == Some(wanted));
     match keys.iter().find(wins) {
         None if !values.is_empty() => Err(Unusable::Open),
         best => Ok(best.map(|(term, _)| (*term).clone())),
@@ -232,5 +269,8 @@ fn extreme(values: &[Term], wanted: Ordering) -> Result<Option<Term>> {
 }
 
 fn project(row: &Solution, variables: &[Variable]) -> Solution {
-    variables.iter().filter_map(|name| Some((name.as_str().to_owned(), row.get(name.as_str())?.clone()))).collect()
+    variables
+        .iter()
+        .filter_map(|name| Some((name.as_str().to_owned(), row.get(name.as_str())?.clone())))
+        .collect()
 }

@@ -12,7 +12,13 @@ type Pairs = Vec<(Term, Term)>;
 
 impl Reference {
     /// An end that is `None` is a variable.
-    pub(super) fn path(&self, path: &Path, start: Option<&Term>, end: Option<&Term>, graph: &Graph) -> Result<Pairs> {
+    pub(super) fn path(
+        &self,
+        path: &Path,
+        start: Option<&Term>,
+        end: Option<&Term>,
+        graph: &Graph,
+    ) -> Result<Pairs> {
         let pairs = self.pairs(path, start, end, graph)?;
         if pairs.iter().collect::<HashSet<_>>().len() < pairs.len() {
             self.note(Departure::PathWithSeveralRoutes);
@@ -28,15 +34,26 @@ impl Reference {
             }
             Path::NegatedPropertySet(excluded) => {
                 let triples = self.matches(graph, start, None, end)?.into_iter();
-                triples.filter(|t| !excluded.contains(&t.predicate)).map(|t| (t.subject.into(), t.object)).collect()
+                triples
+                    .filter(|t| !excluded.contains(&t.predicate))
+                    .map(|t| (t.subject.into(), t.object))
+                    .collect()
             }
-            Path::Reverse(inner) => self.pairs(inner, end, start, graph)?.into_iter().map(|(a, b)| (b, a)).collect(),
-            Path::Alternative(a, b) => [self.pairs(a, start, end, graph)?, self.pairs(b, start, end, graph)?].concat(),
+            Path::Reverse(inner) => {
+                self.pairs(inner, end, start, graph)?.into_iter().map(|(a, b)| (b, a)).collect()
+            }
+            Path::Alternative(a, b) => {
+                [self.pairs(a, start, end, graph)?, self.pairs(b, start, end, graph)?].concat()
+            }
             Path::Sequence(a, b) => {
                 let (first, second) = (self.pairs(a, start, None, graph)?, self.pairs(b, None, end, graph)?);
                 self.spend(first.len() * second.len())?;
                 let onward = |(from, via): &(Term, Term)| -> Pairs {
-                    second.iter().filter(|next| next.0 == *via).map(|next| (from.clone(), next.1.clone())).collect()
+                    second
+                        .iter()
+                        .filter(|next| next.0 == *via)
+                        .map(|next| (from.clone(), next.1.clone()))
+                        .collect()
                 };
                 first.iter().flat_map(onward).collect()
             }
@@ -48,7 +65,9 @@ impl Reference {
                 let mut pairs = Vec::new();
                 for start in start.map_or_else(|| nodes(graph), |start| [start.clone()].into()) {
                     let reached = self.reach(path, step, &start, graph)?.into_iter();
-                    pairs.extend(reached.filter(|to| end.is_none_or(|end| end == to)).map(|to| (start.clone(), to)));
+                    pairs.extend(
+                        reached.filter(|to| end.is_none_or(|end| end == to)).map(|to| (start.clone(), to)),
+                    );
                 }
                 pairs
             }
@@ -61,7 +80,9 @@ impl Reference {
         let mut reached = HashSet::new();
         if !matches!(closure, Path::OneOrMore(_)) {
             reached.insert(start.clone());
-            if self.matches(graph, Some(start), None, None)?.is_empty() && graph.triples_for_object(start).next().is_none() {
+            if self.matches(graph, Some(start), None, None)?.is_empty()
+                && graph.triples_for_object(start).next().is_none()
+            {
                 self.note(Departure::ZeroStepsFromAbsentTerm);
             }
         }
