@@ -44,6 +44,8 @@ fn what_the_bare_grammar_misreads_is_corrected() {
     printed("SELECT (SUM(?x) AS ?sum) (?sum * 2 AS ?twice) { ?s ?p ?x }");
     let grouped = parse_query("SELECT ?b { ?a ?p ?o } GROUP BY (?a AS ?b)", BASE).unwrap();
     assert_eq!(variables(&grouped)[0].as_str(), "b");
+    let all = parse_query("SELECT DISTINCT * { ?s ?p ?o } LIMIT 1", BASE).unwrap();
+    assert_eq!(variables(&all).iter().map(|column| column.as_str()).collect::<String>(), "spo");
     let update = parse_update("PREFIX : <a/> CLEAR GRAPH :g ; PREFIX : <b/> CLEAR GRAPH :g", BASE).unwrap();
     assert!(update.to_string().contains("<http://e/b/g>"));
 }

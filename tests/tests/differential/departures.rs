@@ -1,47 +1,130 @@
-//! Where a library's answer is not the specification's, or is one of several that it allows.
+//! Where a library's answer is not the specification's, or is another of several that it allows.
+//!
+//! A library is excused from a query only if the reference notes one of these on the way. Each excuse must be
+//! earned: the test below runs its example, and fails once the library gets that right.
+
+use anyhow::{Result, ensure};
+use spargebra::SparqlParser;
+
+use crate::libraries::{Libraries, Library};
+use crate::reference::Expected;
+use crate::{PROLOGUE, store_of};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Departure {
+    /// §13.2: the default graph is the merge of its parts, and holds a triple once.
     TripleInSeveralDefaultGraphs,
+    /// §13.2: a graph in `FROM NAMED` that has no triples. Whether it exists is up to the store.
     EmptyNamedGraph,
+    /// §18.6: `GRAPH` evaluates its pattern on each graph in turn, and binds the variable afterwards.
     GraphAroundMoreThanTriples,
+    /// §18.4: `|` is a union and `/` a join, and both keep duplicates.
     PathWithSeveralRoutes,
+    /// §18.4: a term reaches itself in no steps, even if it is not in the graph.
     ZeroStepsFromAbsentTerm,
+    /// §17.4: `STR`, `sameTerm`, `IF` and `MAX` work on terms, not values.
     SpellingThroughExpression,
-    TruthOfTaggedOrMisspeltLiteral,
-    OrderOfBooleansOrNaN,
+    /// §17.2.2: a string with a language is true unless empty, a misspelt number false, a blank node an error.
+    TruthOfUnusualTerm,
+    /// §17.3: `false < true`, and every comparison with NaN is false.
+    BooleanOrderOrNaN,
+    /// §17.3: `?a <= ?a` is an error where `<` is not defined.
     OrderOfEqualTerms,
+    /// §18.5.1: solutions do not bind the blank nodes of a pattern, so they cannot differ in them.
     CountOfDistinctSolutions,
+    /// §16.4: left to the store.
     Describe,
-    MinusWithUnbound,
-    OuterVariableInExists,
-    ConcatOfNothing,
-    TimeOfDate,
+    /// Left to the store: `2`, `2.0` or `2.0e0`.
     SpellingOfComputedNumber,
+    /// §17.4.2.5: an error.
     StringOfBlankNode,
+    /// §15.1: neither of `1` and `01` is less, so the next key decides.
     TieOfEqualNumbers,
+    /// §17.3.1: an error, unless the store knows both datatypes and says false.
     EqualityAcrossDatatypes,
+    /// §18.5.1.7: the empty string.
+    ConcatOfNothing,
+    /// §17.4.5: an error, unless the store extends it.
+    TimeOfDate,
+    /// §18.5: an unbound variable does not make two solutions compatible in the others.
+    MinusWithUnbound,
+    /// §18.6: `EXISTS` substitutes the row's values everywhere, in nested groups too.
+    OuterVariableInExists,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Library {
-    Spareval,
-    Jena,
-}
+/// A query, and the data that it runs on.
+const EXAMPLES: &[(Library, Departure, &str)] = {
+    use Departure::*;
+    use Library::{Jena, Spareval};
+    &[
+        (
+            Spareval,
+            TripleInSeveralDefaultGraphs,
+            "SELECT * FROM :g FROM :h { ?s ?p ?o } ON GRAPH :g { :a :p 1 } GRAPH :h { :a :p 1 }",
+        ),
+        (Spareval, EmptyNamedGraph, "SELECT * FROM NAMED :g { GRAPH ?g {} } ON "),
+        (
+            Spareval,
+            GraphAroundMoreThanTriples,
+            "SELECT * { GRAPH ?g { ?s :p ?o FILTER(BOUND(?g)) } } ON GRAPH :g { :a :p 1 }",
+        ),
+        (Spareval, PathWithSeveralRoutes, "SELECT * { ?s :p|:q ?o } ON :a :p 1 ; :q 1"),
+        (Spareval, ZeroStepsFromAbsentTerm, "SELECT * { :b :p* ?o } ON :a :p 1"),
+        (Spareval, SpellingThroughExpression, "SELECT (STR(?o) AS ?text) { ?s :p ?o } ON :a :p 1.50"),
+        (Spareval, TruthOfUnusualTerm, "ASK { FILTER('a'@en) } ON "),
+        (Spareval, BooleanOrderOrNaN, "ASK { FILTER(false < true) } ON "),
+        (Spareval, OrderOfEqualTerms, "ASK { ?s :p ?o FILTER(?s <= ?s) } ON :a :p 1"),
+        (Spareval, CountOfDistinctSolutions, "SELECT (COUNT(DISTINCT *) AS ?n) { ?s :p [] } ON :a :p 1, 2"),
+        (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
+        (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
+        (Jena, TruthOfUnusualTerm, "SELECT (IF(?s, 1, 2) AS ?n) { ?s :p ?o } ON [] :p 1"),
+        (Jena, BooleanOrderOrNaN, "ASK { ?s :p ?o FILTER(?o = ?o) } ON :a :p 'NaN'^^xsd:double"),
+        (Jena, OrderOfEqualTerms, "ASK { ?s :p ?o FILTER(?o <= ?o) } ON :a :p 'a'^^:type"),
+        (Jena, SpellingOfComputedNumber, "SELECT (4 / 2 AS ?n) {} ON "),
+        (Jena, StringOfBlankNode, "ASK { ?s :p ?o FILTER(STR(?s)) } ON [] :p 1"),
+        (Jena, TieOfEqualNumbers, "SELECT ?s { ?s :p ?o } ORDER BY ?o STR(?s) ON :a :p 1 . :b :p 01"),
+        (
+            Jena,
+            EqualityAcrossDatatypes,
+            "ASK { FILTER('2020-02-29'^^xsd:date != 'a' || 'a'^^:type != 1) } ON ",
+        ),
+        (Jena, ConcatOfNothing, "SELECT (GROUP_CONCAT(DISTINCT ?o) AS ?all) { ?s :p ?o } ON "),
+        (Jena, TimeOfDate, "SELECT (TZ('2020-02-29'^^xsd:date) AS ?zone) {} ON "),
+        (
+            Jena,
+            MinusWithUnbound,
+            "SELECT * { { SELECT ?a ?d ?u { ?d :q ?a } } MINUS { :m :r ?d . ?a :p ?u } } ON :m :q :a ; :r :b . :a :p :c",
+        ),
+        (
+            Jena,
+            OuterVariableInExists,
+            "ASK { ?s :p ?o FILTER EXISTS { ?a :p ?b { FILTER(?o = 1) } } } ON :a :p 1",
+        ),
+    ]
+};
 
 impl Departure {
-    pub fn affects(self, library: Library) -> bool {
-        match self {
-            Self::Describe => true,
-            Self::ConcatOfNothing
-            | Self::TimeOfDate
-            | Self::MinusWithUnbound
-            | Self::OuterVariableInExists
-            | Self::SpellingOfComputedNumber
-            | Self::StringOfBlankNode
-            | Self::TieOfEqualNumbers
-            | Self::EqualityAcrossDatatypes => library == Library::Jena,
-            _ => library == Library::Spareval,
+    pub fn excuses(self, library: Library) -> bool {
+        EXAMPLES.iter().any(|example| (example.0, example.1) == (library, self))
+    }
+}
+
+#[test]
+fn every_excuse_is_earned() -> Result<()> {
+    let mut libraries = Libraries::start()?;
+    let (present, mut unearned) = (libraries.present(), Vec::new());
+    for (library, departure, example) in EXAMPLES.iter().filter(|example| present.contains(&example.0)) {
+        let (query, data) = example.split_once(" ON ").expect("a query and its data");
+        let (text, store) = ([PROLOGUE, query].concat(), store_of(PROLOGUE, data)?);
+        let query = SparqlParser::new().parse_query(&text)?;
+        let expected = Expected::of(&query, &store).expect("the example has one answer");
+        let differs = libraries
+            .answer(*library, &text, &query, &store)?
+            .is_some_and(|answer| expected.check(&answer).is_err());
+        if !(differs && expected.departures.contains(departure)) {
+            unearned.push((library, departure));
         }
     }
+    ensure!(unearned.is_empty(), "{unearned:?}");
+    Ok(())
 }

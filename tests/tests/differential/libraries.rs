@@ -9,7 +9,11 @@ use oxrdf::{Dataset, GraphName};
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::Query;
 
-use crate::departures::Library;
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Library {
+    Spareval,
+    Jena,
+}
 
 pub struct Libraries {
     jena: Option<Jena>,

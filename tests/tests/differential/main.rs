@@ -31,6 +31,8 @@ use reference::Expected;
 use spargebra::SparqlParser;
 use world::World;
 
+/// For `cases.txt`, and the examples in `departures`.
+const PROLOGUE: &str = "BASE <http://e/> PREFIX : <> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
 const QUERIES_BY_DEFAULT: usize = 400;
 const REQUESTS_PER_WORLD: usize = 100;
 const REQUESTS_PER_UPDATE: usize = 10;
@@ -55,6 +57,22 @@ fn twelve_nodes() -> Result<()> {
 fn spilling() -> Result<()> {
     let builder = Cluster::builder().nodes(3).flag("--shards=4").memory("128MiB");
     Fuzzer::on(builder.set("operator_bytes_max", "256").set("batch_rows_max", "4"))?.run("spilling", 4)
+}
+
+#[test]
+fn old_bugs_stay_fixed() -> Result<()> {
+    let mut fuzzer = Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=4"))?;
+    for case in include_str!("cases.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let (request, data) = case.rsplit_once(" ON").context("a request and its data")?;
+        let store = store_of(PROLOGUE, data)?;
+        // Once for each node, since the plan depends on which shard is near.
+        for _ in 0..3 {
+            fuzzer.load(&store)?;
+            fuzzer.check(&[PROLOGUE, request].concat(), &store).with_context(|| case.to_owned())?;
+        }
+    }
+    assert!(!fuzzer.counts.keys().any(|what| what.starts_with("not run")));
+    Ok(())
 }
 
 fn number(name: &str, default: usize) -> usize {
@@ -166,7 +184,7 @@ impl Fuzzer {
             self.count("queries with rows");
         }
         for library in self.libraries.present() {
-            if !expected.departures.iter().any(|departure| departure.affects(library)) {
+            if !expected.departures.iter().any(|departure| departure.excuses(library)) {
                 let answer = self.libraries.answer(library, text, query, store);
                 let Some(answer) = answer? else {
                     self.count(&format!("queries that {library:?} threw on"));

@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use hexad_tests::answers::{Answer, Endpoint, Solution};
 use oxrdf::vocab::xsd;
 use oxrdf::{GraphName, Literal, NamedNode, Quad, Term};
+use spargebra::Query;
 use spargebra::algebra::GraphPattern;
-use spargebra::{Query, SparqlParser};
 
 use crate::manifest::{Node, Suite};
 
@@ -63,7 +63,7 @@ pub fn update(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
 pub fn query(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
     let (action, result) = (test.one("mf:action")?, test.one("mf:result")?);
     let text = request(suite, &action.one("qt:query")?)?;
-    let query = SparqlParser::new().parse_query(&text)?;
+    let query = hexad_sparql::parse_query(&text, None)?;
     let mut quads = dataset(suite, &action)?;
     // The suite expects `FROM` to fetch its file. Here it names a graph of the store.
     let from =

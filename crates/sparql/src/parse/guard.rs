@@ -7,7 +7,9 @@
 use std::fmt::Write;
 
 use hexad_model::{Error, Result};
+use rustc_hash::FxHashMap;
 use spargebra::SparqlSyntaxError;
+use spargebra::algebra::GraphPattern;
 
 use super::cost::{Allowance, Cost};
 use super::prologue::Prologue;
@@ -86,6 +88,26 @@ impl PlainText {
             }
             allowance.spend(cost.add(token, writer.plain.text.len() - start)?)?;
             writer.follow(token);
+        }
+    }
+
+    /// The columns of `SELECT *` come in the order in which the query first names them, not the alphabet's.
+    pub fn order_columns(&self, mut pattern: &mut GraphPattern) {
+        if self.text.lines().skip(1).find(|line| line.starts_with(['*', '?', '$', '('])) != Some("*") {
+            return;
+        }
+        while let GraphPattern::Slice { inner, .. }
+        | GraphPattern::Distinct { inner }
+        | GraphPattern::Reduced { inner } = pattern
+        {
+            pattern = inner;
+        }
+        let mut first = FxHashMap::default();
+        for (index, line) in self.text.lines().enumerate().filter(|(_, line)| line.starts_with(['?', '$'])) {
+            first.entry(&line[1..]).or_insert(index);
+        }
+        if let GraphPattern::Project { variables, .. } = pattern {
+            variables.sort_by_key(|variable| first.get(variable.as_str()).copied());
         }
     }
 

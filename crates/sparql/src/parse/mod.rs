@@ -62,6 +62,7 @@ pub fn parse_query_within(text: &str, base: Option<&str>, reserve: Reserve<'_>) 
     | Query::Describe { pattern, base_iri, .. }
     | Query::Ask { pattern, base_iri, .. }) = &mut query;
     *base_iri = prologue.base;
+    plain.order_columns(pattern);
     tidy::tidy(pattern)?;
     Ok(query)
 }

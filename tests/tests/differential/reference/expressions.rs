@@ -22,13 +22,20 @@ impl Reference {
     }
 
     fn truth(&self, expression: &E, row: &Solution, place: Place<'_>) -> Result<Option<bool>> {
-        let Some(Term::Literal(literal)) = self.value(expression, row, place)? else { return Ok(None) };
+        let literal = match self.value(expression, row, place)? {
+            Some(Term::Literal(literal)) => literal,
+            Some(Term::BlankNode(_)) => {
+                self.note(Departure::TruthOfUnusualTerm);
+                return Ok(None);
+            }
+            _ => return Ok(None),
+        };
         let term = self.operand(literal.clone().into())?;
         let truth = evaluate(E::Not(term.into())).map(|negation| negation == Literal::from(false).into());
         if truth.is_none()
             && (literal.language().is_some() || [xsd::INTEGER, xsd::DECIMAL].contains(&literal.datatype()))
         {
-            self.note(Departure::TruthOfTaggedOrMisspeltLiteral);
+            self.note(Departure::TruthOfUnusualTerm);
             return Ok(Some(literal.language().is_some() && !literal.value().is_empty()));
         }
         Ok(truth)
@@ -111,12 +118,14 @@ impl Reference {
             [&a, &b].iter().all(|t| matches!(t, Term::Literal(l) if datatypes.contains(&l.datatype())))
         };
         if is_order && both(&[xsd::BOOLEAN]) {
-            self.note(Departure::OrderOfBooleansOrNaN);
+            self.note(Departure::BooleanOrderOrNaN);
             let integer = |term| self.call(&Function::Custom(xsd::INTEGER.into()), vec![term]);
             return integer(a)?.zip(integer(b)?).map_or(Ok(None), |(a, b)| self.binary(make, a, b));
         }
-        if is_order && x.zip(y).is_some_and(|(x, y)| x.is_nan() || y.is_nan()) {
-            self.note(Departure::OrderOfBooleansOrNaN);
+        if (is_order || matches!(expression, E::Equal(..)))
+            && x.zip(y).is_some_and(|(x, y)| x.is_nan() || y.is_nan())
+        {
+            self.note(Departure::BooleanOrderOrNaN);
             return Ok(Some(Literal::from(false).into()));
         }
         if let (E::Equal(..), Term::Literal(a), Term::Literal(b)) = (&expression, &a, &b)
@@ -131,6 +140,9 @@ impl Reference {
         let is_out_of_digits = result.is_none() && x.is_some() && y.is_some() && !is_division_by_zero;
         if is_out_of_digits {
             return Err(Unusable::Open);
+        }
+        if is_order && a == b && result.is_none() {
+            self.note(Departure::OrderOfEqualTerms);
         }
         // An operator outside the specification's table is an error, unless the implementation extends it.
         if is_order && result.is_some() && !(x.is_some() || both(&[xsd::STRING, xsd::DATE_TIME, xsd::DATE])) {
