@@ -261,6 +261,28 @@ impl Plan {
         Self { kind, vars, certain, mentions }
     }
 
+    /// The variables for which it matters whether they stand for a constant: in no steps, a path leads from any
+    /// constant to itself, but from a variable's value only if that is in the graph.
+    pub fn zero_step_ends(&self) -> VarSet {
+        let of_all = |plans: &[Self]| {
+            plans.iter().fold(VarSet::default(), |ends, plan| ends.union(&plan.zero_step_ends()))
+        };
+        match &self.kind {
+            Kind::Closure(closure) if closure.ends_are_nodes => VarSet::default(),
+            Kind::Closure(closure) if closure.zero_steps || !closure.step.zero_step_ends().is_empty() => {
+                self.vars.clone()
+            }
+            Kind::Group(group) => of_all(&group.members),
+            Kind::Union(branches) => of_all(branches),
+            Kind::Optional { left: input, .. }
+            | Kind::Minus { left: input, .. }
+            | Kind::Filter { input, .. }
+            | Kind::Extend { input, .. }
+            | Kind::EachGraph { inner: input, .. } => input.zero_step_ends(),
+            _ => VarSet::default(),
+        }
+    }
+
     /// Whether every solution matches a triple of the active graph, which shows that the graph exists.
     pub(crate) fn needs_data(&self, graph: Graph) -> bool {
         match &self.kind {

@@ -19,7 +19,7 @@ mod world;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use generate::Generator;
 use hexad_tests::answers::{Answer, Endpoint, data_block};
 use hexad_tests::{Builder, Cluster};
@@ -34,6 +34,7 @@ use world::World;
 /// For `cases.txt`, and the examples in `departures`.
 const PROLOGUE: &str = "BASE <http://e/> PREFIX : <> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
 const QUERIES_BY_DEFAULT: usize = 400;
+const FAILURES_MAX: usize = 8;
 const REQUESTS_PER_WORLD: usize = 100;
 const REQUESTS_PER_UPDATE: usize = 10;
 
@@ -119,24 +120,18 @@ impl Fuzzer {
     /// Tests with different `stream`s see different graphs.
     fn run(&mut self, name: &str, stream: u64) -> Result<()> {
         let queries = number("HEXAD_FUZZ_QUERIES", QUERIES_BY_DEFAULT);
+        let mut failures = 0;
         for seed in number("HEXAD_FUZZ_SEED", 0) as u64.. {
-            if self.counts.get("queries").is_some_and(|count| *count >= queries) {
+            if failures == FAILURES_MAX || self.counts.get("queries").is_some_and(|count| *count >= queries) {
                 break;
             }
-            let outcome = self.run_world(stream << 32 | seed).with_context(|| format!("{name}, seed {seed}"));
-            if std::env::var("KEEP").is_ok()
-                && let Err(error) = &outcome
-            {
-                println!("{error:#}\n");
-                self.count("FAIL");
-                if self.counts["FAIL"] >= number("KEEP", 0) {
-                    break;
-                }
-            } else {
-                outcome?;
+            if let Err(error) = self.run_world(stream << 32 | seed) {
+                println!("{name}, seed {seed}: {error:#}");
+                failures += 1;
             }
         }
         println!("{name}: {:?}", self.counts);
+        ensure!(failures == 0, "{failures} requests went wrong");
         Ok(())
     }
 

@@ -34,13 +34,17 @@ impl Walk<'_> {
 
 impl Coordinator<'_> {
     pub(super) async fn closure(&mut self, input: Flow, closure: &Closure, want: &Want) -> Result<Flow> {
-        let knowledge = |slot: Slot| slot.var().map_or(2, |var| u8::from(input.certain.contains(var)));
+        let is_constant = |var| want.outer.contains(var) && input.certain.contains(var);
+        let knowledge = |slot: Slot| {
+            slot.var().map_or(3, |var| u8::from(input.certain.contains(var)) + u8::from(is_constant(var)))
+        };
         let Closure { subject, object, from, to, .. } = *closure;
         let walk = if knowledge(object) > knowledge(subject) {
             Walk { closure, start: object, end: subject, from: to, to: from }
         } else {
             Walk { closure, start: subject, end: object, from, to }
         };
+        let is_from_constant = walk.start.var().is_none_or(is_constant);
         let ends: VarSet = subject.var().into_iter().chain(object.var()).collect();
         let keys = walk.start.var().filter(|&var| input.certain.contains(var)).into_iter().collect();
         let (input, seed) = self.with_keys(input, &keys, &want.and(&ends)).await?;
@@ -50,10 +54,11 @@ impl Coordinator<'_> {
                 Some(Flow::of(Batch::blank(1).bind([(walk.from, vec![self.constants[constant]])])))
             }
             Slot::Var(var) => {
+                let may_stay = closure.zero_steps || !closure.step.zero_step_ends().is_empty();
                 let nodes = if keys.is_empty() {
                     closure.zero_steps
                 } else {
-                    closure.zero_steps && !closure.ends_are_nodes
+                    may_stay && !closure.ends_are_nodes && !is_from_constant
                 };
                 let seed = if nodes { self.graph_nodes(seed, var, closure).await? } else { seed };
                 (nodes || !keys.is_empty()).then(|| seed.assign(walk.from, Operand::Var(var)))
@@ -98,7 +103,8 @@ impl Coordinator<'_> {
             // The frontier must be remembered even if the step finds that it need not read it.
             _ => {
                 let frontier = self.share(frontier, &walk.pair(walk.from)).await?;
-                self.join(frontier, step, &want).await?
+                let outer = (!is_first).then_some(walk.from).into_iter().collect();
+                self.join(frontier, step, &Want { outer, ..want }).await?
             }
         };
         if let Some(origin) = walk.start.var().filter(|_| is_first) {

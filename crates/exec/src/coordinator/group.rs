@@ -2,7 +2,7 @@
 
 use hexad_model::Result;
 use hexad_plan::order::{Atom, Choice, Fragment, Search, Site, Step};
-use hexad_plan::{Group, Plan, Slot, VarSet};
+use hexad_plan::{Group, Plan, Slot, Triple, VarSet};
 use hexad_sparql::Expr;
 
 use super::statistics::UNKNOWN_DOMAIN;
@@ -68,11 +68,22 @@ impl Coordinator<'_> {
         Ok(atoms)
     }
 
-    pub(super) async fn group(&mut self, input: Flow, group: &Group, want: &Want) -> Result<Flow> {
+    pub(super) async fn group(&mut self, mut input: Flow, group: &Group, want: &Want) -> Result<Flow> {
+        // A path that leaves from a constant of the row under test must start there.
+        let (anchored, others): (Vec<&Plan>, Vec<&Plan>) = group.members.iter().partition(|member| {
+            !want.outer.is_empty() && !member.zero_step_ends().intersection(&want.outer).is_empty()
+        });
+        for member in anchored {
+            let mut needed = want.clone();
+            needed.vars.extend(group.triples.iter().flat_map(Triple::vars));
+            needed.vars.extend(group.members.iter().flat_map(|member| member.mentions.iter()));
+            needed.vars.extend(group.filters.iter().flat_map(Expr::columns));
+            input = self.join(input, member, &needed).await?;
+        }
         // A member that reads the row under test must see it, so it cannot start a fragment of its own.
         let is_free =
             |member: &&Plan| member.mentions.difference(&member.certain).intersection(&want.outer).is_empty();
-        let (members, correlated): (Vec<&Plan>, Vec<&Plan>) = group.members.iter().partition(is_free);
+        let (members, correlated): (Vec<&Plan>, Vec<&Plan>) = others.into_iter().partition(is_free);
         let filters: Vec<(&Expr, VarSet)> =
             group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
         let mut later = want.clone();
