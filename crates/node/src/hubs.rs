@@ -25,7 +25,7 @@ const ENTRIES_PER_SHARD_MIN: u64 = 64;
 const QUADS_PER_HUB_ENTRY: u64 = 4096;
 const BATCH_ENTRIES: usize = 4096;
 /// With the batch size, this keeps a move to a small part of what the log can take.
-const BATCH_GAP: Duration = Duration::from_millis(20);
+const BATCH_GAP: Duration = Duration::from_millis(50);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -151,6 +151,10 @@ fn still_visible(snapshot: &Snapshot, quads: &[Quad]) -> Result<Vec<Quad>> {
             Quad { subject, predicate, object, graph }
         }));
     }
+    // The scan also finds the same triples in graphs that belong to another batch.
+    visible.retain(|&quad| {
+        quads.binary_search_by_key(&Order::Osp.key(quad), |&other| Order::Osp.key(other)).is_ok()
+    });
     Ok(visible)
 }
 

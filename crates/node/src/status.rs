@@ -18,6 +18,8 @@ pub struct NodeStatus {
     /// The newest commit that it has heard of.
     pub commit: Commit,
     pub layout_version: Commit,
+    /// Zero if the disk cannot say.
+    pub free_bytes: u64,
     /// What keeps its voter from working, if it is more than a passing delay.
     pub log_problem: Option<String>,
     pub replicas: Vec<ReplicaStatus>,
@@ -84,6 +86,7 @@ impl Node {
             state,
             commit: self.log().known_commit(),
             layout_version: layout.version,
+            free_bytes: self.env().disk.free_bytes().unwrap_or_default(),
             log_problem: log.problem,
             replicas,
         }

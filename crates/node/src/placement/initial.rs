@@ -53,25 +53,30 @@ fn check_voters(members: &[Member]) -> Result<()> {
 }
 
 /// Picks the voters of a new cluster: the zones take turns, and none gets a majority.
-///
-/// That is three voters, or five from 15 nodes up, so that one can restart while another is down. Two zones
-/// get one each: any odd number would let one of them acknowledge a write alone.
 pub fn choose_voters(members: &mut [Member]) {
     let mut zones: BTreeMap<String, Vec<usize>> = BTreeMap::new();
     for (index, member) in members.iter().enumerate() {
         zones.entry(member.zone.clone()).or_default().push(index);
     }
-    let (wanted, in_zone_max) = match (zones.len(), members.len()) {
+    let (wanted, in_zone_max) = voters_wanted(zones.len(), members.len());
+    members.iter_mut().for_each(|member| member.voter = false);
+    let turns = (0..in_zone_max).flat_map(|turn| zones.values().filter_map(move |nodes| nodes.get(turn)));
+    for &index in turns.take(wanted) {
+        members[index].voter = true;
+    }
+}
+
+/// How many voters a cluster should have, and the most that one zone should.
+///
+/// That is three, or five from 15 nodes up, so that one can restart while another is down. Two zones get one
+/// each: any odd number would let one of them acknowledge a write alone.
+pub(super) fn voters_wanted(zones: usize, nodes: usize) -> (usize, usize) {
+    match (zones, nodes) {
         (1, 0..3) => (1, 1),
         (1, _) => (3, 3),
         (2, _) => (2, 1),
         (_, 0..15) => (3, 1),
         _ => (5, 2),
-    };
-    members.iter_mut().for_each(|member| member.voter = false);
-    let turns = (0..in_zone_max).flat_map(|turn| zones.values().filter_map(move |nodes| nodes.get(turn)));
-    for &index in turns.take(wanted) {
-        members[index].voter = true;
     }
 }
 

@@ -87,6 +87,15 @@ fn drain(draft: &mut Draft, node: NodeId) -> Result<(), String> {
             leaving.zone
         ));
     }
+    let mut other_voters = draft.members.values().filter(|other| other.voter && other.id != node);
+    if let (true, Some(other), None) = (leaving.voter, other_voters.next(), other_voters.next())
+        && other.zone != leaving.zone
+    {
+        return Err(format!(
+            "while the vote of node {node} changed hands, one zone could acknowledge writes alone; \
+             add a node in a third zone first"
+        ));
+    }
     draft.draining.insert(node);
     Ok(())
 }

@@ -5,6 +5,8 @@
 //! both halves, and later swaps them for the whole. Nothing is remembered between reviews: a new leader picks
 //! up whatever the placement says is under way.
 
+mod votes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::{NodeId, Placement, ShardId};
@@ -39,7 +41,6 @@ impl Review<'_> {
         let mut draft = Draft::of(placement);
         self.finish_moves(&mut draft);
         self.finish_splits(&mut draft);
-        self.replace_a_voter(&mut draft);
         for zone in draft.zones() {
             self.restore_replicas(&mut draft, &zone);
         }
@@ -48,7 +49,13 @@ impl Review<'_> {
         }
         self.split_large_shards(&mut draft);
         remove_drained(&mut draft, placement);
-        Some(draft.finish()).filter(|next| next != placement)
+        let changed = |draft: Draft| Some(draft.finish()).filter(|next| next != placement);
+        // A vote goes in a record of its own, so that the log's refusing it holds up no repair.
+        changed(draft).or_else(|| {
+            let mut draft = Draft::of(placement);
+            self.change_a_voter(&mut draft);
+            changed(draft)
+        })
     }
 
     fn is_dead(&self, node: NodeId) -> bool {
@@ -66,6 +73,10 @@ impl Review<'_> {
         }
     }
 
+    fn is_ready(&self, node: NodeId) -> bool {
+        self.status(node).is_some_and(|status| status.state == NodeState::Ready)
+    }
+
     /// The node's replica of `shard`, if it is up to date and in good order.
     fn sound_replica(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaStatus> {
         self.status(node)?.replicas.iter().find(|replica| {
@@ -73,18 +84,36 @@ impl Review<'_> {
         })
     }
 
+    /// The size of the shard's smallest sound replica, which is the one that has been compacted best.
+    fn size_bytes(&self, draft: &Draft, shard: ShardId) -> Option<u64> {
+        let serving = draft.shards[&shard].iter().filter(|replica| replica.serving);
+        serving.filter_map(|replica| Some(self.sound_replica(replica.node, shard)?.disk_bytes)).min()
+    }
+
+    /// Whether there is a source to build `shard` from, and `node` has room to build and then compact it.
+    fn can_build(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
+        let room = self.status(node).map(|status| status.free_bytes);
+        room.zip(self.size_bytes(draft, shard)).is_some_and(|(room, bytes)| room / 2 >= bytes)
+    }
+
+    /// Whether `node` has failed to build `shard` or a half of it, and has too little room to try again.
+    fn is_stuck(&self, draft: &Draft, node: NodeId, shard: ShardId) -> bool {
+        let mut replicas = self.status(node).into_iter().flat_map(|status| &status.replicas);
+        replicas.any(|replica| shard.covers(replica.shard) && replica.problem.is_some())
+            && !self.can_build(draft, node, shard)
+    }
+
     /// The members of `zone` that can take on more work.
     fn takers(&self, draft: &Draft, zone: &str) -> Vec<NodeId> {
-        let is_ready = |node| self.status(node).is_some_and(|status| status.state == NodeState::Ready);
         let in_zone = draft.members.values().filter(|member| member.zone == zone).map(|member| member.id);
-        in_zone.filter(|&node| is_ready(node) && !draft.draining.contains(&node)).collect()
+        in_zone.filter(|&node| self.is_ready(node) && !draft.draining.contains(&node)).collect()
     }
 
     fn finish_moves(&self, draft: &mut Draft) {
         for (shard, replicas) in draft.shards.clone() {
             let mut next = replicas.clone();
             for builder in replicas.iter().filter(|replica| !replica.serving).map(|replica| replica.node) {
-                if self.is_leaving(draft, builder) {
+                if self.is_leaving(draft, builder) || self.is_stuck(draft, builder, shard) {
                     next.retain(|replica| replica.node != builder);
                 } else if self.sound_replica(builder, shard).is_some() {
                     let zone = draft.zone_of(builder);
@@ -105,23 +134,13 @@ impl Review<'_> {
                 draft.splitting.remove(&shard);
                 draft.shards.remove(&shard);
                 draft.shards.extend(halves.map(|half| (half, replicas.clone())));
-            } else if replicas.iter().any(|replica| self.is_dead(replica.node)) {
+            } else if replicas
+                .iter()
+                .any(|replica| self.is_dead(replica.node) || self.is_stuck(draft, replica.node, shard))
+            {
                 // Redundancy comes first, and a splitting shard does not move.
                 draft.splitting.remove(&shard);
             }
-        }
-    }
-
-    /// Hands one leaving voter's vote to a node of the same zone, so that no zone gains a majority.
-    fn replace_a_voter(&self, draft: &mut Draft) {
-        let leaving =
-            draft.members.values().filter(|member| member.voter && self.is_leaving(draft, member.id));
-        let handover = leaving.into_iter().find_map(|voter| {
-            let heir = self.takers(draft, &voter.zone).into_iter().find(|node| !draft.members[node].voter)?;
-            Some([(voter.id, false), (heir, true)])
-        });
-        for (node, voter) in handover.into_iter().flatten() {
-            draft.members.entry(node).and_modify(|member| member.voter = voter);
         }
     }
 
@@ -135,25 +154,26 @@ impl Review<'_> {
             .filter(|replica| !replica.serving)
             .map(|replica| replica.node)
             .collect();
-        let mut idle = self.takers(draft, zone);
+        let takers = self.takers(draft, zone);
+        let mut idle = takers.clone();
         idle.retain(|node| !building.contains(node));
-        // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.
-        let lightest = self.takers(draft, zone).iter().map(|node| buckets(&holdings[node])).min();
-        idle.sort_by_key(|node| std::cmp::Reverse((buckets(&holdings[node]), *node)));
+        idle.sort_by_key(|node| buckets(&holdings[node]));
 
         for (shard, replicas) in draft.shards.clone() {
             let is_held = replicas
                 .iter()
                 .any(|replica| draft.zone_of(replica.node) == zone && !self.is_leaving(draft, replica.node));
-            let has_source = replicas
-                .iter()
-                .any(|replica| replica.serving && self.sound_replica(replica.node, shard).is_some());
-            if is_held || !has_source || draft.splitting.contains(&shard) {
+            if is_held || draft.splitting.contains(&shard) {
                 continue;
             }
-            let limit = lightest.unwrap_or_default() + buckets(&[shard]);
-            if let Some(node) = idle.pop_if(|node| buckets(&holdings[node]) < limit) {
-                draft.start_building(shard, node);
+            // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.
+            let able = takers.iter().filter(|&&node| self.can_build(draft, node, shard));
+            let Some(lightest) = able.map(|node| buckets(&holdings[node])).min() else { continue };
+            let fits = |&node: &NodeId| {
+                buckets(&holdings[&node]) < lightest + buckets(&[shard]) && self.can_build(draft, node, shard)
+            };
+            if let Some(position) = idle.iter().position(fits) {
+                draft.start_building(shard, idle.remove(position));
             }
         }
     }
@@ -175,7 +195,7 @@ impl Review<'_> {
             let settled = || holdings[&heavy].iter().copied().filter(|&shard| draft.is_settled(shard));
             // A move must narrow the gap by enough to be worth its copy.
             let movable = settled()
-                .filter(|&shard| buckets(&[shard]) * 5 <= gap * 4)
+                .filter(|&shard| buckets(&[shard]) * 5 <= gap * 4 && self.can_build(draft, light, shard))
                 .min_by_key(|&shard| (buckets(&[shard]) * 2).abs_diff(gap));
             if let Some(shard) = movable {
                 draft.start_building(shard, light);
@@ -188,21 +208,19 @@ impl Review<'_> {
     }
 
     fn split_large_shards(&self, draft: &mut Draft) {
-        for (shard, replicas) in draft.shards.clone() {
-            // The smallest replica is the one that has been compacted best.
-            let sizes = replicas.iter().filter_map(|replica| self.sound_replica(replica.node, shard));
-            if sizes.map(|replica| replica.disk_bytes).min().is_some_and(|bytes| bytes > self.shard_bytes_max)
-            {
+        for shard in draft.shards.keys().copied().collect::<Vec<_>>() {
+            if self.size_bytes(draft, shard).is_some_and(|bytes| bytes > self.shard_bytes_max) {
                 self.start_split(draft, shard);
             }
         }
     }
 
     fn start_split(&self, draft: &mut Draft, shard: ShardId) {
-        let has_room = (draft.splitting.len() as f64) < draft.shards.len() as f64 * SPLITTING_SHARE_MAX;
-        let is_sound =
-            draft.shards[&shard].iter().all(|replica| self.sound_replica(replica.node, shard).is_some());
-        if self.may_split && has_room && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
+        let is_few = (draft.splitting.len() as f64) < draft.shards.len() as f64 * SPLITTING_SHARE_MAX;
+        let is_sound = draft.shards[&shard].iter().all(|replica| {
+            self.sound_replica(replica.node, shard).is_some() && self.can_build(draft, replica.node, shard)
+        });
+        if self.may_split && is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
             draft.splitting.insert(shard);
         }
     }

@@ -40,6 +40,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut folder:
                 (folder, next, has_looked_again, gap) = (Some(fresh), Some(fresh), false, RETRY_GAP_MIN)
             }
             Err(error) => {
+                replica.note_failed_build(&error);
                 if gap == RETRY_GAP_MIN {
                     tracing::warn!(%shard, %error, "cannot build a replica yet");
                 }

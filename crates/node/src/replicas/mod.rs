@@ -41,8 +41,10 @@ use crate::{Health, ReplicaState, ReplicaStatus, Settings};
 /// How long a read waits for its commit on a replica that is current, and on one that is catching up.
 const CURRENT_WAIT_MAX: Duration = Duration::from_secs(2);
 const CATCHING_UP_WAIT_MAX: Duration = Duration::from_millis(100);
-/// What a writer is asked to wait while a replica is behind with its flushes or compactions.
-const BACKLOG_PAUSE: Duration = Duration::from_millis(100);
+/// A writer is asked to wait for this part of the time that a replica has been under strain. So the pause
+/// grows until the replica keeps up, however many writers there are.
+const PAUSE_PER_STRAIN: f64 = 0.1;
+const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How many of a node's replicas may take a step of compaction at once, and how many may be built.
 const COMPACTIONS_MAX: usize = 2;
 const BUILDS_MAX: usize = 2;
@@ -142,8 +144,13 @@ impl Replicas {
         if let Some(problem) = replica.problem() {
             return Err(self.0.cannot_serve(shard, problem));
         }
-        let is_backlogged = replica.store().is_some_and(|store| store.is_backlogged());
-        Ok(if is_backlogged { BACKLOG_PAUSE } else { Duration::ZERO })
+        Ok(replica.strain().mul_f64(PAUSE_PER_STRAIN).min(PAUSE_MAX))
+    }
+
+    /// Whether the shard is here and in good order, but outrun by the writers.
+    pub(crate) fn is_outrun(&self, shard: ShardId) -> bool {
+        let is_behind = |replica: Arc<Replica>| replica.problem().is_none() && !replica.strain().is_zero();
+        self.0.log.status().is_in_touch && self.0.replica(shard).is_some_and(is_behind)
     }
 
     /// Every replica on this node, including halves of splits and those that it has given up but still keeps.

@@ -34,6 +34,7 @@ struct View {
     store: Option<Arc<ShardStore>>,
     progress: Progress,
     problem: Option<String>,
+    backlogged_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -117,6 +118,33 @@ impl Replica {
 
     pub fn note_stranded(&self) {
         self.view.send_modify(|view| view.progress = Progress::NeverCurrent);
+    }
+
+    pub fn note_backlog(&self, is_backlogged: bool) {
+        self.view.send_if_modified(|view| {
+            view.backlogged_since = is_backlogged.then(|| view.backlogged_since.unwrap_or_else(Instant::now));
+            false
+        });
+    }
+
+    /// For how long it has been unable to keep up with the writers, in applying or in compacting.
+    pub fn strain(&self) -> Duration {
+        let view = self.view.borrow();
+        let behind_since = if let Progress::BehindSince(since) = view.progress { Some(since) } else { None };
+        behind_since
+            .into_iter()
+            .chain(view.backlogged_since)
+            .map(|since| since.elapsed())
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Records why there is no store yet, unless an earlier fault says so already.
+    pub fn note_failed_build(&self, error: &Error) {
+        self.view.send_if_modified(|view| {
+            view.problem.get_or_insert_with(|| error.to_string());
+            false
+        });
     }
 
     pub fn problem(&self) -> Option<String> {

@@ -20,6 +20,10 @@ pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, f
     *replica.pin.lock() = Some(shared.log.pin(half, at));
     let source = shared.replica(whole).ok_or_else(|| shared.cannot_serve(whole, "it is not here"))?;
     let store = shared.store_at(whole, at).await?;
+    // Filling the disk would stop the whole as well.
+    if shared.env.disk.free_bytes()? < store.disk_bytes() {
+        return Err(Error::Disk(format!("no room to split shard {whole}")));
+    }
     let belongs = move |side, quad: Quad| {
         let is_with_object = side == Side::Object && layout.hubs.state(quad.object, at) == HubState::Plain;
         half.contains(if is_with_object { quad.object } else { quad.subject }.bucket())

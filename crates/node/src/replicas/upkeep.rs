@@ -79,7 +79,7 @@ async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStor
 async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
     loop {
         replica.compaction_wanted.notified().await;
-        match compact(shared, store).await {
+        match compact(shared, replica, store).await {
             Ok(()) => {}
             Err(error @ Error::Corrupt(_)) => replica.condemn(&error),
             Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
@@ -87,11 +87,13 @@ async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardSt
     }
 }
 
-async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
+async fn compact(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Result<()> {
     while store.needs_compaction() {
+        replica.note_backlog(store.is_backlogged());
         let (_turn, store) = (shared.compactions.acquire().await, store.clone());
         shared.env.tasks.blocking(move || store.compact_step()).await?;
     }
+    replica.note_backlog(false);
     Ok(())
 }
 

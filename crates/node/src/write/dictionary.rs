@@ -102,6 +102,7 @@ impl Dictionary {
                 // Each round takes the latest placement, since a failure may come of a shard's having moved.
                 match self.look_up_once(&self.log.layout().placement, terms, at_least, purpose).await {
                     Err(Error::Unavailable(_)) if Instant::now() < give_up => sleep(RETRY_GAP).await,
+                    Err(Error::Overloaded(_)) => sleep(RETRY_GAP).await,
                     found => return found,
                 }
             }
@@ -214,11 +215,12 @@ impl Dictionary {
                         replicas[..rank].iter().for_each(|&outrun| self.health.report_failure(outrun));
                         return Ok(reply);
                     }
+                    Some((_, Err(error @ Error::OverBudget(_)))) => return Err(error),
                     Some((rank, Err(error))) => {
                         self.health.report_failure(replicas[rank]);
-                        failures.push(error.to_string());
+                        failures.push(error);
                     }
-                    None => return Err(Error::Unavailable(format!("shard {}: {}", request.shard, failures.join("; ")))),
+                    None => return Err(all_failed(request.shard, &failures)),
                 },
                 () = sleep(hedge_delay), if untried.len() > 0 => {}
             }
@@ -226,10 +228,21 @@ impl Dictionary {
     }
 }
 
+/// A replica that is only outrun is worth waiting for.
+fn all_failed(shard: ShardId, failures: &[Error]) -> Error {
+    let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
+    let message = format!("shard {shard}: {}", reasons.join("; "));
+    let is_outrun = failures.iter().any(|error| matches!(error, Error::Overloaded(_)));
+    if is_outrun { Error::Overloaded(message) } else { Error::Unavailable(message) }
+}
+
 async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<LookedUp> {
     let LookUp { shard, at_least, terms, is_for_write } = request;
     let pause = if is_for_write { replicas.writers_pause(shard)? } else { Duration::ZERO };
-    let snapshot = replicas.latest_snapshot(shard, at_least).await?;
+    let snapshot = replicas.latest_snapshot(shard, at_least).await;
+    let snapshot = snapshot.map_err(|error| {
+        if replicas.is_outrun(shard) { Error::Overloaded(error.to_string()) } else { error }
+    })?;
     let applied = snapshot.applied();
     let ids = if terms.len() <= INLINE_TERMS_MAX {
         snapshot.ids_of(&terms)

@@ -4,7 +4,7 @@
 //! one record of id quads, together with the terms that nobody knew, and the log numbers those. Shards learn
 //! of the write from their feeds, like any other commit; nothing here talks to them about it.
 //!
-//! The look-up is also where a writer meets the shards' brakes: a replica that is behind with its compaction
+//! The look-up is also where a writer meets the shards' brakes: a replica that is falling behind
 //! asks for a pause, and one whose disk is full refuses.
 
 mod cache;
@@ -55,8 +55,9 @@ impl Node {
         loop {
             let found =
                 self.dictionary.look_up(terms, at_least, Purpose::Write(request), request.deadline).await?;
-            if !found.pause.is_zero() {
-                sleep(found.pause).await;
+            // Only once: the pause itself may be what makes the look-up stale.
+            if at_least == 0 && !found.pause.is_zero() {
+                sleep(found.pause.min(request.deadline.saturating_duration_since(Instant::now()) / 2)).await;
             }
             match self.log().append(Record::Write(record(request, &found)), request.deadline).await? {
                 Outcome::Committed { commit, ids: numbered } => {

@@ -109,6 +109,63 @@ fn shards_split_and_spread_as_nodes_join_without_a_failed_call() {
 }
 
 #[test]
+fn a_single_node_grows_into_a_cluster_that_outlives_it() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(200).await;
+        cluster.restart(2).await.unwrap();
+        cluster.restart(3).await.unwrap();
+        cluster.wait_until("all three vote", || voters(&cluster.layout().placement).len() == 3).await;
+        wait_for_rest(&cluster).await;
+        cluster.wait_ready().await;
+        world.kill(1);
+        traffic.writes(20).await;
+        traffic.check().await;
+    });
+}
+
+/// Drains node 1 onto `heir`, and kills it.
+async fn replace_the_first(cluster: &TestCluster, traffic: Traffic, heir: NodeId) {
+    order(cluster, PlacementOrder::Drain(1)).await;
+    cluster.wait_until("it has left", || cluster.layout().placement.member(1).is_none()).await;
+    assert!(voters(&cluster.layout().placement).contains(&heir));
+    cluster.world.kill(1);
+    traffic.writes(20).await;
+    traffic.check().await;
+}
+
+#[test]
+fn the_only_voter_can_be_drained() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 1).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(100).await;
+        cluster.restart(2).await.unwrap();
+        cluster.wait_ready().await;
+        replace_the_first(&cluster, traffic, 2).await;
+    });
+}
+
+#[test]
+fn one_of_two_voters_can_be_drained_only_once_a_third_zone_votes() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(2) }).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(100).await;
+        cluster.restart(4).await.unwrap();
+        cluster.wait_ready().await;
+        let refusal =
+            cluster.node(2).order(&PlacementOrder::Drain(1), Instant::now() + Duration::from_secs(9)).await;
+        assert!(refusal.unwrap_err().to_string().contains("third zone"));
+
+        cluster.restart(3).await.unwrap();
+        cluster.wait_until("it votes", || voters(&cluster.layout().placement).len() == 3).await;
+        replace_the_first(&cluster, traffic, 4).await;
+    });
+}
+
+#[test]
 fn growing_shards_split_without_a_failed_call() {
     for_each_seed(async |world| {
         let mut config = TestConfig::new(3);

@@ -10,6 +10,7 @@ struct Model {
     placement: Placement,
     founders: BTreeSet<NodeId>,
     dead: BTreeSet<NodeId>,
+    full: BTreeSet<NodeId>,
     bytes_per_bucket: u64,
 }
 
@@ -19,7 +20,7 @@ impl Model {
     fn new(zone_sizes: &[usize], shards: Option<usize>) -> Self {
         let placement = initial_placement(&members(zone_sizes), shards).unwrap();
         let founders = placement.members().iter().map(|member| member.id).collect();
-        Self { placement, founders, dead: BTreeSet::new(), bytes_per_bucket: 1 }
+        Self { placement, founders, dead: BTreeSet::new(), full: BTreeSet::new(), bytes_per_bucket: 1 }
     }
 
     fn add(&mut self, id: NodeId, zone: &str) {
@@ -54,6 +55,7 @@ impl Model {
                 state: NodeState::Ready,
                 commit: 0,
                 layout_version: 0,
+                free_bytes: if self.full.contains(&id) { 0 } else { u64::MAX },
                 log_problem: None,
                 replicas: replicas.collect(),
             };
@@ -83,19 +85,20 @@ impl Model {
                 assert!(before.replicas.iter().any(|old| old.node == replica.node), "built before it serves");
             }
         }
-        let voter_zones = |placement: &Placement| {
-            let voters = placement.members().iter().filter(|member| member.voter);
-            let mut zones: Vec<String> = voters.map(|member| member.zone.clone()).collect();
-            zones.sort();
-            zones
-        };
-        assert_eq!(voter_zones(&next), voter_zones(&self.placement));
+        let voters: Vec<_> = next.members().iter().filter(|member| member.voter).collect();
+        let in_zone = |zone: &str| voters.iter().filter(|voter| voter.zone == zone).count();
+        let was_one_zone = self.voters().iter().all(|voter| voter.zone == voters[0].zone);
+        assert!(was_one_zone || voters.iter().all(|voter| in_zone(&voter.zone) * 2 <= voters.len()));
         self.placement = next;
         true
     }
 
     fn settle(&mut self) {
         assert!((0..500).any(|_| !self.step()), "the reviews never come to rest");
+    }
+
+    fn voters(&self) -> Vec<&Member> {
+        self.placement.members().iter().filter(|member| member.voter).collect()
     }
 
     fn buckets_of(&self, node: NodeId) -> usize {
@@ -166,6 +169,48 @@ fn large_shards_split_until_they_fit() {
     model.bytes_per_bucket = SHARD_BYTES_MAX / 600;
     model.settle();
     assert_eq!(model.placement.shards().len(), 8);
+}
+
+#[test]
+fn a_vote_is_not_handed_over_while_the_others_could_not_commit_alone() {
+    let mut model = Model::new(&[2, 2, 2], None);
+    model.placement.draining.insert(0);
+    let mut observations = model.observe();
+    observations.insert(2, Observation::Silent);
+    while let Some(next) = model.review(&observations) {
+        model.placement = next;
+    }
+    assert!(model.placement.member(0).unwrap().voter);
+    model.settle();
+    assert!(model.placement.member(0).is_none());
+}
+
+#[test]
+fn a_cluster_that_grows_gets_the_voters_of_its_new_size() {
+    for (founders, nodes, voters) in [(1, 3, 3), (3, 6, 3), (1, 15, 5)] {
+        let mut model = Model::new(&[founders], None);
+        (founders as NodeId..nodes).for_each(|id| model.add(id, &format!("z{}", id % 3)));
+        model.settle();
+        assert_eq!(model.voters().len(), voters);
+        assert_eq!(model.voters().iter().map(|voter| &voter.zone).collect::<BTreeSet<_>>().len(), 3);
+    }
+}
+
+#[test]
+fn nothing_is_built_on_a_full_disk_and_a_split_that_meets_one_is_called_off() {
+    let mut model = Model::new(&[3, 3, 3], None);
+    model.dead.insert(2);
+    model.full.insert(0);
+    model.settle();
+    assert_eq!([0, 1].map(|node| model.buckets_of(node)), [1365, 2731]);
+
+    let shard = model.placement.shards()[0].id;
+    model.placement.splitting.insert(shard);
+    let mut observations = model.observe();
+    let Some(Observation::Answered(full)) = observations.get_mut(&0) else { panic!() };
+    full.replicas[1].problem = Some("no room".into());
+    let next = model.review(&observations).unwrap();
+    assert!(next.splitting.is_empty() && next.shard(shard).is_some());
 }
 
 proptest! {

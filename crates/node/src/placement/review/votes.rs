@@ -1,0 +1,61 @@
+//! Who votes. One review changes one vote, and only if the voters that stay could commit by themselves.
+
+use hexad_model::NodeId;
+
+use super::Review;
+use crate::placement::draft::Draft;
+use crate::placement::initial::voters_wanted;
+
+impl Review<'_> {
+    pub(super) fn change_a_voter(&self, draft: &mut Draft) {
+        let voters: Vec<NodeId> = draft.members.values().filter(|it| it.voter).map(|it| it.id).collect();
+        let changes = self.handover(draft, &voters).or_else(|| self.growth(draft, &voters));
+        for (node, voter) in changes.into_iter().flatten() {
+            draft.members.entry(node).and_modify(|member| member.voter = voter);
+        }
+    }
+
+    /// A leaving voter's vote stays in its zone, so that no zone gains a majority.
+    fn handover(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
+        voters.iter().filter(|&&voter| self.is_leaving(draft, voter)).find_map(|&leaving| {
+            let staying = voters.iter().filter(|&&voter| voter != leaving);
+            let ready = staying.filter(|&&voter| self.is_ready(voter)).count();
+            let heir = self.heirs(draft, draft.zone_of(leaving)).next();
+            match (voters.len(), heir) {
+                // The last vote cannot be swapped: it is shared first, and given up in a later review.
+                (1, Some(heir)) => Some(vec![(heir, true)]),
+                (2, _) if ready == 1 && draft.zone_of(voters[0]) == draft.zone_of(voters[1]) => {
+                    Some(vec![(leaving, false)])
+                }
+                // The heir starts without a log, so for a while the others must make the majority.
+                (count, Some(heir)) if ready > count / 2 => Some(vec![(leaving, false), (heir, true)]),
+                _ => None,
+            }
+        })
+    }
+
+    /// Gives a cluster that has grown the voters that it would have been founded with. Only newcomers get a
+    /// vote this way, so what the founders were configured with stands.
+    fn growth(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
+        if !voters.iter().all(|&voter| self.is_ready(voter)) {
+            return None;
+        }
+        let zones = draft.zones();
+        let (wanted, in_zone_max) = voters_wanted(zones.len(), draft.members.len() - draft.draining.len());
+        let votes_of = |zone: &str| voters.iter().filter(|&&voter| draft.zone_of(voter) == zone).count();
+        let fewest = zones.iter().map(|zone| votes_of(zone)).min().filter(|&fewest| fewest < in_zone_max)?;
+        let poorest = zones.iter().filter(|zone| votes_of(zone) == fewest);
+        let heir =
+            poorest.flat_map(|zone| self.heirs(draft, zone)).find(|node| !self.founders.contains(node))?;
+
+        // The only zone so far must be down to one vote before a second can have its share.
+        if fewest == 0 && voters.len() > 1 && votes_of(draft.zone_of(voters[0])) == voters.len() {
+            return Some(vec![(*voters.last()?, false)]);
+        }
+        (voters.len() < wanted).then(|| vec![(heir, true)])
+    }
+
+    fn heirs(&self, draft: &Draft, zone: &str) -> impl Iterator<Item = NodeId> {
+        self.takers(draft, zone).into_iter().filter(|node| !draft.members[node].voter)
+    }
+}
