@@ -56,11 +56,14 @@ impl Session {
         let session = Session { args, graph, client, readers, writers, dice, names_commits };
         let mut verdict = Verdict::default();
         session.audit(&mut verdict).await?;
+        verdict.suspects.truncate(1);
+        verdict.faults.truncate(1);
         session.explain(&mut verdict).await?;
         ensure!(
             verdict.wrong == 0,
-            "the store does not hold this graph. Are --triples and --seed those that it was loaded with? If an \
-             earlier run wrote to it, both runs need the same --record, and a newly loaded store needs a new one.\n{}",
+            "the store does not hold this graph. Are --triples and --seed those that it was loaded with? \
+             If an earlier run wrote to it, both runs need the same --record; a newly loaded store needs \
+             a new one.\n{}",
             verdict.faults.join("\n")
         );
         Ok(session)
@@ -84,10 +87,9 @@ impl Session {
             let run = self.measure(Some(rate), self.args.pace(), Some(P99_LIMIT), step).await?;
             eprintln!("{}", run.in_one_line());
             *(if run.kept_up { &mut passed } else { &mut failed }) = rate;
-            let is_void = run.verdict.wrong > 0;
             runs.push(run);
             rate = if failed.is_finite() { (passed + failed) / 2.0 } else { passed * 2.0 };
-            if is_void || failed <= passed * SEARCH_PRECISION || rate < 1.0 {
+            if failed <= passed * SEARCH_PRECISION || rate < 1.0 {
                 break;
             }
             self.cool_down().await;

@@ -61,7 +61,8 @@ impl Verdict {
             match commit {
                 None if names_commits => self.fault(format!("an answer to {class} names no commit")),
                 Some(commit) if commit < floor => self.fault(format!(
-                    "an answer to {class} is from commit {commit}, but commit {floor} had been seen before it was asked"
+                    "an answer to {class} is from commit {commit}, but commit {floor} had been seen \
+                     before it was asked"
                 )),
                 _ => {
                     let at = commit.map_or(Moment::LATEST, |commit| record.moment(commit));

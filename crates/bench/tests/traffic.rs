@@ -108,7 +108,8 @@ async fn metrics(State(store): Shared) -> String {
     let count = store.scrapes;
     format!(
         "process_cpu_seconds_total {count}\nhexad_memory_peak_bytes 1e6\n\
-         hexad_network_sent_bytes_total{{lane=\"a\"}} {count}0\nhexad_network_sent_bytes_total{{lane=\"b\"}} {count}00\n"
+         hexad_network_sent_bytes_total{{lane=\"a\"}} {count}0\n\
+         hexad_network_sent_bytes_total{{lane=\"b\"}} {count}00\n"
     )
 }
 

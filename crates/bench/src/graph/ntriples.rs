@@ -97,14 +97,21 @@ impl Graph {
 
 pub fn push_triple(subject: &str, predicate: Predicate, object: Value, out: &mut String) {
     out.extend(["<", subject, "> <", predicate.iri(), "> "]);
-    match object {
-        Value::Iri(iri) => out.extend(["<", iri, ">"]),
-        Value::Text(text) if text.contains(['"', '\n']) => {
-            out.extend(["\"", &text.replace('"', "\\\"").replace('\n', "\\n"), "\""]);
-        }
-        Value::Text(text) => out.extend(["\"", text, "\""]),
-        Value::Tagged(text, language) => out.extend(["\"", text, "\"@", language]),
-        Value::Typed(text, datatype) => out.extend(["\"", text, "\"^^<", XSD, datatype, ">"]),
-    }
+    object.push_ntriples(out);
     out.push_str(" .\n");
+}
+
+impl Value<'_> {
+    /// The generator's text has nothing to escape but quotation marks and line feeds.
+    pub fn push_ntriples(self, out: &mut String) {
+        match self {
+            Value::Iri(iri) => out.extend(["<", iri, ">"]),
+            Value::Text(text) if text.contains(['"', '\n']) => {
+                out.extend(["\"", &text.replace('"', "\\\"").replace('\n', "\\n"), "\""]);
+            }
+            Value::Text(text) => out.extend(["\"", text, "\""]),
+            Value::Tagged(text, language) => out.extend(["\"", text, "\"@", language]),
+            Value::Typed(text, datatype) => out.extend(["\"", text, "\"^^<", XSD, datatype, ">"]),
+        }
+    }
 }

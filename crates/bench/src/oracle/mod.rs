@@ -105,12 +105,24 @@ impl<'a> Oracle<'a> {
         numbers: Numbers,
     ) -> Result<Vec<String>> {
         let mut excess = BTreeMap::<String, i64>::new();
-        let mut count = |row: &Row, times| *excess.entry(format!("{row:?}")).or_default() += times;
+        let mut count = |row: &Row, times| *excess.entry(spell(row)).or_default() += times;
         self.answer(query, at, &mut |row| count(row, -1));
         results::read_rows(json, query.class().columns(), numbers, &mut |row| count(row, 1))?;
         let wrong = excess.iter().filter(|(_, times)| **times != 0).take(DIFFERENCES_SHOWN);
-        Ok(wrong.map(|(row, times)| format!("{times:+} {row}")).collect())
+        Ok(wrong.map(|(row, times)| format!("{times:+}{row}")).collect())
     }
+}
+
+fn spell(row: &Row) -> String {
+    let mut text = String::new();
+    for value in row {
+        text.push(' ');
+        match value {
+            Some(value) => value.push_ntriples(&mut text),
+            None => text.push_str("UNDEF"),
+        }
+    }
+    text
 }
 
 fn distinct(mut numbers: Vec<u32>) -> Vec<u32> {

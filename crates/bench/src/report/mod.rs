@@ -126,7 +126,7 @@ impl Report {
             cores: args.cores,
             warm_up_s: args.warm_up().as_secs_f64(),
             is_void,
-            highest_queries_per_s: passed.reduce(f64::max).filter(|_| args.mode == Mode::Search && !is_void),
+            highest_queries_per_s: passed.reduce(f64::max).filter(|_| args.mode == Mode::Search),
             runs,
         }
     }

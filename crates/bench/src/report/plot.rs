@@ -92,8 +92,8 @@ impl Report {
             _ => run.in_one_line(),
         };
         format!(
-            "<svg xmlns='http://www.w3.org/2000/svg' width='{WIDTH}' height='{height}' font-family='sans-serif' \
-             font-size='12'>\n<rect width='100%' height='100%' fill='#fff'/>\n\
+            "<svg xmlns='http://www.w3.org/2000/svg' width='{WIDTH}' height='{height}' \
+             font-family='sans-serif' font-size='12'>\n<rect width='100%' height='100%' fill='#fff'/>\n\
              <text x='{LEFT}' y='18' font-size='14' font-weight='bold'>{summary}</text>\n\
              <text x='{LEFT}' y='34' fill='#555'>{}</text>\n{}</svg>\n",
             self.title(),

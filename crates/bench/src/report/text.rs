@@ -18,10 +18,11 @@ impl Report {
         )
     }
 
-    /// The run to show in full: of a search, the fastest that kept up.
+    /// The run to show in full: one with a wrong answer, or else the fastest that kept up.
     pub(super) fn main_run(&self) -> &Run {
         let is_highest = |run: &&Run| run.kept_up && run.offered_queries_per_s == self.highest_queries_per_s;
-        self.runs.iter().find(is_highest).or(self.runs.last()).expect("a report has a run")
+        let void = self.runs.iter().find(|run| run.verdict.wrong > 0);
+        void.or(self.runs.iter().find(is_highest)).or(self.runs.last()).expect("a report has a run")
     }
 }
 
@@ -30,7 +31,10 @@ impl Display for Report {
         let run = self.main_run();
         writeln!(f, "{}\n\n{run}", self.title())?;
         match (self.mode, self.highest_queries_per_s) {
-            (Mode::Search, Some(rate)) => writeln!(f, "highest rate with p99 under 1 s: {rate:.0} queries/s"),
+            (Mode::Search, Some(rate)) => {
+                let void = if self.is_void { " (VOID)" } else { "" };
+                writeln!(f, "highest rate with p99 under 1 s: {rate:.0} queries/s{void}")
+            }
             (Mode::Search, None) => writeln!(f, "no rate passed"),
             (Mode::Serial, _) => writeln!(f, "geometric mean over the mix: {:.3} ms", run.geometric_mean_ms),
             (Mode::Open | Mode::PeakWrites, _) => writeln!(f, "{}", run.in_one_line()),
@@ -93,7 +97,8 @@ impl Run {
             let (rate, write_p99_ms) = (period.triples_per_s, period.writes.p99_ms);
             writeln!(
                 f,
-                "{minute:>6} {count:>8} {errors:>6} {p50_ms:>8.2} {p99_ms:>8.1} {rate:>10.0} {write_p99_ms:>10.1}"
+                "{minute:>6} {count:>8} {errors:>6} {p50_ms:>8.2} {p99_ms:>8.1} \
+                 {rate:>10.0} {write_p99_ms:>10.1}"
             )?;
         }
         Ok(())
