@@ -104,6 +104,7 @@ fn tls(own: &Identity, trusted: &Identity) -> Option<PeerTls> {
     roots.add(trusted.cert.der().clone()).unwrap();
     let (chain, key) =
         (vec![own.cert.der().clone()], PrivateKeyDer::Pkcs8(own.signing_key.serialize_der().into()));
+    #[expect(deprecated, reason = "it lacks post-quantum key exchange, but needs no more than a C compiler")]
     let provider = Arc::new(tokio_rustls::rustls::crypto::ring::default_provider());
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build().unwrap();
@@ -241,4 +242,11 @@ fn a_seed_replays_and_another_does_not() {
     };
     assert_eq!(record(6), record(6));
     assert_ne!(record(6), record(7));
+}
+
+proptest::proptest! {
+    #[test]
+    fn garbage_is_no_cause_for_panic(bytes in proptest::collection::vec(0..12u8, 0..200)) {
+        sim::run(0, async |world| echoing(world.start(1)).net.decode_arbitrary(&bytes).await);
+    }
 }

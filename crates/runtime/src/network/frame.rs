@@ -33,7 +33,7 @@ pub(super) enum Kind {
     Pong,
 }
 
-const KINDS: [Kind; 7] =
+pub(super) const KINDS: [Kind; 7] =
     [Kind::Hello, Kind::Call, Kind::Send, Kind::Reply, Kind::Cancel, Kind::Ping, Kind::Pong];
 
 pub(super) struct Frame {

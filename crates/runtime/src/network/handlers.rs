@@ -23,6 +23,7 @@ pub(super) fn message_type<M: Message>() -> u32 {
 /// A handler, as the reader of a socket sees it.
 pub(super) trait AnyHandler: Any + Send + Sync {
     fn is_cancellable(&self) -> bool;
+    fn decode_only(&self, payload: &[u8]);
     /// The future gives the encoded reply.
     fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>>;
 }
@@ -56,6 +57,10 @@ impl<M: Message> AnyHandler for Handler<M> {
         M::CANCELLABLE
     }
 
+    fn decode_only(&self, payload: &[u8]) {
+        let _ = (postcard::from_bytes::<M>(payload), postcard::from_bytes::<Result<M::Reply>>(payload));
+    }
+
     fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
         Ok(self.begin(from, decode(request)?).map(|reply| encode(&reply)).boxed())
     }
@@ -87,6 +92,10 @@ impl Handlers {
     pub fn get(&self, node: NodeId, message_type: u32) -> Result<Arc<dyn AnyHandler>> {
         let handler = self.0.read().get(&message_type).cloned();
         handler.ok_or_else(|| Error::Unreachable { node, reason: "it is starting or stopping".to_owned() })
+    }
+
+    pub fn nth(&self, index: usize) -> Option<Arc<dyn AnyHandler>> {
+        self.0.read().values().nth(index).cloned()
     }
 
     pub async fn call_locally<M: Message>(

@@ -30,7 +30,7 @@ pub(super) async fn greet(
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    write(writer, &Hello { cluster: network.cluster.clone(), from: network.node, to }).await?;
+    write(writer, &hello(network, to)).await?;
     let verdict: Verdict = decode(&read(reader).await?).map_err(io::Error::other)?;
     verdict.map_err(|reason| malformed(format!("refused: {reason}")))
 }
@@ -43,8 +43,16 @@ pub(super) async fn answer(
 ) -> io::Result<NodeId> {
     let peer = check(network, &read(reader).await?);
     let verdict: Verdict = peer.clone().map(drop);
-    write(writer, &verdict).await?;
+    write(writer, &frame(&verdict)).await?;
     peer.map_err(malformed)
+}
+
+pub(super) fn hello(network: &Shared, to: NodeId) -> Vec<u8> {
+    frame(&Hello { cluster: network.cluster.clone(), from: network.node, to })
+}
+
+fn frame(payload: &impl Serialize) -> Vec<u8> {
+    seal(encode(payload).expect("a greeting is short"), Kind::Hello, FORMAT_VERSION, 0)
 }
 
 fn check(network: &Shared, frame: &Frame) -> Result<NodeId, String> {
@@ -66,8 +74,7 @@ async fn read(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<Fr
     if frame.kind == Kind::Hello { Ok(frame) } else { Err(malformed("no greeting")) }
 }
 
-async fn write(writer: &mut (impl AsyncWrite + Unpin), payload: &impl Serialize) -> io::Result<()> {
-    let frame = seal(encode(payload).map_err(io::Error::other)?, Kind::Hello, FORMAT_VERSION, 0);
-    writer.write_all(&frame).await?;
+async fn write(writer: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    writer.write_all(frame).await?;
     writer.flush().await
 }

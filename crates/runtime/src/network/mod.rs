@@ -8,6 +8,7 @@
 //! Left out on purpose: retries and deadlines. A call
 //! fails when its connection does, and then the request may or may not have been handled.
 
+mod arbitrary;
 mod frame;
 mod handlers;
 mod handshake;
