@@ -9,7 +9,7 @@
 //! HEXAD_SEEDS=4711 RUST_LOG=debug cargo test -p hexad-tests --test simulation -- --nocapture promises
 //! ```
 //!
-//! `planted/run.sh` shows that it can fail.
+//! `plant-bugs.sh` shows that it can fail.
 
 mod check;
 mod clients;
