@@ -18,7 +18,7 @@ use super::Shared;
 use crate::state::{LayoutChange, founding_layout, voters};
 use crate::storage::{read_checked, write_checked};
 
-/// Only so that a node finds the voters when it starts. It is saved when the members change.
+/// So that a node finds the voters when it starts, and so that a recovery without a log knows the hubs.
 pub(crate) const LAYOUT_FILE: &str = "log/layout";
 const CHANGES_MAX: usize = 64;
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
@@ -140,7 +140,7 @@ impl Layouts {
         if version > self.current.borrow().version {
             self.rumour.send_if_modified(|rumour| {
                 let is_news = version > rumour.0;
-                if is_news {
+                if is_news || (version == rumour.0 && from.is_some()) {
                     *rumour = (version, from);
                 }
                 is_news
@@ -160,9 +160,8 @@ impl Layouts {
         }
     }
 
-    /// Whether these are still the voters, in a layout no older than `version`.
-    pub async fn has_voters_at(&self, version: Commit, voters: &[NodeId]) -> bool {
-        self.at_least(version).await.is_ok() && self.voters() == voters
+    pub fn rumoured_version(&self) -> Commit {
+        self.rumour.borrow().0
     }
 
     /// Asks some member, for when none of the voters that this node knows of answers. All may have been replaced.
@@ -201,11 +200,16 @@ impl Layouts {
         }
     }
 
-    /// Puts the current layout on the disk, if its members differ from those that are there.
+    /// Puts the current layout on the disk, unless it differs from what is there only in replicas and loads.
     pub async fn save(&self) -> Result<()> {
         let mut saved = self.saved.lock().await;
         let (disk, layout) = (self.env.disk.clone(), self.current());
-        if layout.placement.members() != saved.placement.members() {
+        let shards = |layout: &Layout| layout.placement.shards().len();
+        let has_same_shape = shards(&layout) == shards(&saved) && layout.hubs == saved.hubs;
+        if !has_same_shape
+            || layout.tokens != saved.tokens
+            || layout.placement.members() != saved.placement.members()
+        {
             *saved = self
                 .env
                 .tasks

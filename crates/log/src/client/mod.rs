@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 use self::read::Reader;
 use crate::config::{Limits, LogConfig};
@@ -139,6 +140,7 @@ impl Log {
 
     /// The events after `after` of a range of buckets, which need not be one of the placement's shards.
     pub fn follow(&self, range: ShardId, after: Commit) -> Feed {
+        self.0.expect(after);
         Feed::new(self.0.clone(), range, after)
     }
 

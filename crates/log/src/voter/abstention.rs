@@ -13,7 +13,7 @@ use raft::prelude::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::messages::SurveyReply;
-use super::{IN_FLIGHT_MAX, Voter};
+use super::{IN_FLIGHT_MAX, LEASE_TICKS, Voter};
 use crate::storage::Position;
 
 #[derive(Default)]
@@ -101,9 +101,12 @@ impl Voter {
                 if kind == MessageType::MsgRequestPreVote && raft.term + 1 < message.term {
                     raft.become_follower(message.term - 1, INVALID_ID);
                 }
+                if message.term <= fenced_term {
+                    self.refuse_fenced_term(message);
+                    return false;
+                }
                 let candidate = Position { term: message.log_term, index: message.index };
-                return message.term > fenced_term
-                    && !matches!(stage, Stage::Below(floor) if candidate < floor);
+                return !matches!(stage, Stage::Below(floor) if candidate < floor);
             }
             MessageType::MsgTimeoutNow => {
                 let is_fenced = raft.term < fenced_term;
@@ -150,6 +153,19 @@ impl Voter {
         };
         rejection.set_msg_type(MessageType::MsgAppendResponse);
         self.send(rejection);
+    }
+
+    /// Moves the candidate past the fenced term. It may be the only voter that can stand at all.
+    fn refuse_fenced_term(&mut self, request: &Message) {
+        let raft = &self.raw.raft;
+        if raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS {
+            return;
+        }
+        let term = self.abstention.fenced_term;
+        let mut refusal =
+            Message { from: request.to, to: request.from, term, reject: true, ..Message::default() };
+        refusal.set_msg_type(MessageType::MsgRequestPreVoteResponse);
+        self.send(refusal);
     }
 
     /// A voter that is about to stand in a fenced term stands in the one after it.

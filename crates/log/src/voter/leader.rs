@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use hexad_model::{Commit, Error, Result};
-use raft::prelude::{ConfChange, ConfChangeType};
+
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -12,8 +12,7 @@ use super::Voter;
 use super::messages::{Append, AppendReply};
 use super::trimming::Durability;
 use crate::record::{Outcome, Record};
-use crate::sequencer::{Decision, Proposal, Sequencer, VoterChange, is_idempotent};
-use crate::storage::raft_id;
+use crate::sequencer::{Decision, Proposal, Sequencer, is_idempotent};
 
 /// A leader whose sync has taken this long looks for a successor.
 const STALLED_TICKS: usize = 20;
@@ -176,12 +175,7 @@ impl Voter {
             Some(change) => {
                 assert!(!self.raw.raft.has_pending_conf(), "voters change one at a time");
                 self.leader.iter_mut().for_each(|leader| leader.owes_entry = true);
-                let (change_type, node) = match change {
-                    VoterChange::Add(node) => (ConfChangeType::AddNode, node),
-                    VoterChange::Remove(node) => (ConfChangeType::RemoveNode, node),
-                };
-                let change = ConfChange { change_type, node_id: raft_id(node), ..ConfChange::default() };
-                self.raw.propose_conf_change(payload, change)
+                self.raw.propose_conf_change(payload, change.for_raft())
             }
         };
         assert!(proposed.is_ok() && self.last().index == commit, "Raft takes what the sequencer has counted");

@@ -14,10 +14,11 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey,
+    Append, AppendReply, Canvass, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey,
 };
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
 use crate::client::Shared;
+use crate::record::ReadPoint;
 use crate::state::{FOUNDING_COMMIT, State};
 use crate::storage::{self, Base, FOLDER, Opened, Position, READ_BYTES};
 
@@ -120,7 +121,13 @@ async fn scrub(shared: Arc<Shared>, voter: Handle) {
 fn serve(shared: &Arc<Shared>) {
     let net = &shared.env.net;
     let node = shared.clone();
-    net.handle(move |_, signal: RaftSignal| {
+    net.handle(move |from, signal: RaftSignal| {
+        if let Some(address) = signal.address.filter(|_| node.env.net.address(from).is_none()) {
+            node.env.net.set_address(from, &address);
+        }
+        if !node.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
+            node.layouts.hear_of(signal.layout_version, from);
+        }
         std::future::ready(pass_to_raft(&node, &signal.message, Some(signal.can_write)))
     });
     let node = shared.clone();
@@ -134,6 +141,11 @@ fn serve(shared: &Arc<Shared>) {
             true => pass(&node, Input::Durable(from, report.0)),
             false => Err(node.unreachable("it does not lead the commit log")),
         })
+    });
+    let node = shared.clone();
+    net.handle(move |_, _: Canvass| {
+        let commit = *node.known_commit.borrow();
+        std::future::ready(Ok(ReadPoint { commit, layout_version: node.layouts.current().version }))
     });
     let node = shared.clone();
     net.handle(move |_, _: Probe| std::future::ready(answer_probe(&node)));

@@ -7,7 +7,7 @@ use hexad_model::{Commit, NodeId, ShardId};
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Outcome, Record};
+use crate::record::{Outcome, ReadPoint, Record};
 use crate::state::Key;
 use crate::storage::Position;
 
@@ -17,6 +17,9 @@ pub(crate) struct RaftSignal {
     pub message: Bytes,
     /// Whether the sender's disk takes writes.
     pub can_write: bool,
+    /// The sender's layout and address, for a receiver whose disk is older than the sender's membership.
+    pub layout_version: Commit,
+    pub address: Option<String>,
 }
 
 impl Message for RaftSignal {
@@ -109,6 +112,16 @@ impl Message for Pin {
     const NAME: &'static str = "log.pin";
     const LANE: Lane = Lane::Control;
     type Reply = ();
+}
+
+/// Asks any member for the newest commit and layout that it has seen.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Canvass;
+
+impl Message for Canvass {
+    const NAME: &'static str = "log.canvass";
+    const LANE: Lane = Lane::Control;
+    type Reply = ReadPoint;
 }
 
 /// From a voter that has restarted.

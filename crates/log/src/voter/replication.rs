@@ -11,14 +11,16 @@ use hexad_model::{Error, Result};
 use hexad_runtime::Task;
 use protobuf::Message as _;
 use raft::SnapshotStatus;
-use raft::prelude::{ConfChange, Entry, EntryType, Message, MessageType};
+use raft::prelude::{ConfChange, ConfChangeType, Entry, Message, MessageType};
 use tokio::sync::mpsc;
 
 use super::messages::{RaftData, RaftSignal};
 use super::{Input, Voter};
 use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
-use crate::storage::{Ballot, Base, Job, Store, Writer, node_id};
+use crate::sequencer::VoterChange;
+use crate::state::voters;
+use crate::storage::{Ballot, Base, Job, Store, Writer, node_id, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -113,6 +115,16 @@ async fn write_jobs(
     }
 }
 
+impl VoterChange {
+    pub(super) fn for_raft(self) -> ConfChange {
+        let (change_type, node) = match self {
+            Self::Add(node) => (ConfChangeType::AddNode, node),
+            Self::Remove(node) => (ConfChangeType::RemoveNode, node),
+        };
+        ConfChange { change_type, node_id: raft_id(node), ..ConfChange::default() }
+    }
+}
+
 impl Voter {
     /// Does all that Raft has to be done, short of waiting.
     pub(super) fn advance(&mut self) -> Result<()> {
@@ -185,14 +197,16 @@ impl Voter {
         let state = self.state.as_mut().expect("a base comes before any entry");
         state.apply(entry.index, &effect);
         self.applied = entry.index;
-        if let Some(change) = effect.layout {
-            self.shared.layouts.advance(change, state.layout.clone());
-        }
-        if entry.get_entry_type() == EntryType::EntryConfChange {
-            let failed =
-                |error: &dyn std::error::Error| Error::Internal(format!("cannot change the voters: {error}"));
-            let change = ConfChange::parse_from_bytes(&entry.data).map_err(|error| failed(&error))?;
-            self.raw.apply_conf_change(&change).map_err(|error| failed(&error))?;
+        let Some(change) = effect.layout else { return Ok(()) };
+        self.shared.layouts.advance(change, state.layout.clone());
+
+        // The layout says who votes. A leader changes one voter at a time, but a recovery changes them all.
+        let (new, old) = (voters(&state.layout), self.raft_voters());
+        let added = new.iter().filter(|node| !old.contains(node)).map(|&node| VoterChange::Add(node));
+        let removed = old.iter().filter(|node| !new.contains(node)).map(|&node| VoterChange::Remove(node));
+        for change in added.chain(removed) {
+            let changed = self.raw.apply_conf_change(&change.for_raft());
+            changed.map_err(|error| Error::Internal(format!("cannot change the voters: {error}")))?;
         }
         Ok(())
     }
@@ -238,7 +252,11 @@ impl Voter {
                 // If it is lost, the follower rejects the next entries, and it is sent again.
                 self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
             }
-            _ => net.send(to, RaftSignal { message: bytes, can_write: self.disk_problem().is_none() }),
+            _ => {
+                let (can_write, address) = (self.disk_problem().is_none(), net.address(self.shared.env.node));
+                let layout_version = self.shared.layouts.current().version;
+                net.send(to, RaftSignal { message: bytes, can_write, layout_version, address });
+            }
         }
     }
 }

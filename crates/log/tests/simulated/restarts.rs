@@ -179,6 +179,48 @@ fn voters_that_have_all_lost_a_record_do_not_go_on_without_it() {
 }
 
 #[test]
+fn commit_numbers_that_a_replica_has_seen_are_not_used_again() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 3).await;
+        let (a, [b, c]) = (cluster.leader(), followers(&cluster));
+        cluster.world.isolate(c);
+        sleep(5 * SECOND).await;
+        cluster.write(a, insert(1)).await;
+        assert_eq!(cluster.inserted(c + 3).await, [quad(1)]);
+        [a, b].into_iter().for_each(|node| cluster.world.kill(node));
+        for node in [a, b] {
+            cluster.world.disk(node).wipe();
+            cluster.restart(node).await;
+        }
+        cluster.world.heal();
+        assert_only_errors(&cluster, &[a, c]).await;
+    });
+}
+
+#[test]
+fn the_founder_of_a_cluster_that_has_grown_does_not_found_it_again() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 1, 1).await;
+        let everybody = placement(3, 1);
+        let layout_version = cluster.log(0).layout().version;
+        cluster.commit(0, Record::SetPlacement { layout_version, placement: everybody.into() }).await;
+        for node in [1, 2] {
+            cluster.restart(node).await;
+            cluster.set_votes(0, &[(node, true)]).await.unwrap();
+            sleep(3 * SECOND).await;
+        }
+        cluster.write(1, insert(1)).await;
+        cluster.world.kill(0);
+        cluster.world.disk(0).wipe();
+        cluster.write(1, insert(2)).await;
+
+        cluster.restart(0).await;
+        cluster.write(0, insert(3)).await;
+        assert_eq!(cluster.inserted(2).await, [1, 2, 3].map(quad));
+    });
+}
+
+#[test]
 fn a_lone_voter_with_a_damaged_log_refuses_to_start_and_changes_nothing() {
     sim::run(1, async |world| {
         let mut cluster = with_small_segments(world, 1).await;
