@@ -7,6 +7,7 @@ mod config;
 mod demo;
 mod node;
 mod process;
+mod recover;
 
 use std::process::ExitCode;
 
@@ -27,6 +28,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Run one node in the foreground
     Node(node::Args),
+    /// Rebuild a cluster from one surviving zone, when too few voters are left
+    Recover(recover::Args),
     /// Run a SPARQL query: a table on a terminal, a standard format in a pipe
     Query(client::QueryArgs),
     /// Run a SPARQL update, as one commit
@@ -77,6 +80,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Demo(args) => block_on(demo::run(args))?,
         Command::Cluster(command) => block_on(command.run())?,
         Command::Node(args) => node::run(args)?,
+        Command::Recover(args) => recover::run(args)?,
         Command::Query(args) => block_on(client::query(args))?,
         Command::Update(args) => return block_on(client::update(args)),
         Command::Load(bulk) => return Ok(block_on(bulk.run(hexad_load::load)?)),

@@ -17,7 +17,7 @@
 //! - `storage` is checksummed segment files behind a snapshot of the state.
 //! - `feed` brings each shard its slice of every commit.
 //!
-//! Left out: the log is not partitioned, so one leader's disk and links bound the write rate.
+//! [`recovery`] is for when no majority is left. Left out: the log is not partitioned, so one leader's disk and links bound the write rate.
 
 mod client;
 mod config;
@@ -25,6 +25,7 @@ mod entry;
 mod feed;
 mod loads;
 mod record;
+pub mod recovery;
 mod sequencer;
 mod state;
 mod storage;

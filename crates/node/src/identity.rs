@@ -52,14 +52,18 @@ impl Identity {
         serde_json::from_slice(&bytes).map(Some).map_err(unreadable)
     }
 
+    pub(crate) fn write(&self, disk: &Disk) -> Result<()> {
+        let json = serde_json::to_vec_pretty(self).map_err(|error| Error::Internal(error.to_string()))?;
+        disk.write_atomically(FILE, &json)
+    }
+
     /// Marks a fresh folder as this node's, and refuses one that is anybody else's.
     pub(crate) fn claim(&self, disk: &Disk) -> Result<()> {
         let Some(found) = Self::read(disk)? else {
             if disk.exists(crate::replicas::FOLDER) {
                 return Err(Error::Invalid(format!("this folder holds shards, but no {FILE} to say whose")));
             }
-            let json = serde_json::to_vec_pretty(self).map_err(|error| Error::Internal(error.to_string()))?;
-            return disk.write_atomically(FILE, &json);
+            return self.write(disk);
         };
         let difference = if found.cluster != self.cluster {
             format!("cluster {}, not {}", found.cluster, self.cluster)

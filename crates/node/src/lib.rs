@@ -21,6 +21,7 @@ pub mod load;
 mod node;
 mod placement;
 mod query;
+pub mod recovery;
 mod replicas;
 mod status;
 pub mod testing;

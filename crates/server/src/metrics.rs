@@ -101,6 +101,7 @@ fn add_node(page: &mut Page, server: &Server) {
     each_replica("hexad_replica_lag_commits", "Not yet applied.", &|it| {
         status.commit.saturating_sub(it.applied)
     });
+    each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| it.durable);
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
 }
 

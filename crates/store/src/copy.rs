@@ -1,10 +1,11 @@
 //! Making other replicas from this one: a checkpoint for a peer to copy, or the half of a split.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hexad_model::{Commit, Error, Id, Order, Quad, Result, ShardId, Side};
 
-use crate::compaction::DictionaryMerge;
+use crate::compaction::{DictionaryMerge, for_each_id};
 use crate::file::{RunWriter, Sink, seal};
 use crate::manifest::{MANIFEST_FILE, Manifest};
 use crate::run::{Run, Runs, run_name};
@@ -50,6 +51,19 @@ impl ShardStore {
             manifest: seal(&on_disk.manifest),
             runs: on_disk.runs.clone(),
         }
+    }
+
+    /// The highest id of each kind and bucket on the disk, for a cluster that has lost its log's counters. It
+    /// reads the whole dictionary.
+    pub fn highest_ids(&self) -> Result<Vec<Id>> {
+        let mut highest = BTreeMap::new();
+        for run in &self.layers().runs.dictionaries {
+            for_each_id(run, |id| {
+                let known = highest.entry((id.tag(), id.bucket())).or_insert(id);
+                *known = id.max(*known);
+            })?;
+        }
+        Ok(highest.into_values().collect())
     }
 
     /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at

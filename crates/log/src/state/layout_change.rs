@@ -17,8 +17,8 @@ pub(crate) struct LayoutChange {
     placement: Option<PlacementChange>,
     hubs: Vec<(Id, Hub)>,
     loads: Vec<Commit>,
-    /// A name, and its token unless that is revoked.
-    token: Option<(String, Option<Token>)>,
+    /// Names, each with its token unless that is revoked.
+    tokens: Vec<(String, Option<Token>)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ impl LayoutChange {
             placement: None,
             hubs: Vec::new(),
             loads: from.loads.clone(),
-            token: None,
+            tokens: Vec::new(),
         }
     }
 
@@ -53,8 +53,9 @@ impl LayoutChange {
         Self { loads, ..self }
     }
 
-    pub fn with_token(self, name: &str, token: Option<Token>) -> Self {
-        Self { token: Some((name.to_owned(), token)), ..self }
+    pub fn with_token(mut self, name: &str, token: Option<Token>) -> Self {
+        self.tokens.push((name.to_owned(), token));
+        self
     }
 
     pub fn with_placement(self, old: &Placement, new: &Placement) -> Self {
@@ -74,10 +75,12 @@ impl LayoutChange {
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }
-        match self.token.clone() {
-            Some((name, Some(token))) => drop(Arc::make_mut(&mut layout.tokens).insert(name, token)),
-            Some((name, None)) => drop(Arc::make_mut(&mut layout.tokens).remove(&name)),
-            None => {}
+        for (name, token) in self.tokens.clone() {
+            let tokens = Arc::make_mut(&mut layout.tokens);
+            match token {
+                Some(token) => tokens.insert(name, token),
+                None => tokens.remove(&name),
+            };
         }
         if let Some(change) = &self.placement {
             layout.placement = Arc::new(change.apply(&from.placement));

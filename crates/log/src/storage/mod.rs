@@ -114,6 +114,11 @@ impl Store {
         self.tail.lock().base.index
     }
 
+    pub fn last(&self) -> Position {
+        let tail = self.tail.lock();
+        Position { term: tail.term(tail.last), index: tail.last }
+    }
+
     pub fn append(&self, entries: &[Entry]) {
         let mut tail = self.tail.lock();
         entries.iter().for_each(|entry| tail.push(entry.clone()));

@@ -12,7 +12,7 @@ use hexad_runtime::Disk;
 pub(crate) const FOLDER: &str = "shards";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Folder {
+pub(crate) struct Folder {
     pub shard: ShardId,
     pub generation: u64,
 }
@@ -41,7 +41,7 @@ impl Folder {
 }
 
 /// Removes the generations of a shard that are older than `first_kept`, whole or not.
-pub(super) fn remove_before(disk: &Disk, first_kept: Folder) -> Result<()> {
+pub(crate) fn remove_before(disk: &Disk, first_kept: Folder) -> Result<()> {
     for name in disk.list(FOLDER)? {
         let Some(folder) = Folder::parse(name.trim_end_matches(".part")) else { continue };
         if folder.shard == first_kept.shard && folder.generation < first_kept.generation {
@@ -57,7 +57,7 @@ pub(super) fn remove_before(disk: &Disk, first_kept: Folder) -> Result<()> {
 }
 
 /// The folder of each shard, after clearing away what a crash left.
-pub(super) fn recover(disk: &Disk) -> Result<Vec<Folder>> {
+pub(crate) fn recover(disk: &Disk) -> Result<Vec<Folder>> {
     disk.create_dir(FOLDER)?;
     let mut newest: BTreeMap<ShardId, Folder> = BTreeMap::new();
     for name in disk.list(FOLDER)? {

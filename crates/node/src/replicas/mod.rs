@@ -12,7 +12,7 @@
 
 mod assignment;
 mod copy;
-mod folders;
+pub(crate) mod folders;
 mod follow;
 mod lend;
 mod life;

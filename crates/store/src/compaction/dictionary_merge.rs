@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Result, ShardId};
+use hexad_model::{Id, Result, ShardId};
 
 use super::index_merge::EntryReader;
 use crate::codec::TermBlock;
 use crate::entry::Key;
-use crate::file::{DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key};
+use crate::file::{DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_term_key};
 use crate::run::DictionaryRun;
 
 struct Input {
@@ -29,6 +29,17 @@ impl Input {
         self.key = self.terms.block().map(|(block, _)| block.key(self.index));
         Ok(())
     }
+}
+
+/// Calls `visit` with the id of every term of `run`.
+pub(crate) fn for_each_id(run: &DictionaryRun, mut visit: impl FnMut(Id)) -> Result<()> {
+    let mut terms = Stream::<TermBlock>::new();
+    terms.advance(&run.terms)?;
+    while let Some((block, _)) = terms.block() {
+        (0..block.len()).for_each(|index| visit(id_of_term_key(block.key(index))));
+        terms.advance(&run.terms)?;
+    }
+    Ok(())
 }
 
 pub(crate) struct DictionaryMerge {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use hexad_model::{Commit, GraphTarget, Order, Result};
 use hexad_runtime::Reservation;
 
-pub(crate) use dictionary_merge::DictionaryMerge;
+pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
 pub(crate) use index_merge::{IndexMerge, merge_into};
 
 use crate::clears::Clears;

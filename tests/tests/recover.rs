@@ -1,0 +1,114 @@
+//! `hexad recover`: two zones are destroyed, and the third becomes a whole cluster again.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use hexad_tests::{Cluster, NodeId, NodeStatus, wait_until};
+
+fn write(cluster: &Cluster, node: NodeId, number: usize) -> u64 {
+    let triples: String =
+        (0..20).map(|part| format!("<urn:s{number}-{part}> <urn:p> \"o{number}\" . ")).collect();
+    let request = cluster.update_request(node, &format!("INSERT DATA {{ {triples} }}"));
+    request.header("Idempotency-Key", &number.to_string()).send().ok().commit()
+}
+
+/// The writes that are there. Each must be whole, and each term must still be its own.
+fn writes(cluster: &Cluster, node: NodeId) -> Vec<usize> {
+    let rows = cluster.select(node, "SELECT ?s ?o { ?s <urn:p> ?o }");
+    let numbers: BTreeSet<usize> =
+        rows.iter().map(|row| row[1].trim_matches(['"', 'o']).parse().unwrap()).collect();
+    let whole = |n: &usize| {
+        (0..20).map(|part| vec![format!("<urn:s{n}-{part}>"), format!("\"o{n}\"")]).collect::<Vec<_>>()
+    };
+    assert_eq!(rows.len(), numbers.len() * 20);
+    assert_eq!(BTreeSet::from_iter(rows), numbers.iter().flat_map(whole).collect());
+    numbers.into_iter().collect()
+}
+
+fn recover(cluster: &Cluster, flags: &[&str]) -> Result<String, String> {
+    let output = cluster.hexad(&[&["recover", "--dir", cluster.dir().to_str().unwrap()], flags].concat());
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+/// The nodes of the leader's zone, which has every acknowledged write, and the others.
+fn zones(cluster: &Cluster) -> (Vec<NodeStatus>, Vec<NodeStatus>) {
+    let (leader, nodes) = (cluster.leader(), cluster.status());
+    let zone = nodes.iter().find(|node| node.id == leader).unwrap().zone.clone();
+    nodes.into_iter().partition(|node| node.zone == zone)
+}
+
+#[test]
+fn one_zone_keeps_every_write_works_alone_and_grows_back_to_three() {
+    let cluster = Cluster::builder().nodes(6).set("review_interval", "200ms").start();
+    let commits: Vec<u64> = (0..20).map(|number| write(&cluster, 1, number)).collect();
+    let (survivors, lost) = zones(&cluster);
+    assert!(recover(&cluster, &[]).unwrap_err().contains("are running"));
+    cluster.kill_all(&cluster.ids());
+
+    recover(&cluster, &["--zone", &survivors[0].zone]).unwrap();
+    survivors.iter().for_each(|node| cluster.restart(node.id));
+    cluster.wait_ready();
+    let entry = survivors[1].id;
+    assert_eq!(write(&cluster, entry, 19), commits[19], "the keys are kept too");
+    write(&cluster, entry, 20);
+    assert_eq!(writes(&cluster, entry), Vec::from_iter(0..21));
+
+    cluster.up();
+    wait_until("three zones vote", || {
+        let voters = cluster.status().into_iter().filter(|node| node.voter && node.state == "ready");
+        voters.map(|node| node.zone).collect::<BTreeSet<_>>().len() == 3
+    });
+    wait_until("every zone serves every shard", || {
+        let shards = cluster.request(entry, "GET", "/admin/shards").send().ok().json();
+        shards.as_array().unwrap().iter().all(|shard| shard["serving"].as_array().unwrap().len() == 3)
+    });
+    cluster.wait_ready();
+    write(&cluster, entry, 21);
+    cluster.kill_all(&Vec::from_iter(survivors.iter().map(|node| node.id)));
+    write(&cluster, lost[0].id, 22);
+    assert_eq!(writes(&cluster, lost[0].id), Vec::from_iter(0..23));
+}
+
+#[test]
+fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
+    let cluster = Cluster::builder().nodes(6).set("flush_interval", "100ms").start();
+    let (survivors, lost) = zones(&cluster);
+    let voter = survivors.iter().find(|node| node.voter).unwrap();
+    let other = survivors.iter().find(|node| !node.voter).unwrap();
+    let wait_synced = |node: NodeId, commit: u64| {
+        wait_until("it has synced", || cluster.metric(node, "hexad_replica_durable_commit") >= commit as f64);
+    };
+    let commit = (0..5).map(|number| write(&cluster, voter.id, number)).last().unwrap();
+    wait_synced(other.id, commit);
+    cluster.kill(other.id);
+    wait_synced(voter.id, write(&cluster, voter.id, 5));
+    cluster.kill_all(&Vec::from_iter(lost.iter().map(|node| node.id).chain([voter.id])));
+    lost.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    fs::remove_dir_all(voter.data_dir.join("log/voter")).unwrap();
+
+    // As on several machines: by way of a report.
+    let report = cluster.dir().join("report.json");
+    fs::write(&report, recover(&cluster, &["--report"]).unwrap()).unwrap();
+    assert!(recover(&cluster, &[report.to_str().unwrap()]).unwrap_err().contains("--roll-back"));
+    recover(&cluster, &[report.to_str().unwrap(), "--roll-back"]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), Vec::from_iter(0..5));
+    for number in (5..40).rev() {
+        write(&cluster, 1, number);
+    }
+    assert_eq!(writes(&cluster, 2), Vec::from_iter(0..40));
+}
+
+#[test]
+fn a_zone_that_lacks_a_shard_is_refused() {
+    let cluster = Cluster::start(6);
+    write(&cluster, 1, 0);
+    let (survivors, _) = zones(&cluster);
+    cluster.down();
+    fs::remove_dir_all(&survivors.iter().find(|node| !node.voter).unwrap().data_dir).unwrap();
+    let refusal = recover(&cluster, &["--zone", &survivors[0].zone]).unwrap_err();
+    assert!(refusal.contains("no surviving replica of shard"), "{refusal}");
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}
