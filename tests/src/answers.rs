@@ -109,13 +109,19 @@ impl Answer {
 pub struct Endpoint {
     /// The node's base URL.
     pub url: String,
+    /// The URL's query string, for every request.
+    pub parameters: &'static str,
 }
 
 impl Endpoint {
     pub const JSON_OR_TRIPLES: &str = "application/sparql-results+json, application/n-triples";
 
+    pub fn new(url: &str) -> Self {
+        Self { url: url.to_owned(), parameters: "" }
+    }
+
     pub fn post(&self, content_type: &str, accept: &str, text: &str) -> Reply {
-        Request::new("POST", format!("{}/sparql", self.url))
+        Request::new("POST", format!("{}/sparql?{}", self.url, self.parameters))
             .header("Accept", accept)
             .body(content_type, text)
             .send()

@@ -22,6 +22,8 @@ pub struct Limits {
     /// The most that one operator or inbox holds before it spills.
     pub operator_bytes: usize,
     pub batch_rows: usize,
+    /// Makes at random the choices that must not change an answer.
+    pub scramble_plans: bool,
     /// For all queries on the node together.
     pub spill_bytes: u64,
     /// How many long tasks may compute at once.

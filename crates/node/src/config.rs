@@ -30,6 +30,8 @@ pub struct Settings {
     pub operator_bytes_max: usize,
     /// The most rows that the operators of a query pass on at a time.
     pub batch_rows_max: usize,
+    /// For tests: plans from random statistics and thresholds, so that small graphs meet the plans of large ones.
+    pub scramble_plans: bool,
     /// The most disk space that queries may spill to, all together.
     pub spill_bytes_max: u64,
     /// An object with more entries than this becomes a hub. By default it grows with the number of shards.
@@ -62,6 +64,7 @@ impl Default for Settings {
             query_time_max: Duration::from_secs(600),
             operator_bytes_max: 1 << 30,
             batch_rows_max: 64 << 10,
+            scramble_plans: false,
             spill_bytes_max: 4 << 30,
             hub_entries_min: None,
             dead_after: Duration::from_secs(120),

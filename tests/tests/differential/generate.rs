@@ -9,6 +9,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::world::{GRAPHS, LINKS, World, pick};
 
+/// A comment that asks for the default graph to be the union of all graphs.
+pub const UNION_MARK: &str = "#union";
+
 const NODES: &[&str] = &["?a", "?b", "?c", "?d"];
 const NUMBERS: &[&str] = &["?x", "?y"];
 
@@ -141,6 +144,11 @@ impl<'a> Generator<'a> {
     }
 
     pub fn query(mut self) -> String {
+        let query = self.form();
+        if self.chance(12) { format!("{query} {UNION_MARK}") } else { query }
+    }
+
+    fn form(&mut self) -> String {
         let (dataset, depth) = (self.dataset("FROM"), self.random.random_range(0..4));
         match self.below(20) {
             0 => format!("ASK {dataset} {}", self.group(depth, &mut Vec::new())),
@@ -220,8 +228,8 @@ impl<'a> Generator<'a> {
 
     /// Adds the variables that it projects to `outer`.
     fn select(&mut self, dataset: &str, depth: u32, outer: &mut Vec<String>) -> String {
-        let mut scope = Vec::new();
-        let pattern = self.group(depth, &mut scope);
+        let (mut scope, is_outermost) = (Vec::new(), self.used.is_empty());
+        let pattern = if self.chance(12) { self.joins(&mut scope) } else { self.group(depth, &mut scope) };
         let is_grouped = self.chance(25);
         let count = if is_grouped { self.below(3) } else { 1 + self.below(4) };
         let mut columns: Vec<_> = scope.choose_multiple(&mut self.random, count).cloned().collect();
@@ -265,7 +273,13 @@ impl<'a> Generator<'a> {
                     .replace('@', &key);
             }
         }
-        if self.chance(if is_ordered { 60 } else { 4 }) {
+        if self.chance(if is_ordered {
+            60
+        } else if is_outermost {
+            15
+        } else {
+            3
+        }) {
             modifiers +=
                 &self.pick(&["LIMIT 1", "LIMIT 3", "LIMIT 10", "LIMIT 5 OFFSET 2", "OFFSET 3", "LIMIT 0"]);
         }
@@ -283,6 +297,31 @@ impl<'a> Generator<'a> {
             text += " ";
         }
         scope.iter().for_each(|variable| add(outer, variable));
+        format!("{{ {text}}}")
+    }
+
+    /// Stars, chains and cycles of up to eight patterns, most of which join one known node to a new one.
+    fn joins(&mut self, scope: &mut Vec<String>) -> String {
+        let (mut nodes, mut text) = (vec![self.variable_of(NODES)], String::new());
+        for index in 0..2 + self.below(7) {
+            let known = self.pick(&nodes);
+            let (predicate, other) = match self.below(10) {
+                0 => (":number".into(), format!("?x{index}")),
+                1 => (self.pick(LINKS), self.node()),
+                2 | 3 => (self.pick(LINKS), self.pick(&nodes)),
+                _ => {
+                    nodes.push(format!("?n{index}"));
+                    (if self.chance(10) { self.path(2) } else { self.pick(LINKS) }, format!("?n{index}"))
+                }
+            };
+            [&known, &other].into_iter().for_each(|term| self.note(term, scope));
+            let is_turned = predicate != ":number" && self.chance(40);
+            text += &if is_turned {
+                format!("{other} {predicate} {known} . ")
+            } else {
+                format!("{known} {predicate} {other} . ")
+            };
+        }
         format!("{{ {text}}}")
     }
 

@@ -24,7 +24,7 @@ use generate::Generator;
 use hexad_tests::answers::{Answer, Endpoint, data_block};
 use hexad_tests::{Builder, Cluster};
 use libraries::Libraries;
-use oxrdf::Dataset;
+use oxrdf::{Dataset, GraphNameRef, QuadRef};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use reference::Expected;
@@ -34,6 +34,7 @@ use world::World;
 /// For `cases.txt`, and the examples in `departures`.
 const PROLOGUE: &str = "BASE <http://e/> PREFIX : <> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
 const QUERIES_BY_DEFAULT: usize = 400;
+const SHRINK_TRIES: usize = 8;
 const FAILURES_MAX: usize = 8;
 const REQUESTS_PER_WORLD: usize = 100;
 const REQUESTS_PER_UPDATE: usize = 10;
@@ -43,9 +44,11 @@ fn one_node() -> Result<()> {
     Fuzzer::on(Cluster::builder().nodes(1))?.run("1 node", 1)
 }
 
+/// With plans that only large graphs would get: partitioned joins, relays, any order of joins.
 #[test]
 fn three_nodes() -> Result<()> {
-    Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=3"))?.run("3 nodes", 2)
+    Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=5").set("scramble_plans", "true"))?
+        .run("3 nodes", 2)
 }
 
 #[test]
@@ -56,18 +59,20 @@ fn twelve_nodes() -> Result<()> {
 /// Operators have room for a few rows, and batches hold four, so these small graphs spill and split.
 #[test]
 fn spilling() -> Result<()> {
-    let builder = Cluster::builder().nodes(3).flag("--shards=4").memory("128MiB");
+    let builder =
+        Cluster::builder().nodes(3).flag("--shards=4").memory("128MiB").set("scramble_plans", "true");
     Fuzzer::on(builder.set("operator_bytes_max", "256").set("batch_rows_max", "4"))?.run("spilling", 4)
 }
 
 #[test]
 fn old_bugs_stay_fixed() -> Result<()> {
-    let mut fuzzer = Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=4"))?;
+    let mut fuzzer =
+        Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true"))?;
     for case in include_str!("cases.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         let (request, data) = case.rsplit_once(" ON").context("a request and its data")?;
         let store = store_of(PROLOGUE, data)?;
-        // Once for each node, since the plan depends on which shard is near.
-        for _ in 0..3 {
+        // Many times, since a bug may need one plan of several.
+        for _ in 0..20 {
             fuzzer.load(&store)?;
             fuzzer.check(&[PROLOGUE, request].concat(), &store).with_context(|| case.to_owned())?;
         }
@@ -110,7 +115,7 @@ impl Fuzzer {
     fn endpoint(&mut self) -> Option<Endpoint> {
         self.requests += 1;
         let cluster = self.cluster.as_ref()?;
-        Some(Endpoint { url: cluster.url(1 + self.requests % cluster.ids().len() as u32).to_owned() })
+        Some(Endpoint::new(cluster.url(1 + self.requests % cluster.ids().len() as u32)))
     }
 
     fn count(&mut self, what: &str) {
@@ -160,13 +165,26 @@ impl Fuzzer {
     /// Runs a query or an update on a cluster that holds `store`. Returns the new store after an update.
     fn check(&mut self, text: &str, store: &Dataset) -> Result<Option<Dataset>> {
         match (SparqlParser::new().parse_query(text), SparqlParser::new().parse_update(text)) {
-            (Ok(query), _) => self.check_query(text, &query, store).map(|()| None),
+            (Ok(query), _) if text.ends_with(generate::UNION_MARK) => {
+                let mut merged = store.clone();
+                merged.extend(
+                    store.iter().map(|quad| QuadRef { graph_name: GraphNameRef::DefaultGraph, ..quad }),
+                );
+                self.check_query(text, &query, &merged, "union-default-graph=true").map(|()| None)
+            }
+            (Ok(query), _) => self.check_query(text, &query, store, "").map(|()| None),
             (_, Ok(update)) => self.check_update(text, &update, store),
             (Err(error), _) => bail!("the generator: {error}"),
         }
     }
 
-    fn check_query(&mut self, text: &str, query: &spargebra::Query, store: &Dataset) -> Result<()> {
+    fn check_query(
+        &mut self,
+        text: &str,
+        query: &spargebra::Query,
+        store: &Dataset,
+        parameters: &'static str,
+    ) -> Result<()> {
         let expected = match Expected::of(query, store) {
             Ok(expected) => expected,
             Err(why) => {
@@ -190,7 +208,10 @@ impl Fuzzer {
             }
         }
         let Some(endpoint) = self.endpoint() else { return Ok(()) };
-        endpoint.query(text).and_then(|answer| expected.check(&answer)).context("hexad")
+        Endpoint { parameters, ..endpoint }
+            .query(text)
+            .and_then(|answer| expected.check(&answer))
+            .context("hexad")
     }
 
     fn check_update(
@@ -227,7 +248,11 @@ impl Fuzzer {
             if is_update || loaded.as_ref() != Some(store) {
                 loaded = self.load(store).ok().filter(|()| !is_update).map(|()| store.clone());
             }
-            let error = self.check(&text, store).err().filter(|error| kind(error) == culprit);
+            // Scrambled plans differ from one try to the next.
+            let tries = if is_update { 1 } else { SHRINK_TRIES };
+            let error = (0..tries)
+                .find_map(|_| self.check(&text, store).err())
+                .filter(|error| kind(error) == culprit);
             error.map(|error| last = format!("{error:#}")).is_some()
         });
         self.counts = counts;

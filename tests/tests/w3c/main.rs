@@ -51,7 +51,7 @@ fn the_w3c_suites_pass() -> Result<()> {
         if !name.contains(&only) {
             continue;
         }
-        let endpoint = Endpoint { url: cluster.url(nodes.next().unwrap_or(1)).to_owned() };
+        let endpoint = Endpoint::new(cluster.url(nodes.next().unwrap_or(1)));
         let kind = test.kind().trim_start_matches(MF).trim_end_matches("11").to_owned();
         let outcome = run(&suite, &kind, &test, &endpoint);
         let counts = kinds.entry(kind).or_default();

@@ -65,6 +65,14 @@ impl Coordinator<'_> {
         for member in members {
             atoms.push(self.member_atom(member, &filtered).await?);
         }
+        for atom in &mut atoms {
+            let error = 1.0 / self.tuned(1.0);
+            atom.rows *= error;
+            for column in &mut atom.columns {
+                (column.distinct, column.domain) =
+                    (column.distinct * error.max(1.0), column.domain * error.max(1.0));
+            }
+        }
         Ok(atoms)
     }
 

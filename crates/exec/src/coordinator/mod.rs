@@ -247,6 +247,15 @@ impl<'a> Coordinator<'a> {
         self.context.shards()
     }
 
+    /// A number that bears on speed alone. When plans are scrambled it may be up to a million times off.
+    fn tuned(&self, value: f64) -> f64 {
+        let engine = &self.context.engine;
+        if !engine.budget.limits.scramble_plans {
+            return value;
+        }
+        value * engine.env.random.choose(&[1e-6, 1e-4, 1e-3, 0.1, 1.0, 1.0, 1e3]).unwrap_or(&1.0)
+    }
+
     fn operand(&self, slot: Slot) -> Operand {
         match slot {
             Slot::Var(var) => Operand::Var(var),

@@ -127,7 +127,7 @@ impl Coordinator<'_> {
         let relays = f64::from(window.width);
         let direct = flow.rows.min(senders * receivers);
         let relayed = flow.rows.min(senders * relays) + flow.rows.min(receivers) + 2.0 * relays;
-        if direct < relayed + RELAY_SAVING_MIN {
+        if self.tuned(direct) < relayed + self.tuned(RELAY_SAVING_MIN) {
             return Ok(flow);
         }
         self.run(flow.trim(want), Route::Relay { var, window }).await
@@ -139,7 +139,7 @@ impl Coordinator<'_> {
         let first = self.context.header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) % shards;
         Window {
             first: first as ShardIndex,
-            width: (rows / ROWS_PER_RECEIVER).ceil().clamp(1.0, shards as f64) as u16,
+            width: (rows / self.tuned(ROWS_PER_RECEIVER)).ceil().clamp(1.0, shards as f64) as u16,
         }
     }
 
@@ -201,34 +201,35 @@ impl Coordinator<'_> {
         };
         let mut right = right.trim(&right_want);
         let targets = left.shards(self.near_shard);
-        if right.rows * targets.len() as f64 > BLIND_BROADCAST_ROWS_MAX && targets.len() > 1 {
+        if right.rows * targets.len() as f64 > self.tuned(BLIND_BROADCAST_ROWS_MAX) && targets.len() > 1 {
             right = self.share(right, &right_want).await?;
         }
 
-        let route =
-            if keys.is_empty() || right.rows * targets.len() as f64 <= left.rows + right.rows + STAGE_ROWS {
-                if left.location == Location::Unplaced {
-                    left = self.move_to_shard(left, self.near_shard, want).await?;
+        let route = if keys.is_empty()
+            || right.rows * targets.len() as f64 <= self.tuned(left.rows + right.rows + STAGE_ROWS)
+        {
+            if left.location == Location::Unplaced {
+                left = self.move_to_shard(left, self.near_shard, want).await?;
+            }
+            Route::To(targets)
+        } else {
+            let follow = |flow: &Flow| match &flow.location {
+                _ if !flow.is_grouped_by(keys) => None,
+                Location::Home { var, .. } => Some(Route::Home { var: *var, count_hubs: false }),
+                Location::Hashed { vars, window } => {
+                    Some(Route::Hash { vars: vars.clone(), window: *window })
                 }
-                Route::To(targets)
-            } else {
-                let follow = |flow: &Flow| match &flow.location {
-                    _ if !flow.is_grouped_by(keys) => None,
-                    Location::Home { var, .. } => Some(Route::Home { var: *var, count_hubs: false }),
-                    Location::Hashed { vars, window } => {
-                        Some(Route::Hash { vars: vars.clone(), window: *window })
-                    }
-                    _ => None,
-                };
-                if let Some(route) = follow(&left) {
-                    route
-                } else {
-                    let window = self.window(left.rows + right.rows);
-                    let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), window });
-                    left = self.run(left.trim(&left_want), route.clone()).await?;
-                    route
-                }
+                _ => None,
             };
+            if let Some(route) = follow(&left) {
+                route
+            } else {
+                let window = self.window(left.rows + right.rows);
+                let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), window });
+                left = self.run(left.trim(&left_want), route.clone()).await?;
+                route
+            }
+        };
         let right = self.run(right, route).await?;
         Ok(self.probe(left, right, keys, kind))
     }

@@ -10,10 +10,10 @@ use crate::protocol::{ENTRY, Route, ShardIndex, Source};
 use crate::rows::Batch;
 
 /// A `LIMIT` up to this is kept in memory by each task, which then ships no more than that.
-const TOP_ROWS_MAX: u64 = 10_000;
+const TOP_ROWS_MAX: f64 = 10_000.0;
 /// Under a `LIMIT` without an order, each task first stops after this many rows. If that leaves too few, the
 /// pattern is evaluated again with a larger cap; the caps grow so fast that the last try outweighs the rest.
-const FIRST_CAP_ROWS: u64 = 4_096;
+const FIRST_CAP_ROWS: f64 = 4_096.0;
 const CAP_GROWTH: u64 = 64;
 
 impl Coordinator<'_> {
@@ -86,7 +86,7 @@ impl Coordinator<'_> {
         let needed = select.limit.map(|limit| limit.saturating_add(select.offset));
         let mut cap = needed
             .filter(|_| select.order.is_empty())
-            .map(|needed| needed.saturating_mul(2).max(FIRST_CAP_ROWS));
+            .map(|needed| needed.saturating_mul(2).max(self.tuned(FIRST_CAP_ROWS) as u64).max(1));
         let enclosing = self.truncated;
         loop {
             self.truncated = false;
@@ -135,8 +135,9 @@ impl Coordinator<'_> {
         }
         let keys = select.order.iter().map(|key| (key.formula.expr.clone(), key.descending)).collect();
         let distinct_last = select.distinct && !distinct_first;
-        let top =
-            needed.filter(|needed| *needed <= TOP_ROWS_MAX && !distinct_last).map(|needed| needed as usize);
+        let top = needed
+            .filter(|needed| *needed <= self.tuned(TOP_ROWS_MAX) as u64 && !distinct_last)
+            .map(|needed| needed as usize);
         let flow = flow.then(Op::SortKeys { keys, top }).project(&projected);
         if distinct_last { self.reduce(flow, &columns, Fold::LeastNote).await } else { Ok(flow) }
     }

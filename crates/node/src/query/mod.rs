@@ -74,6 +74,7 @@ impl Queries {
         let limits = Limits {
             operator_bytes: settings.operator_bytes_max,
             batch_rows: settings.batch_rows_max,
+            scramble_plans: settings.scramble_plans,
             spill_bytes: settings.spill_bytes_max,
             long_tasks: threads / 2,
         };

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::ensure;
 use hexad_tests::answers::{Answer, Solution};
-use oxrdf::{BlankNode, Dataset, GraphName, GraphNameRef, Quad, Term};
+use oxrdf::{BlankNode, Dataset, GraphName, GraphNameRef, NamedOrBlankNode, Quad, Term};
 use spargebra::algebra::GraphTarget;
 use spargebra::term::{self, GraphNamePattern, NamedNodePattern, TermPattern, TriplePattern};
 use spargebra::{GraphUpdateOperation as Operation, Query, Update};
@@ -160,7 +160,7 @@ fn instantiate(template: &[(TriplePattern, GraphNamePattern)], rows: &[Solution]
                 GraphNamePattern::DefaultGraph => GraphName::DefaultGraph,
                 GraphNamePattern::NamedNode(iri) => iri.into(),
                 GraphNamePattern::Variable(variable) => {
-                    GraphName::NamedNode(term(variable.into())?.try_into().ok()?)
+                    NamedOrBlankNode::try_from(term(variable.into())?).ok()?.into()
                 }
             };
             let (subject, predicate) =

@@ -11,7 +11,7 @@ mod modifiers;
 mod paths;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 
 pub use forms::{Expected, apply};
 use hexad_tests::answers::Solution;
@@ -36,7 +36,7 @@ type Result<T> = std::result::Result<T, Unusable>;
 
 struct Reference {
     default: Graph,
-    named: BTreeMap<NamedNode, Graph>,
+    named: HashMap<Term, Graph>,
     base: Option<NamedNode>,
     steps: Cell<usize>,
     departures: RefCell<BTreeSet<Departure>>,
@@ -54,24 +54,26 @@ impl Reference {
         let base = base.map(NamedNode::new_unchecked);
         let mut reference = Self {
             default: Graph::new(),
-            named: BTreeMap::new(),
+            named: HashMap::new(),
             base,
             steps: Cell::new(0),
             departures: RefCell::default(),
         };
         for quad in store {
-            let name = if let GraphNameRef::NamedNode(name) = quad.graph_name {
-                Some(name.into_owned())
-            } else {
-                None
+            let name: Option<Term> = match quad.graph_name {
+                GraphNameRef::NamedNode(iri) => Some(iri.into_owned().into()),
+                GraphNameRef::BlankNode(node) => Some(node.into_owned().into()),
+                GraphNameRef::DefaultGraph => None,
             };
-            let is_default =
-                from.map_or(name.is_none(), |from| name.as_ref().is_some_and(|n| from.default.contains(n)));
+            let is_among =
+                |graphs: &[NamedNode]| matches!(&name, Some(Term::NamedNode(iri)) if graphs.contains(iri));
+            let is_default = from.map_or(name.is_none(), |from| is_among(&from.default));
             if is_default && !reference.default.insert(quad) {
                 reference.note(Departure::TripleInSeveralDefaultGraphs);
             }
-            let allowed = from.and_then(|from| from.named.as_ref());
-            if let Some(name) = name.filter(|name| allowed.is_none_or(|allowed| allowed.contains(name))) {
+            if from.and_then(|from| from.named.as_deref()).is_none_or(is_among)
+                && let Some(name) = name
+            {
                 reference.named.entry(name).or_default().insert(quad);
             }
         }
@@ -174,8 +176,8 @@ impl Reference {
             }
             P::Graph { name, inner } => {
                 self.note_graph(name, inner);
-                for (iri, graph) in &self.named {
-                    if let Some(named) = bind([(&name.clone().into(), iri.clone().into())], place) {
+                for (term, graph) in &self.named {
+                    if let Some(named) = bind([(&name.clone().into(), term.clone())], place) {
                         rows.extend(self.join(&self.pattern(inner, Place { graph, ..place })?, &[named])?);
                     }
                 }
@@ -197,7 +199,8 @@ impl Reference {
     }
 
     fn note_graph(&self, name: &NamedNodePattern, inner: &GraphPattern) {
-        let is_missing = matches!(name, NamedNodePattern::NamedNode(iri) if !self.named.contains_key(iri));
+        let is_missing =
+            matches!(name, NamedNodePattern::NamedNode(iri) if !self.named.contains_key(&iri.clone().into()));
         let is_plain = matches!(inner, GraphPattern::Bgp { patterns } if !patterns.is_empty());
         if !is_plain && (is_missing || matches!(name, NamedNodePattern::Variable(_))) {
             self.note(Departure::GraphAroundMoreThanTriples);
