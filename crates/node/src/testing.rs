@@ -22,7 +22,7 @@ use hexad_runtime::sim::World;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Node, NodeConfig, Settings, WriteRequest, choose_voters};
+use crate::{Node, NodeConfig, NodeState, Settings, WriteRequest, choose_voters};
 
 /// In simulated time, which costs little.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -125,9 +125,14 @@ impl TestCluster {
         layouts.max_by_key(|layout| layout.version).expect("a node is running")
     }
 
+    /// A node that has not yet heard that it was given a vote calls itself ready, but is not.
     pub async fn wait_ready(&self) {
-        self.wait_until("every running node is ready", || self.running().iter().all(|node| node.is_ready()))
-            .await;
+        let is_ready = |node: &Arc<Node>| {
+            let status = node.status();
+            let is_voter = self.layout().placement.member(status.id).is_some_and(|member| member.voter);
+            status.state == NodeState::Ready && status.voter == is_voter
+        };
+        self.wait_until("every running node is ready", || self.running().iter().all(is_ready)).await;
     }
 
     /// Panics with every node's status if `holds` never does.

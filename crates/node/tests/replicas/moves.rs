@@ -21,7 +21,8 @@ async fn impatient_cluster(world: &World, nodes: u32) -> TestCluster {
 
 async fn order(cluster: &TestCluster, order: PlacementOrder) {
     let node = cluster.running().into_iter().find(|node| node.is_ready()).unwrap();
-    node.order(&order, Instant::now() + Duration::from_secs(30)).await.unwrap();
+    let deadline = Instant::now() + Duration::from_secs(30);
+    node.order(&order, deadline).await.unwrap();
 }
 
 fn is_at_rest(placement: &Placement) -> bool {
@@ -89,6 +90,52 @@ fn every_founder_can_be_drained_onto_newcomers_without_a_failed_call() {
         assert_eq!(voters(&cluster.layout().placement), [4, 5, 6]);
         traffic.writes(20).await;
         assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+#[test]
+fn the_last_replica_serves_throughout_its_move_and_is_kept_until_two_zones_have_synced() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.query_time_max = Duration::from_secs(8);
+        config.settings.copy_bytes_per_second = 10_000;
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(300).await;
+        traffic.kill([5, 6]).await;
+        order(&cluster, PlacementOrder::Drain(4)).await;
+        cluster.wait_until("it has left", || cluster.layout().placement.member(4).is_none()).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(cluster.node(4).status().replicas.len(), 1);
+
+        cluster.restart(5).await.unwrap();
+        cluster.wait_until("it is deleted", || cluster.node(4).status().replicas.is_empty()).await;
+        assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+/// The halves of the first try replay the spreading of hubs that they never saw coming.
+#[test]
+fn a_split_that_was_called_off_can_be_taken_up_again() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.dead_after = Duration::from_secs(5);
+        config.settings.log_retained_bytes = 64 << 20;
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        let shard = cluster.layout().placement.shards()[1].id;
+        traffic.writes(30).await;
+        world.kill(4);
+        order(&cluster, PlacementOrder::Split(shard)).await;
+        cluster
+            .wait_until("it has moved instead", || cluster.layout().placement.shards_of(4).count() == 0)
+            .await;
+        traffic.writes(300).await;
+        assert_eq!(cluster.node(5).status().replicas.len(), 3, "the halves must still be there");
+
+        order(&cluster, PlacementOrder::Split(shard)).await;
+        cluster.wait_until("it has split", || cluster.layout().placement.shard(shard).is_none()).await;
+        traffic.check().await;
     });
 }
 

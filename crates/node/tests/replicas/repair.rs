@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId};
+use hexad_model::{Error, NodeId, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{Node, ReplicaState};
 use hexad_runtime::sim::World;
@@ -38,6 +38,12 @@ fn a_node_with_an_old_disk_is_copied_once_the_log_has_moved_on() {
             cluster.restart(node).await.unwrap();
             cluster.wait_ready().await;
             assert_ne!(generation(world, node), before, "the test must outlast the log");
+
+            let copy = generation(world, node);
+            world.crash(node);
+            cluster.restart(node).await.unwrap();
+            cluster.wait_ready().await;
+            assert_eq!(generation(world, node), copy, "a copy survives a power cut");
         }
         traffic.check().await;
     });
@@ -145,6 +151,34 @@ fn damage_on_two_replicas_is_not_copied_between_them() {
 }
 
 #[test]
+fn damage_that_a_lender_has_not_noticed_is_not_copied() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.scrub_bytes_per_second = 1;
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(300).await;
+        traffic.check().await;
+        sleep(Duration::from_secs(10)).await;
+
+        world.kill(4);
+        world.disk(4).wipe();
+        let placement = cluster.layout().placement.clone();
+        let node = cluster.restart(4).await.unwrap();
+        let first_choice = node.health().preferred_replicas(&placement, &placement.shards()[1], "zone1")[1];
+        let disk = cluster.node(first_choice).env().disk.clone();
+        let files = shard_files(world, first_choice);
+        let largest = files.iter().max_by_key(|file| disk.open(file).unwrap().len().unwrap());
+        assert!(world.disk(first_choice).corrupt(largest.unwrap()));
+
+        cluster.wait_until("it is copied", || node.is_ready()).await;
+        for run in shard_files(world, 4).iter().filter(|file| file.ends_with(".run")) {
+            hexad_store::verify_file(&node.env().disk, run).unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_false_alarm_on_the_only_copy_passes() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 1).await;
@@ -196,6 +230,30 @@ fn full_or_failing_disks_refuse_writes_serve_reads_and_recover() {
             for node in 4..=6 {
                 cluster.restart(node).await.unwrap();
             }
+        }
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn the_log_keeps_what_no_replica_of_a_shard_could_sync() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(50).await;
+        (4..=6).for_each(|node| world.disk(node).fail_syncs(true));
+        // The other shard still takes writes, and they fill the log. These delete what was never there.
+        let terms = (0..).map(|number| format!("<{number:0100}"));
+        for term in terms.filter(|term| TermRef::from_encoded(term).bucket() < 2048).take(300) {
+            cluster.change(1, &[[&term, &term, &term]], &[]).await.unwrap();
+            sleep(Duration::from_millis(30)).await;
+        }
+        for node in 4..=6 {
+            world.crash(node);
+            world.disk(node).fail_syncs(false);
+        }
+        for node in 4..=6 {
+            cluster.restart(node).await.unwrap();
         }
         traffic.check().await;
     });

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Id, Layout, Quad, Result, TermRef};
+use hexad_model::{Commit, Error, Id, Layout, NodeId, Quad, Result, TermRef};
 use hexad_node::testing::TestCluster;
 use hexad_node::{Node, WriteRequest};
 use hexad_runtime::{Task, Tasks};
@@ -33,6 +33,8 @@ pub struct Traffic {
 
 struct Record {
     cluster: TestCluster,
+    /// Shared by the calls that are under way.
+    calls: tokio::sync::RwLock<()>,
     is_over: AtomicBool,
     started: AtomicU64,
     failed_writes: AtomicU64,
@@ -52,6 +54,7 @@ impl Traffic {
     pub fn start(cluster: &TestCluster) -> Self {
         let record = Arc::new(Record {
             cluster: cluster.clone(),
+            calls: tokio::sync::RwLock::default(),
             is_over: false.into(),
             started: 0.into(),
             failed_writes: 0.into(),
@@ -75,6 +78,12 @@ impl Traffic {
         let (writes, reads) = self.progress();
         let has_moved = || self.progress().0 >= writes + count && self.progress().1 > reads;
         self.record.cluster.wait_until("writes and reads go through", has_moved).await;
+    }
+
+    /// Kills nodes at a moment when no client is talking to them, so that no call is excused for failing.
+    pub async fn kill(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        let _no_calls = self.record.calls.write().await;
+        nodes.into_iter().for_each(|node| self.record.cluster.world.kill(node));
     }
 
     /// Stops the clients, reads every running replica once more, and checks every snapshot that was read.
@@ -108,6 +117,7 @@ impl Record {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        let _call = self.calls.read().await;
         let mut nodes = self.cluster.running();
         nodes.retain(|node| {
             node.is_ready() && node.log().layout().placement.member(node.env().node).is_some()

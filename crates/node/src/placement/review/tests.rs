@@ -50,7 +50,7 @@ impl Model {
             let status = NodeStatus {
                 id,
                 zone: String::new(),
-                voter: false,
+                voter: self.placement.member(id).unwrap().voter,
                 leader: false,
                 state: NodeState::Ready,
                 commit: 0,

@@ -19,7 +19,7 @@ impl Review<'_> {
     fn handover(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
         voters.iter().filter(|&&voter| self.is_leaving(draft, voter)).find_map(|&leaving| {
             let staying = voters.iter().filter(|&&voter| voter != leaving);
-            let ready = staying.filter(|&&voter| self.is_ready(voter)).count();
+            let ready = staying.filter(|&&voter| self.is_voting(voter)).count();
             let heir = self.heirs(draft, draft.zone_of(leaving)).next();
             match (voters.len(), heir) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
@@ -37,7 +37,7 @@ impl Review<'_> {
     /// Gives a cluster that has grown the voters that it would have been founded with. Only newcomers get a
     /// vote this way, so what the founders were configured with stands.
     fn growth(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
-        if !voters.iter().all(|&voter| self.is_ready(voter)) {
+        if !voters.iter().all(|&voter| self.is_voting(voter)) {
             return None;
         }
         let zones = draft.zones();
@@ -53,6 +53,11 @@ impl Review<'_> {
             return Some(vec![(*voters.last()?, false)]);
         }
         (voters.len() < wanted).then(|| vec![(heir, true)])
+    }
+
+    /// A node that has not yet heard that it was given a vote calls itself ready, but has no log.
+    fn is_voting(&self, node: NodeId) -> bool {
+        self.is_ready(node) && self.status(node).is_some_and(|status| status.voter)
     }
 
     fn heirs(&self, draft: &Draft, zone: &str) -> impl Iterator<Item = NodeId> {
