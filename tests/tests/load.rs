@@ -6,6 +6,7 @@ use std::process::{Child, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use hexad_tests::{Cluster, NodeId, hexad, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 
 fn cluster() -> Cluster {
     Cluster::builder().memory("128MiB").set("shards", "5").set("load_timeout", "8s").start()
@@ -250,6 +251,31 @@ fn a_load_outlives_its_endpoint_and_the_replica_that_missed_it_catches_up() {
     }
     assert_eq!(count(&cluster, leader, "?s ?p ?o . ?o ?q ?r"), 200_000);
     wait_until_nothing_is_staged(&cluster);
+}
+
+#[test]
+fn a_load_goes_around_a_frozen_replica_which_then_catches_up() {
+    let cluster = cluster();
+    let mut load = start_load(&cluster, 1, &[&file(&cluster, "links.nt", links(200_000))]);
+    wait_for_staging(&cluster, &mut load);
+    cluster.pause(3);
+    finish(load, 0);
+    cluster.resume(3);
+    cluster.wait_ready();
+    assert_eq!(count(&cluster, 3, "?s ?p ?o . ?o ?q ?r"), 200_000);
+    wait_until_nothing_is_staged(&cluster);
+}
+
+/// Ctrl-C also ends whatever feeds the pipe, and that must not look like the end of the input.
+#[test]
+fn an_interrupted_load_does_not_commit_what_it_had_read() {
+    let cluster = cluster();
+    let mut load = start_load(&cluster, 1, &[]);
+    // More than a pipe holds, so the load is reading by now.
+    load.stdin.as_mut().unwrap().write_all(links(50_000).as_bytes()).unwrap();
+    kill_process(Pid::from_child(&load), Signal::INT).unwrap();
+    assert!(finish(load, 1).contains("interrupted"));
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
 }
 
 #[test]

@@ -44,10 +44,10 @@ pub(crate) struct Resources {
     /// Threads that parse and sort [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
-    /// The memory that this command may use
+    /// The memory that this command may use; it needs 64 MiB
     #[arg(long, default_value = "2GiB")]
     memory: ByteSize,
-    /// Where to sort: about 80 bytes for each triple [default: the system's temporary folder]
+    /// Where to sort: about 55 bytes for each triple [default: the system's temporary folder]
     #[arg(long, value_name = "FOLDER")]
     temp_dir: Option<PathBuf>,
     /// Show no progress and no summary

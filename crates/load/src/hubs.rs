@@ -40,7 +40,7 @@ impl HubCounts {
         }
     }
 
-    /// The hubs of a load of `quads` quads in all.
+    /// The hubs, if the store will hold `quads` quads in all.
     pub fn hubs(&self, quads: u64) -> impl Iterator<Item = TermRef<'_>> {
         let threshold = quads.div_ceil(HUB_ONE_IN).max(HUB_QUADS_MIN);
         self.counts.iter().filter(move |(_, count)| **count >= threshold).map(|(term, _)| term.as_ref())

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hexad_log::{LoadOutcome, LoadStep};
 use hexad_model::{Commit, Error, Placement, Result};
+use hexad_node::load::CountQuads;
 use indicatif::ProgressBar;
 
 use crate::cluster::Cluster;
@@ -83,7 +84,10 @@ fn build(job: &Job<'_>, sources: &[Source], steps: &mut Steps) -> Result<Built> 
 
     let (numbered, layout) = steps.run("terms", Amount::Pieces(2 * job.partitions.count()), |progress| {
         let numbered = terms::number(job, parsed.segments, progress)?;
-        let hubs = numbered.look_up(job, parsed.hub_counts.hubs(quads))?;
+        // A term is a hub for ever, so a small load must not make one of what is rare in a large store.
+        let shard = job.placement.shards()[0].id;
+        let stored_quads = (cluster.ask_shard(shard, &CountQuads { shard })? as f64 / shard.share()) as u64;
+        let hubs = numbered.look_up(job, parsed.hub_counts.hubs(stored_quads + quads))?;
         match job.session.step(progress, || Ok(LoadStep::PinHubs(hubs.clone())))? {
             LoadOutcome::Done(pinned_at) => Ok((numbered, cluster.fetch_layout(pinned_at)?)),
             other => Err(unexpected(other)),

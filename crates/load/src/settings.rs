@@ -4,8 +4,11 @@ use std::path::PathBuf;
 
 use oxrdf::NamedNode;
 
+/// For the program itself, its connections and the counts of hubs.
+const FIXED_BYTES: usize = 48 << 20;
 /// Below this, chunks repeat so many terms that fewer threads are faster.
 const THREAD_BYTES_MIN: usize = 32 << 20;
+const CHUNK_BYTES_MIN: usize = 2 << 20;
 /// Larger chunks gain little, and their tables miss the processor's caches more.
 const CHUNK_BYTES_MAX: usize = 256 << 20;
 
@@ -30,13 +33,14 @@ pub(crate) struct Settings {
 impl Settings {
     /// Uses fewer threads if the memory would not feed them all.
     pub fn new(threads: usize, memory_bytes: usize, temp_dir: PathBuf) -> Self {
-        let threads = threads.min(memory_bytes / THREAD_BYTES_MIN).max(1);
+        let threads = threads.min(memory_bytes.saturating_sub(FIXED_BYTES) / THREAD_BYTES_MIN).max(1);
         Self { threads, memory_bytes, quiet: false, temp_dir, graph: None, origin: Origin::Documents }
     }
 
     /// The most that one thread holds of the data. The rest of its share is for buffers, and for arrays
     /// that have just doubled.
     pub fn chunk_bytes(&self) -> usize {
-        (self.memory_bytes / self.threads / 2).min(CHUNK_BYTES_MAX)
+        let share_bytes = self.memory_bytes.saturating_sub(FIXED_BYTES) / self.threads;
+        (share_bytes * 2 / 5).clamp(CHUNK_BYTES_MIN, CHUNK_BYTES_MAX)
     }
 }

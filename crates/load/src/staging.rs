@@ -12,7 +12,7 @@ use hexad_model::{Error, NodeId, Result, ShardId};
 use hexad_node::load::ListStaged;
 use parking_lot::Mutex;
 
-use crate::cluster::{self, PATIENCE, RETRY_PAUSE};
+use crate::cluster::{self, Cluster, PATIENCE, RETRY_PAUSE};
 use crate::scratch::Extent;
 use crate::session::Session;
 
@@ -50,7 +50,22 @@ pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) 
 
 /// Sends a file ahead, while others are still being built. [`stage`] makes up for whatever fails here.
 pub(crate) fn send_ahead(session: &Session<'_>, shard: ShardId, file: &BuiltFile) {
-    offer(session, shard, std::slice::from_ref(file), false);
+    let cluster = session.cluster;
+    let nodes = replicas(cluster, shard).into_iter().filter(|&node| !cluster.is_suspect(node));
+    cluster
+        .runtime
+        .block_on(join_all(nodes.map(|node| cluster.watch(node, upload(session, node, shard, file)))));
+}
+
+fn replicas(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
+    let layout = cluster.layout();
+    layout
+        .placement
+        .shard(shard)
+        .into_iter()
+        .flat_map(|shard| &shard.replicas)
+        .map(|replica| replica.node)
+        .collect()
 }
 
 fn offer(
@@ -60,9 +75,7 @@ fn offer(
     to_suspects: bool,
 ) -> (Staged, Vec<Error>) {
     let cluster = session.cluster;
-    let layout = cluster.layout();
-    let replicas = layout.placement.shard(shard).into_iter().flat_map(|shard| &shard.replicas);
-    let nodes = replicas.map(|replica| replica.node).filter(|&node| to_suspects || !cluster.is_suspect(node));
+    let nodes = replicas(cluster, shard).into_iter().filter(|&node| to_suspects || !cluster.is_suspect(node));
     let offers = nodes.filter(|_| !files.is_empty()).map(|node| async move {
         let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
         for file in files.iter().filter(|file| !held.contains(&file.name)) {

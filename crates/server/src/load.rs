@@ -9,7 +9,9 @@ use axum::http::StatusCode;
 use axum::routing::{post, put};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
-use hexad_node::load::{Call, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload};
+use hexad_node::load::{
+    Call, CountQuads, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload,
+};
 use hexad_runtime::Pool;
 use http_body::Body as _;
 use http_body_util::BodyExt;
@@ -27,6 +29,7 @@ pub(crate) fn routes() -> Router<Arc<Server>> {
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
         .route(TermsOf::PATH, post(answer::<TermsOf>))
+        .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route("/load/files/{load}/{start}/{end}/{name}", put(receive_file))

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hexad_model::{Error, Result};
 use parking_lot::Mutex;
@@ -25,12 +26,10 @@ pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
     interruptibly(cluster, move |cluster| {
         let Exported { commit, quads } = match args.file.filter(|path| path.as_os_str() != "-") {
             Some(path) => dump_to_file(cluster, &args.options, &path)?,
-            None => {
-                let exported =
-                    export(cluster, &args.options, |text| Ok(io::stdout().write_all(text.as_bytes())?))?;
-                io::stdout().flush()?;
-                exported
-            }
+            None => match dump_to_standard_output(cluster, &args.options)? {
+                Some(exported) => exported,
+                None => return Ok(()),
+            },
         };
         if !args.options.quiet {
             eprintln!("Dumped {quads} quads, as of commit {commit}.");
@@ -38,6 +37,18 @@ pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
         Ok(())
     })
     .await?
+}
+
+/// `None` if the reader had seen enough, as `head` does.
+fn dump_to_standard_output(cluster: &Cluster, options: &ExportOptions) -> Result<Option<Exported>> {
+    let is_closed = AtomicBool::new(false);
+    let exported = export(cluster, options, |text| {
+        let mut out = io::stdout().lock();
+        let written = out.write_all(text.as_bytes()).and_then(|()| out.flush());
+        Ok(written
+            .inspect_err(|error| is_closed.store(error.kind() == io::ErrorKind::BrokenPipe, Relaxed))?)
+    });
+    if is_closed.into_inner() { Ok(None) } else { exported.map(Some) }
 }
 
 /// The file gets its name only when it is whole. A cut-off dump would be valid N-Quads.

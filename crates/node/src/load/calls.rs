@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, Outcome, Record};
-use hexad_model::{Commit, Error, Id, Layout, Quad, Result, ShardId, TermList};
+use hexad_model::{Commit, Error, Id, Layout, Order, Quad, Result, ShardId, TermList};
 use hexad_store::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,21 @@ impl Call for ReadCommit {
 
     async fn answer(self, node: &Node) -> Result<Commit> {
         Ok(node.log().read_commit().await?.commit)
+    }
+}
+
+/// About how many quads have their subjects in one shard.
+#[derive(Serialize, Deserialize)]
+pub struct CountQuads {
+    pub shard: ShardId,
+}
+
+impl Call for CountQuads {
+    const PATH: &'static str = "/load/count";
+    type Reply = u64;
+
+    async fn answer(self, node: &Node) -> Result<u64> {
+        read(node, self.shard, 0, |snapshot| Ok(snapshot.estimate(Order::Spo, &[])?.entries)).await
     }
 }
 

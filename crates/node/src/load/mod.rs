@@ -8,7 +8,7 @@ mod calls;
 mod janitor;
 mod staging;
 
-pub use calls::{Call, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf};
+pub use calls::{Call, CountQuads, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf};
 pub(crate) use janitor::{expire_abandoned, remove_ended};
 pub use staging::Upload;
 pub(crate) use staging::adopt;
