@@ -34,6 +34,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         let review = Review {
             observations: &observations,
             founders: &founders,
+            founding_voters: node.config().founders.iter().filter(|member| member.voter).count(),
             shard_bytes_max: node.settings().shard_bytes_max,
             may_split: layout.allows_splits(),
         };

@@ -30,6 +30,7 @@ pub struct Review<'a> {
     /// A member that is missing counts as silent.
     pub observations: &'a BTreeMap<NodeId, Observation>,
     pub founders: &'a BTreeSet<NodeId>,
+    pub founding_voters: usize,
     pub shard_bytes_max: u64,
     /// False while a hub is spreading or a load is open.
     pub may_split: bool,

@@ -65,8 +65,14 @@ impl Model {
     }
 
     fn review(&self, observations: &BTreeMap<NodeId, Observation>) -> Option<Placement> {
-        Review { observations, founders: &self.founders, shard_bytes_max: SHARD_BYTES_MAX, may_split: true }
-            .next(&self.placement)
+        Review {
+            observations,
+            founders: &self.founders,
+            founding_voters: 0,
+            shard_bytes_max: SHARD_BYTES_MAX,
+            may_split: true,
+        }
+        .next(&self.placement)
     }
 
     /// One review, checked for what must hold at every step. False if it changed nothing.

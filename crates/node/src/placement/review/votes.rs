@@ -34,8 +34,8 @@ impl Review<'_> {
         })
     }
 
-    /// Gives a cluster that has grown the voters that it would have been founded with. Only newcomers get a
-    /// vote this way, so what the founders were configured with stands.
+    /// Gives a cluster that has grown the voters that it would have been founded with. What the founders
+    /// were configured with stands, unless a recovery has left fewer voters than that.
     fn growth(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
         if !voters.iter().all(|&voter| self.is_voting(voter)) {
             return None;
@@ -45,8 +45,8 @@ impl Review<'_> {
         let votes_of = |zone: &str| voters.iter().filter(|&&voter| draft.zone_of(voter) == zone).count();
         let fewest = zones.iter().map(|zone| votes_of(zone)).min().filter(|&fewest| fewest < in_zone_max)?;
         let poorest = zones.iter().filter(|zone| votes_of(zone) == fewest);
-        let heir =
-            poorest.flat_map(|zone| self.heirs(draft, zone)).find(|node| !self.founders.contains(node))?;
+        let may_vote = |node: &NodeId| !self.founders.contains(node) || voters.len() < self.founding_voters;
+        let heir = poorest.flat_map(|zone| self.heirs(draft, zone)).find(may_vote)?;
 
         // The only zone so far must be down to one vote before a second can have its share.
         if fewest == 0 && voters.len() > 1 && votes_of(draft.zone_of(voters[0])) == voters.len() {
