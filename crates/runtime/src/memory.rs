@@ -38,14 +38,20 @@ impl Pool {
     pub const ALL: [Self; 6] =
         [Self::Cache, Self::Delta, Self::Query, Self::Client, Self::Log, Self::Background];
 
-    fn percent(self) -> usize {
+    /// Its part of what all pools have together. Some need little more as the budget grows, and the cache
+    /// takes what they leave: a block that it holds is read ten times as fast as one that it does not.
+    fn limit_bytes(self, pooled_bytes: usize) -> usize {
+        let percent = |share: usize| pooled_bytes / 100 * share;
         match self {
-            Self::Cache => 18,
-            Self::Delta => 14,
-            Self::Query => 36,
-            Self::Client => 12,
-            Self::Log => 8,
-            Self::Background => 12,
+            Self::Cache => {
+                let others = Self::ALL.into_iter().filter(|pool| *pool != self);
+                percent(100) - others.map(|pool| pool.limit_bytes(pooled_bytes)).sum::<usize>()
+            }
+            Self::Delta => percent(14).min((48 << 20) + percent(2)),
+            Self::Query => percent(36).min((256 << 20) + percent(24)),
+            Self::Client => percent(12),
+            Self::Log => percent(8),
+            Self::Background => percent(12).min((16 << 20) + percent(2)),
         }
     }
 }
@@ -70,7 +76,7 @@ impl Memory {
         let usable_bytes = budget_bytes - PROCESS_BYTES.min(budget_bytes / 4);
         let pooled_bytes = usable_bytes / 100 * (100 - ALLOCATOR_PERCENT);
         let accounts = Pool::ALL.map(|pool| Account {
-            limit_bytes: pooled_bytes / 100 * pool.percent(),
+            limit_bytes: pool.limit_bytes(pooled_bytes),
             used_bytes: AtomicUsize::new(0),
             waiters: AtomicUsize::new(0),
             released: Notify::new(),
