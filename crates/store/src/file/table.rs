@@ -180,7 +180,14 @@ impl<B: Block> Position<B> {
             Some(_) => self.open(table, self.chapter_index + gallop(chapters, is_before))?,
             None => self.open(table, self.chapter_index + chapters.partition_point(is_before))?,
         }
-        self.block_index = self.chapter.as_ref().map_or(0, |c| c.blocks.lasts.partition_point(is_before));
+        if let Some(chapter) = &self.chapter {
+            let lasts = &table.chapters.lasts;
+            let low = self
+                .chapter_index
+                .checked_sub(1)
+                .map_or(&chapter.blocks.lasts[0], |previous| &lasts[previous]);
+            self.block_index = interpolate(&chapter.blocks.lasts, low, &lasts[self.chapter_index], key);
+        }
         Ok(())
     }
 
@@ -201,6 +208,26 @@ impl<B: Block> Position<B> {
         }
         Ok(())
     }
+}
+
+/// The first of `lasts` at or after `key`. Ids are spread evenly by their hash buckets, so the place of `key`
+/// between `low` and `high` is a good first guess, which spares the cache misses of a binary search.
+#[inline]
+fn interpolate(lasts: &[Key], low: &Key, high: &Key, key: &Key) -> usize {
+    let is_before = |last: &Key| last < key;
+    let column = (0..3).find(|column| low[*column] != high[*column]).unwrap_or(0);
+    let [offset, span] = [key, high].map(|key| key[column].saturating_sub(low[column]) as f32);
+    let guess = ((offset / span * lasts.len() as f32) as usize).min(lasts.len() - 1);
+    if is_before(&lasts[guess]) {
+        return guess + 1 + gallop(&lasts[guess + 1..], is_before);
+    }
+    let (mut end, mut step) = (guess, 1);
+    while end >= step && !is_before(&lasts[end - step]) {
+        end -= step;
+        step *= 2;
+    }
+    let start = (end + 1).saturating_sub(step);
+    start + lasts[start..end].partition_point(is_before)
 }
 
 /// Reads a table once from end to end. It passes the cache by, which it would otherwise empty of everything
