@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hexad_model::{NodeId, Result};
-use hexad_plan::order::{Search, Step};
+use hexad_plan::order::{self, Action, Step};
 use hexad_plan::{Group, Var};
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
@@ -80,17 +80,15 @@ impl Coordinator<'_> {
             Some(triple) => self.program.triple_text(triple),
             None => format!("input {}", atom - group.triples.len()),
         };
-        let (mut search, mut steps) = (Search::new(&atoms, self.shards()), Vec::new());
-        while let Some(choice) = search.choose() {
-            let (step, fragment, with) = match choice.step {
-                Step::Start { atom } => ("start", search.fragments.len(), text(atom)),
-                Step::Extend { fragment, atom } => ("extend", fragment, text(atom)),
-                Step::Join { into, from } => ("join", into, format!("fragment {from}")),
+        let describe = |step: Step| {
+            let (action, with) = match step.action {
+                Action::Start => ("start", text(step.fragment)),
+                Action::Extend { atom } => ("extend", text(atom)),
+                Action::Join { other } => ("join", format!("fragment {other}")),
             };
-            steps.push(json!({ "step": step, "fragment": fragment, "with": with, "estimated_rows": choice.rows.round() }));
-            search.apply(choice);
-        }
-        Ok(steps.into())
+            json!({ "step": action, "fragment": step.fragment, "with": with, "estimated_rows": step.rows.round() })
+        };
+        Ok(order::steps(&atoms, self.shards()).into_iter().map(describe).collect())
     }
 
     pub(super) async fn analyze(&mut self, sink: &mut impl AnswerSink) -> Result<Value> {

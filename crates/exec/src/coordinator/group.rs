@@ -1,7 +1,7 @@
-//! Solves a group: asks the planner for a step, takes it, and tells the planner what really happened.
+//! Solves a group: takes the planner's steps, and asks it again when the rows are not what it expected.
 
 use hexad_model::Result;
-use hexad_plan::order::{Atom, Choice, Fragment, Search, Site, Step};
+use hexad_plan::order::{self, Access, Action, Atom, Column, Site, Step};
 use hexad_plan::{Group, Plan, Slot, Triple, VarSet};
 use hexad_sparql::Expr;
 
@@ -12,56 +12,76 @@ use crate::operator::Op;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
 const PIPELINE_OPS_MAX: usize = 24;
-/// What a filter is expected to let through.
-const FILTER_SELECTIVITY: f64 = 0.5;
 /// Before a pattern that multiplies rows by more than this, equal rows are merged.
 const EXPANSION_MIN: f64 = 2.0;
+/// The plan is made again when a count is out by this factor, unless it is small either way.
+const SURPRISE_FACTOR: f64 = 3.0;
+const SURPRISE_ROWS_MIN: f64 = 100.0;
 
-/// A group, part of the way through. `flows[i]` holds the rows of `search.fragments[i]`.
+enum Part<'a> {
+    Triple(&'a Triple),
+    Member(&'a Plan),
+    Fragment(Flow),
+    /// Joined with a fragment, or taken out to be worked on.
+    Gone,
+}
+
+/// A group, part of the way through. `atoms[i]` is what the planner knows about `parts[i]`.
 struct Progress<'a> {
-    group: &'a Group,
-    members: Vec<&'a Plan>,
-    search: Search<'a>,
-    flows: Vec<Flow>,
+    parts: Vec<Part<'a>>,
+    atoms: Vec<Atom>,
     filters: Vec<(&'a Expr, VarSet)>,
 }
 
-impl Progress<'_> {
-    /// What must be kept of the fragment that has been taken out of `flows`.
+impl<'a> Progress<'a> {
+    /// What must be kept of the fragment that is being worked on.
     fn want(&self, want: &Want) -> Want {
-        let mut vars = want.vars.clone();
-        for &atom in &self.search.remaining {
-            match self.group.triples.get(atom) {
-                Some(triple) => vars.extend(triple.vars()),
-                None => vars.extend(self.members[atom - self.group.triples.len()].mentions.iter()),
+        let mut vars = want.vars.with(self.filters.iter().flat_map(|(_, read)| read.iter()));
+        for part in &self.parts {
+            match part {
+                Part::Triple(triple) => vars.extend(triple.vars()),
+                Part::Member(member) => vars.extend(member.mentions.iter()),
+                Part::Fragment(flow) => vars.extend(flow.vars.iter()),
+                Part::Gone => {}
             }
         }
-        vars.extend(self.filters.iter().flat_map(|(_, read)| read.iter()));
-        vars.extend(self.flows.iter().flat_map(|flow| flow.vars.iter()));
         Want { vars, ..want.clone() }
     }
 
-    fn take(&mut self, fragment: usize) -> Flow {
-        std::mem::replace(&mut self.flows[fragment], Flow::empty())
+    fn take(&mut self, part: usize) -> Part<'a> {
+        std::mem::replace(&mut self.parts[part], Part::Gone)
     }
 
-    /// Puts a fragment back, after every filter that it can now answer.
-    fn put(&mut self, fragment: usize, mut flow: Flow) {
+    fn take_flow(&mut self, fragment: usize) -> Flow {
+        let Part::Fragment(flow) = self.take(fragment) else { unreachable!("a step names a fragment") };
+        flow
+    }
+
+    /// Puts a fragment back, after every filter that it can now answer. `joined` is the part that it took in.
+    fn put(&mut self, fragment: usize, mut flow: Flow, joined: usize) {
         let certain = flow.certain.clone();
         for (filter, _) in self.filters.extract_if(.., |(_, read)| read.is_subset(&certain)) {
-            flow = Flow { rows: flow.rows * FILTER_SELECTIVITY, ..flow }.then(Op::Filter(filter.clone()));
+            flow = flow.then(Op::Filter(filter.clone()));
         }
-        let known = &mut self.search.fragments[fragment];
-        (known.rows, known.site) = (flow.rows, flow.site());
-        self.flows[fragment] = flow;
+        if let Ok([atom, other]) = self.atoms.get_disjoint_mut([fragment, joined]) {
+            atom.absorb(other);
+        }
+        (self.atoms[fragment].rows, self.atoms[fragment].access) = (flow.rows, Access::Fragment(flow.site()));
+        self.parts[fragment] = Part::Fragment(flow);
+    }
+
+    fn forget_what_is_gone(&mut self) {
+        let mut is_gone = self.parts.iter().map(|part| matches!(part, Part::Gone));
+        self.atoms.retain(|_| is_gone.next() == Some(false));
+        self.parts.retain(|part| !matches!(part, Part::Gone));
     }
 }
 
 impl Coordinator<'_> {
+    /// The group's triples, and then `members`.
     pub(super) async fn atoms(&self, group: &Group, members: &[&Plan], has_input: bool) -> Result<Vec<Atom>> {
         let filtered = group.filters.iter().flat_map(Expr::columns).collect();
-        let mut atoms =
-            self.triple_atoms(&group.triples, &filtered, has_input || !members.is_empty()).await?;
+        let mut atoms = self.triple_atoms(&group.triples, &filtered, has_input || !members.is_empty()).await?;
         for member in members {
             atoms.push(self.member_atom(member, &filtered).await?);
         }
@@ -76,24 +96,11 @@ impl Coordinator<'_> {
         Ok(atoms)
     }
 
-    pub(super) async fn group(&mut self, mut input: Flow, group: &Group, want: &Want) -> Result<Flow> {
-        // A path that leaves from a constant of the row under test must start there.
-        let (anchored, others): (Vec<&Plan>, Vec<&Plan>) = group.members.iter().partition(|member| {
-            !want.outer.is_empty() && !member.zero_step_ends().intersection(&want.outer).is_empty()
-        });
-        for member in anchored {
-            let mut needed = want.clone();
-            needed.vars.extend(group.triples.iter().flat_map(Triple::vars));
-            needed.vars.extend(group.members.iter().flat_map(|member| member.mentions.iter()));
-            needed.vars.extend(group.filters.iter().flat_map(Expr::columns));
-            input = self.join(input, member, &needed).await?;
-        }
+    pub(super) async fn group(&mut self, input: Flow, group: &Group, want: &Want) -> Result<Flow> {
         // A member that reads the row under test must see it, so it cannot start a fragment of its own.
-        let is_free =
-            |member: &&Plan| member.mentions.difference(&member.certain).intersection(&want.outer).is_empty();
-        let (members, correlated): (Vec<&Plan>, Vec<&Plan>) = others.into_iter().partition(is_free);
-        let filters: Vec<(&Expr, VarSet)> =
-            group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
+        let is_free = |member: &&Plan| member.mentions.difference(&member.certain).intersection(&want.outer).is_empty();
+        let (members, correlated): (Vec<&Plan>, Vec<&Plan>) = group.members.iter().partition(is_free);
+        let filters: Vec<(&Expr, VarSet)> = group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
         let mut later = want.clone();
         if !correlated.is_empty() {
             later.vars.extend(correlated.iter().flat_map(|member| member.mentions.iter()));
@@ -101,85 +108,85 @@ impl Coordinator<'_> {
         }
 
         let atoms = self.atoms(group, &members, !input.is_unit()).await?;
-        let mut progress = Progress {
-            group,
-            members,
-            search: Search::new(&atoms, self.shards()),
-            flows: Vec::new(),
-            filters,
-        };
-        if !input.is_unit() || atoms.is_empty() {
-            let domains = input.vars.iter().map(|var| (var, UNKNOWN_DOMAIN)).collect();
-            progress.search.fragments.push(Fragment { rows: input.rows, site: input.site(), domains });
-            progress.flows.push(Flow::empty());
-            progress.put(0, input);
+        let parts = group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
+        let mut progress = Progress { parts, atoms, filters };
+        if !input.is_unit() || progress.parts.is_empty() {
+            let column = |var| Column { var, distinct: input.rows, domain: UNKNOWN_DOMAIN, filtered: false };
+            progress.atoms.push(Atom { rows: input.rows, columns: input.vars.iter().map(column).collect(), access: Access::Values });
+            progress.parts.push(Part::Gone);
+            progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
         }
-        while let Some(choice) = progress.search.choose() {
-            if progress.flows.iter().any(Flow::is_empty) {
-                return Ok(Flow::empty());
+        while !matches!(progress.parts[..], [Part::Fragment(_)]) {
+            for step in order::steps(&progress.atoms, self.shards()) {
+                let is_as_planned = self.take_step(&mut progress, step, &later).await?;
+                if matches!(&progress.parts[step.fragment], Part::Fragment(flow) if flow.is_empty()) {
+                    return Ok(Flow::empty());
+                }
+                if !is_as_planned {
+                    break;
+                }
             }
-            self.take_step(&mut progress, choice, &later).await?;
+            progress.forget_what_is_gone();
         }
 
-        let mut flow = progress.take(0);
+        let mut flow = progress.take_flow(0);
         for member in correlated {
             flow = self.join(flow, member, &later).await?;
         }
         Ok(progress.filters.into_iter().fold(flow, |flow, (filter, _)| flow.then(Op::Filter(filter.clone()))))
     }
 
-    async fn take_step(&mut self, progress: &mut Progress<'_>, choice: Choice, want: &Want) -> Result<()> {
-        let (fragment, atom, mut flow) = match choice.step {
-            Step::Join { into, from } => {
-                let (a, b) = (progress.take(into), progress.flows.remove(from));
-                progress.search.apply(choice);
+    /// Returns false if the steps that were to follow should be thought over.
+    async fn take_step(&mut self, progress: &mut Progress<'_>, step: Step, want: &Want) -> Result<bool> {
+        let (mut flow, part) = match step.action {
+            Action::Start => (Flow::unit(), step.fragment),
+            Action::Extend { atom } => (progress.take_flow(step.fragment), atom),
+            Action::Join { other } => {
+                let (a, b) = (progress.take_flow(step.fragment), progress.take_flow(other));
                 let joined = self.join_flows(a, b, &progress.want(want)).await?;
-                progress.put(into, Flow { rows: choice.rows, ..joined });
-                return Ok(());
+                progress.put(step.fragment, Flow { rows: step.rows, ..joined }, other);
+                return Ok(true);
             }
-            Step::Extend { fragment, atom } => (fragment, atom, progress.take(fragment)),
-            Step::Start { atom } => (progress.flows.len(), atom, Flow::unit()),
         };
         let before = progress.want(want);
         if flow.branches.iter().any(|branch| branch.ops.len() > PIPELINE_OPS_MAX) {
             flow = self.share(flow, &before).await?;
         }
-        let triple = progress.group.triples.get(atom);
-        let direct = triple
-            .filter(|triple| triple.vars().all(|var| flow.certain.contains(var) || !flow.vars.contains(var)));
-        let (side, estimate) =
-            (direct.map_or(choice.side, |triple| side_of(triple, choice.side, &flow.certain)), flow.rows);
-        if let Some(triple) = direct {
-            let was_at = flow.site();
-            let is_object_later = |&atom: &usize| {
-                progress.group.triples.get(atom).is_some_and(|other| other.object == triple.subject)
-            };
-            flow = self
-                .approach(flow, triple, side, progress.search.remaining.iter().any(is_object_later), &before)
-                .await?;
-            // The rows have moved, and are now counted. If the count is a surprise, so may the best step be.
-            let is_single = matches!(flow.site(), Site::Home(var) if [triple.subject, triple.object].contains(&Slot::Var(var)));
-            if is_single && flow.site() != was_at && !(estimate / 2.0..=estimate * 2.0).contains(&flow.rows) {
-                progress.put(fragment, flow);
-                return Ok(());
+        let triple = match progress.take(part) {
+            Part::Triple(triple) => triple,
+            Part::Member(member) => {
+                let flow = self.join(flow, member, &progress.want(want)).await?;
+                let is_as_planned = !is_surprise(step.rows, flow.rows);
+                progress.put(step.fragment, flow, part);
+                return Ok(is_as_planned);
             }
+            _ => unreachable!("a step names an atom that is still to be joined"),
+        };
+        let (after, fan_out) = (progress.want(want), step.rows / step.rows_before.max(f64::MIN_POSITIVE));
+        if triple.vars().any(|var| flow.vars.contains(var) && !flow.certain.contains(var)) {
+            let flow = Flow { rows: step.rows, ..self.match_triple(flow, triple, step.side, &after).await? };
+            progress.put(step.fragment, flow, part);
+            return Ok(true);
         }
 
-        progress.search.apply(choice);
-        progress.flows.resize_with(progress.search.fragments.len(), Flow::empty);
-        let (after, fan_out) = (progress.want(want), choice.rows / estimate.max(f64::MIN_POSITIVE));
-        let rows = flow.rows * fan_out;
-        let flow = match (direct, triple) {
-            (Some(triple), _) => {
-                let flow = if fan_out > EXPANSION_MIN { flow.combine(want.counted) } else { flow };
-                Flow { rows, ..self.match_here(flow, triple, side, &after).await? }
-            }
-            (None, Some(triple)) => Flow { rows, ..self.match_triple(flow, triple, side, &after).await? },
-            (None, None) => {
-                self.join(flow, progress.members[atom - progress.group.triples.len()], &after).await?
-            }
-        };
-        progress.put(fragment, flow);
-        Ok(())
+        let (side, was_at) = (side_of(triple, step.side, &flow.certain), flow.site());
+        let is_object_later = |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);
+        flow = self.approach(flow, triple, side, progress.parts.iter().any(is_object_later), &before).await?;
+        // If the rows have moved they have been counted. They can take another way unless they were also copied.
+        let is_single = matches!(flow.site(), Site::Home(var) if [triple.subject, triple.object].contains(&Slot::Var(var)));
+        if is_single && flow.site() != was_at && is_surprise(step.rows_before, flow.rows) {
+            progress.parts[part] = Part::Triple(triple);
+            progress.put(step.fragment, flow, step.fragment);
+            return Ok(false);
+        }
+        let (rows, flow) = (flow.rows * fan_out, if fan_out > EXPANSION_MIN { flow.combine(want.counted) } else { flow });
+        let flow = Flow { rows, ..self.match_here(flow, triple, side, &after).await? };
+        progress.put(step.fragment, flow, part);
+        Ok(true)
     }
+}
+
+fn is_surprise(expected: f64, found: f64) -> bool {
+    let (less, more) = (expected.min(found), expected.max(found));
+    more > SURPRISE_ROWS_MIN && more > less * SURPRISE_FACTOR
 }

@@ -1,0 +1,166 @@
+//! What a step is expected to cost, and how many rows it is expected to give.
+
+use hexad_model::Side;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Access, Atom, Site};
+use crate::Var;
+
+// Costs, in nanoseconds of CPU time. Only their ratios matter.
+const SPARSE_SEEK_NS: f64 = 200.0;
+const DENSE_SEEK_NS: f64 = 25.0;
+const SKIP_ENTRY_NS: f64 = 2.0;
+const ROW_NS: f64 = 10.0;
+const SHIP_ROW_NS: f64 = 20.0;
+const HASH_ROW_NS: f64 = 8.0;
+const STAGE_NS: f64 = 50_000.0;
+const TASK_NS: f64 = 20_000.0;
+/// What a filter is expected to let through.
+const FILTER_SELECTIVITY: f64 = 0.5;
+/// Keeps products finite.
+const ROWS_MAX: f64 = 1e30;
+
+/// A set of atoms, a bit for each.
+pub(super) type Atoms = u64;
+
+/// The join of some atoms, made in one particular way.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Outcome {
+    pub atoms: Atoms,
+    pub rows: f64,
+    pub site: Site,
+    /// Of all the steps so far.
+    pub cost_ns: f64,
+    /// Of the last step.
+    pub side: Side,
+}
+
+pub(super) struct Model<'a> {
+    pub atoms: Vec<&'a Atom>,
+    shards: f64,
+    /// For each atom, those that share a variable with it.
+    neighbours: Vec<Atoms>,
+    /// For each variable, the atoms that have it and the domain in each, smallest first.
+    domains: FxHashMap<Var, SmallVec<[(Atoms, f64); 4]>>,
+}
+
+pub(super) fn each(atoms: Atoms) -> impl Iterator<Item = usize> {
+    let rests = std::iter::successors(Some(atoms), |rest| Some(rest & rest.wrapping_sub(1)));
+    rests.take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize)
+}
+
+impl<'a> Model<'a> {
+    pub fn new(atoms: Vec<&'a Atom>, shards: usize) -> Self {
+        let mut domains: FxHashMap<Var, SmallVec<[(Atoms, f64); 4]>> = FxHashMap::default();
+        for (index, atom) in atoms.iter().enumerate() {
+            atom.columns.iter().for_each(|column| domains.entry(column.var).or_default().push((1 << index, column.domain)));
+        }
+        domains.values_mut().for_each(|list| list.sort_by(|a, b| a.1.total_cmp(&b.1)));
+        let around = |atom: &&Atom| atom.columns.iter().flat_map(|column| &domains[&column.var]).fold(0, |all, (one, _)| all | one);
+        Self { neighbours: atoms.iter().map(around).collect(), atoms, shards: shards as f64, domains }
+    }
+
+    /// The other atoms that share a variable with one of these.
+    pub fn around(&self, atoms: Atoms) -> Atoms {
+        each(atoms).fold(0, |all, atom| all | self.neighbours[atom]) & !atoms
+    }
+
+    /// The population that a variable's values come from, if one of the atoms binds it.
+    fn domain(&self, atoms: Atoms, var: Var) -> Option<f64> {
+        self.domains.get(&var)?.iter().find(|(one, _)| one & atoms != 0).map(|(_, domain)| *domain)
+    }
+
+    fn stage_ns(&self, tasks: f64) -> f64 {
+        STAGE_NS + TASK_NS * tasks.clamp(1.0, self.shards)
+    }
+
+    /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
+    fn passing(&self, atoms: Atoms, atom: &Atom) -> f64 {
+        let is_filtered = atom.columns.iter().any(|column| column.filtered && self.domain(atoms, column.var).is_none());
+        if is_filtered { FILTER_SELECTIVITY } else { 1.0 }
+    }
+
+    pub fn start(&self, index: usize) -> Outcome {
+        let atom = self.atoms[index];
+        let start = |side, site, cost_ns: f64| {
+            let (rows, cost_ns) = (atom.rows * self.passing(0, atom), cost_ns + atom.rows * ROW_NS);
+            Outcome { atoms: 1 << index, rows, site, cost_ns, side }
+        };
+        match atom.access {
+            Access::Fragment(site) => Outcome { rows: atom.rows, cost_ns: 0.0, ..start(Side::Subject, site, 0.0) },
+            Access::Values => start(Side::Subject, Site::Unplaced, 0.0),
+            Access::Nested => start(Side::Subject, Site::Scattered, 2.0 * STAGE_NS + atom.rows * SPARSE_SEEK_NS),
+            Access::Index { subject: site @ Site::Shard(_), .. } => start(Side::Subject, site, self.stage_ns(1.0)),
+            Access::Index { object: site @ Site::Shard(_), .. } => start(Side::Object, site, self.stage_ns(1.0)),
+            Access::Index { subject, object: Site::Scattered } => start(Side::Object, subject, self.stage_ns(self.shards)),
+            Access::Index { subject, .. } => start(Side::Subject, subject, self.stage_ns(self.shards)),
+        }
+    }
+
+    pub fn extend(&self, from: &Outcome, index: usize) -> Option<Outcome> {
+        let atom = self.atoms[index];
+        let matches = (from.rows * self.fan_out(from.atoms, atom)).min(ROWS_MAX);
+        let (atoms, rows) = (from.atoms | 1 << index, matches * self.passing(from.atoms, atom));
+        let is_connected = self.neighbours[index] & from.atoms != 0;
+        let (subject, object) = match atom.access {
+            Access::Index { subject, object } => (subject, object),
+            Access::Nested if is_connected => {
+                let cost_ns = from.cost_ns + 3.0 * self.stage_ns(from.rows) + (from.rows + rows) * 2.0 * SPARSE_SEEK_NS;
+                return Some(Outcome { atoms, rows, site: Site::Scattered, cost_ns, side: Side::Subject });
+            }
+            _ => return None,
+        };
+        let known = |site| match site {
+            Site::Home(var) => self.domain(from.atoms, var).is_some(),
+            _ => matches!(site, Site::Shard(_)),
+        };
+        let by_object = from.site != subject && known(object) && (from.site == object || !known(subject));
+        let (side, site) = if by_object { (Side::Object, object) } else { (Side::Subject, subject) };
+        if !is_connected && !known(site) {
+            return None;
+        }
+        let sought = from.rows * if known(site) { 1.0 } else { self.shards };
+        let seek_ns = (DENSE_SEEK_NS + SKIP_ENTRY_NS * atom.rows / from.rows.max(1.0)).min(SPARSE_SEEK_NS);
+        let mut cost_ns = from.cost_ns + sought * seek_ns + matches * ROW_NS;
+        if from.site != site && self.shards > 1.0 {
+            cost_ns += self.stage_ns(if matches!(site, Site::Shard(_)) { 1.0 } else { sought }) + sought * SHIP_ROW_NS;
+        }
+        Some(Outcome { atoms, rows, site, cost_ns, side })
+    }
+
+    pub fn join(&self, a: &Outcome, b: &Outcome) -> Outcome {
+        let mut shared: SmallVec<[Var; 4]> = SmallVec::new();
+        let mut combinations = 1.0;
+        for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.atoms[atom].columns) {
+            if let (Some(ours), Some(theirs)) = (self.domain(a.atoms, column.var), self.domain(b.atoms, column.var))
+                && !shared.contains(&column.var)
+            {
+                shared.push(column.var);
+                combinations *= ours.min(theirs).max(1.0);
+            }
+        }
+        let rows = (a.rows * b.rows / combinations).min(ROWS_MAX);
+        let (small, large) = if a.rows <= b.rows { (a, b) } else { (b, a) };
+        let (broadcast_rows, exchange_rows) = (small.rows * self.shards, small.rows + large.rows);
+        let (site, built_rows) =
+            if broadcast_rows <= exchange_rows { (large.site, broadcast_rows) } else { (Site::Scattered, small.rows) };
+        let cost_ns = a.cost_ns + b.cost_ns + STAGE_NS
+            + broadcast_rows.min(exchange_rows) * SHIP_ROW_NS
+            + (3.0 * built_rows + large.rows) * HASH_ROW_NS
+            + rows * ROW_NS;
+        Outcome { atoms: a.atoms | b.atoms, rows, site, cost_ns, side: Side::Subject }
+    }
+
+    /// The matches that one row of `from` is expected to find in `atom`.
+    ///
+    /// Values are assumed to come from the smaller of the two populations. So `?c a :Compound` is expected to
+    /// keep every `?c` that was reached as a compound, although only a tenth of all typed things are compounds.
+    /// Where this errs it errs high, which costs less than a plan that counts on a reduction that never comes.
+    fn fan_out(&self, from: Atoms, atom: &Atom) -> f64 {
+        atom.columns.iter().fold(atom.rows, |matches, column| match self.domain(from, column.var) {
+            Some(domain) => matches / domain.min(column.domain).max(column.distinct).max(1.0),
+            None => matches,
+        })
+    }
+}

@@ -1,0 +1,156 @@
+//! Chooses the order of a group's joins, by cost.
+//!
+//! A group is solved by growing *fragments*. A step starts a fragment from one atom (a triple pattern or
+//! a nested plan), extends a fragment by seeking its keys in an atom, or joins two fragments. Several
+//! fragments may grow at once, so a chain with two selective ends is walked from both and joined in the
+//! middle, and a small fragment becomes an exact filter on a large one before the large one is shipped.
+//!
+//! The caller takes the steps one by one. When a stage shows that an estimate was far out, it asks again,
+//! with the fragments that it has so far as atoms of known size.
+
+mod cost;
+mod search;
+
+use hexad_model::Side;
+use smallvec::SmallVec;
+
+pub use self::search::steps;
+use crate::Var;
+
+#[derive(Debug, Clone)]
+pub struct Atom {
+    pub rows: f64,
+    pub columns: SmallVec<[Column; 3]>,
+    pub access: Access,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Column {
+    pub var: Var,
+    /// The different values among the atom's rows.
+    pub distinct: f64,
+    /// The different values that there would be without the constant at the pattern's other end.
+    pub domain: f64,
+    /// Whether a filter reads it.
+    pub filtered: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Access {
+    Index {
+        subject: Site,
+        object: Site,
+    },
+    /// Rows that the query itself lists.
+    Values,
+    /// A nested plan, which takes keys for its columns.
+    Nested,
+    /// Rows that earlier steps have made.
+    Fragment(Site),
+}
+
+/// Where rows are, or where an index entry is found.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Site {
+    /// On the shard that owns this variable's value.
+    Home(Var),
+    Shard(u16),
+    Scattered,
+    /// Not yet sent anywhere.
+    Unplaced,
+}
+
+/// A fragment is named by the position of the atom that it grew from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Action {
+    Start,
+    Extend { atom: usize },
+    /// Uses up the fragment `other`.
+    Join { other: usize },
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Step {
+    pub fragment: usize,
+    pub action: Action,
+    /// Which of a triple pattern's two copies to read.
+    pub side: Side,
+    pub rows_before: f64,
+    pub rows: f64,
+}
+
+impl Atom {
+    /// Adds the variables of an atom that has been joined with this one.
+    pub fn absorb(&mut self, other: &Self) {
+        for column in &other.columns {
+            match self.columns.iter_mut().find(|own| own.var == column.var) {
+                Some(own) => own.domain = own.domain.min(column.domain),
+                None => self.columns.push(*column),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODES: f64 = 1e6;
+
+    fn column(var: Var, distinct: f64) -> Column {
+        Column { var, distinct, domain: NODES, filtered: false }
+    }
+
+    fn edge(subject: Var, object: Var) -> Atom {
+        let access = Access::Index { subject: Site::Home(subject), object: Site::Home(object) };
+        Atom {
+            rows: 10.0 * NODES,
+            columns: [column(subject, NODES), column(object, NODES)][..].into(),
+            access,
+        }
+    }
+
+    fn anchor(var: Var, rows: f64) -> Atom {
+        let access = Access::Index { subject: Site::Home(var), object: Site::Shard(0) };
+        Atom { rows, columns: [column(var, rows)][..].into(), access }
+    }
+
+    #[test]
+    fn a_chain_starts_from_its_selective_end_however_it_is_written() {
+        let mut atoms = vec![anchor(0, 500_000.0), edge(0, 1), edge(1, 2), anchor(2, 3.0)];
+        assert_eq!(steps(&atoms, 8)[0].fragment, 3);
+        atoms.reverse();
+        assert_eq!(steps(&atoms, 8)[0].fragment, 0);
+    }
+
+    #[test]
+    fn a_chain_with_two_selective_ends_meets_in_the_middle() {
+        let mut atoms: Vec<_> = (0..6).map(|var| edge(var, var + 1)).collect();
+        atoms.extend([anchor(0, 10.0), anchor(6, 10.0)]);
+        let steps = steps(&atoms, 8);
+        assert!(matches!(steps[steps.len() - 1].action, Action::Join { .. }), "{steps:?}");
+        assert!(steps.iter().all(|step| step.rows <= 10_000.0), "{steps:?}");
+    }
+
+    #[test]
+    fn unconnected_patterns_are_multiplied_last() {
+        let steps = steps(&[anchor(0, 1_000.0), anchor(1, 1_000.0), edge(0, 2)], 8);
+        assert!(steps[..steps.len() - 1].iter().all(|step| step.rows <= 10_000.0), "{steps:?}");
+    }
+
+    #[test]
+    fn a_label_is_fetched_only_for_the_rows_that_survive() {
+        let mut atoms = vec![Atom { rows: NODES, ..edge(3, 4) }, anchor(0, 100.0), anchor(3, 20_000.0)];
+        atoms.extend((0..3).map(|var| edge(var, var + 1)));
+        let steps = steps(&atoms, 2);
+        assert_eq!(steps[steps.len() - 1].action, Action::Extend { atom: 0 }, "{steps:?}");
+    }
+
+    #[test]
+    fn a_very_long_chain_is_planned_a_connected_part_at_a_time() {
+        let mut atoms: Vec<_> = (0..500).map(|i| Atom { rows: NODES, ..edge(i * 7 % 500, i * 7 % 500 + 1) }).collect();
+        atoms.push(anchor(250, 1.0));
+        let steps = steps(&atoms, 8);
+        assert!(steps.len() > 10 && steps.iter().all(|step| step.rows <= 1.0), "{steps:?}");
+    }
+}
