@@ -81,7 +81,8 @@ impl Coordinator<'_> {
     /// The group's triples, and then `members`.
     pub(super) async fn atoms(&self, group: &Group, members: &[&Plan], has_input: bool) -> Result<Vec<Atom>> {
         let filtered = group.filters.iter().flat_map(Expr::columns).collect();
-        let mut atoms = self.triple_atoms(&group.triples, &filtered, has_input || !members.is_empty()).await?;
+        let mut atoms =
+            self.triple_atoms(&group.triples, &filtered, has_input || !members.is_empty()).await?;
         for member in members {
             atoms.push(self.member_atom(member, &filtered).await?);
         }
@@ -98,9 +99,11 @@ impl Coordinator<'_> {
 
     pub(super) async fn group(&mut self, input: Flow, group: &Group, want: &Want) -> Result<Flow> {
         // A member that reads the row under test must see it, so it cannot start a fragment of its own.
-        let is_free = |member: &&Plan| member.mentions.difference(&member.certain).intersection(&want.outer).is_empty();
+        let is_free =
+            |member: &&Plan| member.mentions.difference(&member.certain).intersection(&want.outer).is_empty();
         let (members, correlated): (Vec<&Plan>, Vec<&Plan>) = group.members.iter().partition(is_free);
-        let filters: Vec<(&Expr, VarSet)> = group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
+        let filters: Vec<(&Expr, VarSet)> =
+            group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
         let mut later = want.clone();
         if !correlated.is_empty() {
             later.vars.extend(correlated.iter().flat_map(|member| member.mentions.iter()));
@@ -108,11 +111,16 @@ impl Coordinator<'_> {
         }
 
         let atoms = self.atoms(group, &members, !input.is_unit()).await?;
-        let parts = group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
+        let parts =
+            group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
         let mut progress = Progress { parts, atoms, filters };
         if !input.is_unit() || progress.parts.is_empty() {
             let column = |var| Column { var, distinct: input.rows, domain: UNKNOWN_DOMAIN, filtered: false };
-            progress.atoms.push(Atom { rows: input.rows, columns: input.vars.iter().map(column).collect(), access: Access::Values });
+            progress.atoms.push(Atom {
+                rows: input.rows,
+                columns: input.vars.iter().map(column).collect(),
+                access: Access::Values,
+            });
             progress.parts.push(Part::Gone);
             progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
         }
@@ -170,7 +178,8 @@ impl Coordinator<'_> {
         }
 
         let (side, was_at) = (side_of(triple, step.side, &flow.certain), flow.site());
-        let is_object_later = |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);
+        let is_object_later =
+            |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);
         flow = self.approach(flow, triple, side, progress.parts.iter().any(is_object_later), &before).await?;
         // If the rows have moved they have been counted. They can take another way unless they were also copied.
         let is_single = matches!(flow.site(), Site::Home(var) if [triple.subject, triple.object].contains(&Slot::Var(var)));
@@ -179,7 +188,11 @@ impl Coordinator<'_> {
             progress.put(step.fragment, flow, step.fragment);
             return Ok(false);
         }
-        let (rows, flow) = (flow.rows * fan_out, if fan_out > EXPANSION_MIN { flow.combine(want.counted) } else { flow });
+        let rows = flow.rows * fan_out;
+        // Rows that are nothing but the pattern's keys are merged by the join itself.
+        if fan_out > EXPANSION_MIN && !flow.vars.is_subset(&triple.vars().collect()) {
+            flow = flow.combine(want.counted);
+        }
         let flow = Flow { rows, ..self.match_here(flow, triple, side, &after).await? };
         progress.put(step.fragment, flow, part);
         Ok(true)

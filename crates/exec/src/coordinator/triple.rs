@@ -113,6 +113,10 @@ impl Coordinator<'_> {
     /// Whatever is known of a pattern, one of the side's three orderings has it as a prefix.
     pub(super) fn pattern(&self, triple: &Triple, side: Side, bound: &VarSet) -> Match {
         let places = [triple.subject, triple.predicate, triple.object].map(|slot| self.place_of(slot, bound));
+        // A hub's own entries are beside their subjects', and lie far closer together.
+        let is_spread =
+            matches!(places[2], Place::Const(object) if self.hub_state(object) == HubState::Spread);
+        let side = if is_spread && !matches!(places[1], Place::Free(_)) { Side::Object } else { side };
         let order = match (side, places.map(|place| !matches!(place, Place::Free(_)))) {
             (Side::Subject, [_, true, _]) => Order::Pso,
             (Side::Subject, [_, false, true]) => Order::Sop,

@@ -12,7 +12,7 @@ use hexad_store::Matches;
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
-use crate::rows::{Batch, multiply, sorted_rows};
+use crate::rows::{Batch, add, multiply, sorted_rows};
 use crate::worker::Context;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -85,6 +85,7 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
                 continue;
             }
             let (keys, groups) = Groups::of(&batch, pattern);
+            let (batch, groups) = groups.merge_equal_rows(batch, pattern)?;
             let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
             let mut scan = context.snapshot().scan(pattern.order, pattern.prefix_len(), keys);
             let (mut rows_max, mut previous) = (context.batch_rows(batch.len), None);
@@ -157,6 +158,24 @@ impl Groups {
         }
         starts.push(batch.len as u32);
         (keys, Self { rows, starts })
+    }
+
+    /// If the rows are nothing but their keys, equal ones are now side by side, and one can stand for all.
+    fn merge_equal_rows(self, batch: Batch, pattern: &Match) -> Result<(Batch, Self)> {
+        let keys = self.starts.len() - 1;
+        if keys == batch.len
+            || !batch.columns.iter().all(|(var, _)| pattern.places.contains(&Place::Bound(*var)))
+        {
+            return Ok((batch, self));
+        }
+        let firsts: Vec<u32> = self.starts[..keys].iter().map(|&start| self.rows[start as usize]).collect();
+        let mut merged = batch.take(&firsts);
+        if pattern.counted {
+            let total =
+                |key| self.rows_of(key).iter().try_fold(0, |sum, &row| add(sum, batch.weight(row as usize)));
+            merged.weights = Some((0..keys).map(total).collect::<Result<_>>()?);
+        }
+        Ok((merged, Self { rows: (0..keys as u32).collect(), starts: (0..=keys as u32).collect() }))
     }
 
     #[inline]

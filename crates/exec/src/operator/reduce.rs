@@ -14,14 +14,19 @@ use hexad_sparql::{Accumulator, AggregateKind};
 use serde::{Deserialize, Serialize};
 
 use super::formula::Values;
+use super::reshape::project;
 use super::{Parts, Rows, read, truth};
-use crate::rows::{Batch, Notes, Table};
+use crate::rows::{Batch, Notes, Table, add};
 use crate::worker::Context;
 
 /// Each level cuts the rows sixteenfold, so beyond this it is one key that does not fit.
 const SPLITS_MAX: u64 = 6;
 /// A partial table larger than the processor's caches costs more than the shipping that it saves.
 const PARTIAL_KEYS_MAX: usize = 256 << 10;
+/// Merging equal rows costs more than shipping a few twice, so it is skipped if a sample has few. A sample
+/// cannot see repeats that are far apart, so only this many rows of a task are let through.
+const PASS_ROWS_MAX: usize = 128 << 10;
+const SAMPLE_ROWS: usize = 1_024;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Reduce {
@@ -60,7 +65,16 @@ pub(super) fn reduce<'a>(
         if spec.complete && spec.keys.is_empty() && matches!(spec.fold, Fold::Aggregates(_)) {
             groups.number(&Batch::blank(1));
         }
+        let mut rows_to_pass = None;
         while let Some(batch) = input.try_next().await? {
+            if batch.len >= 2 * SAMPLE_ROWS && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
+                let left = rows_to_pass.get_or_insert_with(|| if seldom_repeats(&batch, &spec.keys) { PASS_ROWS_MAX } else { 0 });
+                if let Some(fewer) = left.checked_sub(batch.len) {
+                    *left = fewer;
+                    yield project(batch, &spec.keys, matches!(spec.fold, Fold::Weights));
+                    continue;
+                }
+            }
             let is_full = !grant.would_like(groups.bytes_with(&batch))
                 || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
             if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
@@ -93,6 +107,12 @@ pub(super) fn reduce<'a>(
             }
         }
     })
+}
+
+fn seldom_repeats(batch: &Batch, keys: &[Var]) -> bool {
+    let mut table = Table::new(keys);
+    table.insert(&batch.slice(0..SAMPLE_ROWS));
+    table.len() > SAMPLE_ROWS - SAMPLE_ROWS / 32
 }
 
 struct Groups<'a> {
@@ -146,9 +166,7 @@ impl<'a> Groups<'a> {
             Fold::Weights => {
                 self.weights.resize(self.table.len(), 0);
                 for (row, group) in rows {
-                    let sum = self.weights[group].checked_add(batch.weight(row));
-                    self.weights[group] =
-                        sum.ok_or_else(|| Error::OverBudget("more than 2^64 solutions".into()))?;
+                    self.weights[group] = add(self.weights[group], batch.weight(row))?;
                 }
             }
             Fold::LeastNote => {

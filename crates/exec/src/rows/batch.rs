@@ -47,7 +47,15 @@ impl Notes {
 }
 
 pub(crate) fn multiply(a: u64, b: u64) -> Result<u64> {
-    a.checked_mul(b).ok_or_else(|| Error::OverBudget("a solution occurs more than 2^64 times".into()))
+    a.checked_mul(b).ok_or_else(too_heavy)
+}
+
+pub(crate) fn add(a: u64, b: u64) -> Result<u64> {
+    a.checked_add(b).ok_or_else(too_heavy)
+}
+
+fn too_heavy() -> Error {
+    Error::OverBudget("a solution occurs more than 2^64 times".into())
 }
 
 impl Batch {

@@ -6,7 +6,7 @@ mod codec;
 mod order;
 mod table;
 
-pub(crate) use batch::{Batch, Notes, multiply};
+pub(crate) use batch::{Batch, Notes, add, multiply};
 pub(crate) use buffer::Buffer;
 pub(crate) use order::sorted_rows;
 pub(crate) use table::{Table, hash_rows};

@@ -54,10 +54,14 @@ impl<'a> Model<'a> {
     pub fn new(atoms: Vec<&'a Atom>, shards: usize) -> Self {
         let mut domains: FxHashMap<Var, SmallVec<[(Atoms, f64); 4]>> = FxHashMap::default();
         for (index, atom) in atoms.iter().enumerate() {
-            atom.columns.iter().for_each(|column| domains.entry(column.var).or_default().push((1 << index, column.domain)));
+            atom.columns
+                .iter()
+                .for_each(|column| domains.entry(column.var).or_default().push((1 << index, column.domain)));
         }
         domains.values_mut().for_each(|list| list.sort_by(|a, b| a.1.total_cmp(&b.1)));
-        let around = |atom: &&Atom| atom.columns.iter().flat_map(|column| &domains[&column.var]).fold(0, |all, (one, _)| all | one);
+        let around = |atom: &&Atom| {
+            atom.columns.iter().flat_map(|column| &domains[&column.var]).fold(0, |all, (one, _)| all | one)
+        };
         Self { neighbours: atoms.iter().map(around).collect(), atoms, shards: shards as f64, domains }
     }
 
@@ -77,7 +81,8 @@ impl<'a> Model<'a> {
 
     /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
     fn passing(&self, atoms: Atoms, atom: &Atom) -> f64 {
-        let is_filtered = atom.columns.iter().any(|column| column.filtered && self.domain(atoms, column.var).is_none());
+        let is_filtered =
+            atom.columns.iter().any(|column| column.filtered && self.domain(atoms, column.var).is_none());
         if is_filtered { FILTER_SELECTIVITY } else { 1.0 }
     }
 
@@ -88,12 +93,22 @@ impl<'a> Model<'a> {
             Outcome { atoms: 1 << index, rows, site, cost_ns, side }
         };
         match atom.access {
-            Access::Fragment(site) => Outcome { rows: atom.rows, cost_ns: 0.0, ..start(Side::Subject, site, 0.0) },
+            Access::Fragment(site) => {
+                Outcome { rows: atom.rows, cost_ns: 0.0, ..start(Side::Subject, site, 0.0) }
+            }
             Access::Values => start(Side::Subject, Site::Unplaced, 0.0),
-            Access::Nested => start(Side::Subject, Site::Scattered, 2.0 * STAGE_NS + atom.rows * SPARSE_SEEK_NS),
-            Access::Index { subject: site @ Site::Shard(_), .. } => start(Side::Subject, site, self.stage_ns(1.0)),
-            Access::Index { object: site @ Site::Shard(_), .. } => start(Side::Object, site, self.stage_ns(1.0)),
-            Access::Index { subject, object: Site::Scattered } => start(Side::Object, subject, self.stage_ns(self.shards)),
+            Access::Nested => {
+                start(Side::Subject, Site::Scattered, 2.0 * STAGE_NS + atom.rows * SPARSE_SEEK_NS)
+            }
+            Access::Index { subject: site @ Site::Shard(_), .. } => {
+                start(Side::Subject, site, self.stage_ns(1.0))
+            }
+            Access::Index { object: site @ Site::Shard(_), .. } => {
+                start(Side::Object, site, self.stage_ns(1.0))
+            }
+            Access::Index { subject, object: Site::Scattered } => {
+                start(Side::Object, subject, self.stage_ns(self.shards))
+            }
             Access::Index { subject, .. } => start(Side::Subject, subject, self.stage_ns(self.shards)),
         }
     }
@@ -106,7 +121,8 @@ impl<'a> Model<'a> {
         let (subject, object) = match atom.access {
             Access::Index { subject, object } => (subject, object),
             Access::Nested if is_connected => {
-                let cost_ns = from.cost_ns + 3.0 * self.stage_ns(from.rows) + (from.rows + rows) * 2.0 * SPARSE_SEEK_NS;
+                let cost_ns =
+                    from.cost_ns + 3.0 * self.stage_ns(from.rows) + (from.rows + rows) * 2.0 * SPARSE_SEEK_NS;
                 return Some(Outcome { atoms, rows, site: Site::Scattered, cost_ns, side: Side::Subject });
             }
             _ => return None,
@@ -124,7 +140,8 @@ impl<'a> Model<'a> {
         let seek_ns = (DENSE_SEEK_NS + SKIP_ENTRY_NS * atom.rows / from.rows.max(1.0)).min(SPARSE_SEEK_NS);
         let mut cost_ns = from.cost_ns + sought * seek_ns + matches * ROW_NS;
         if from.site != site && self.shards > 1.0 {
-            cost_ns += self.stage_ns(if matches!(site, Site::Shard(_)) { 1.0 } else { sought }) + sought * SHIP_ROW_NS;
+            cost_ns += self.stage_ns(if matches!(site, Site::Shard(_)) { 1.0 } else { sought })
+                + sought * SHIP_ROW_NS;
         }
         Some(Outcome { atoms, rows, site, cost_ns, side })
     }
@@ -133,7 +150,8 @@ impl<'a> Model<'a> {
         let mut shared: SmallVec<[Var; 4]> = SmallVec::new();
         let mut combinations = 1.0;
         for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.atoms[atom].columns) {
-            if let (Some(ours), Some(theirs)) = (self.domain(a.atoms, column.var), self.domain(b.atoms, column.var))
+            if let (Some(ours), Some(theirs)) =
+                (self.domain(a.atoms, column.var), self.domain(b.atoms, column.var))
                 && !shared.contains(&column.var)
             {
                 shared.push(column.var);
@@ -143,9 +161,14 @@ impl<'a> Model<'a> {
         let rows = (a.rows * b.rows / combinations).min(ROWS_MAX);
         let (small, large) = if a.rows <= b.rows { (a, b) } else { (b, a) };
         let (broadcast_rows, exchange_rows) = (small.rows * self.shards, small.rows + large.rows);
-        let (site, built_rows) =
-            if broadcast_rows <= exchange_rows { (large.site, broadcast_rows) } else { (Site::Scattered, small.rows) };
-        let cost_ns = a.cost_ns + b.cost_ns + STAGE_NS
+        let (site, built_rows) = if broadcast_rows <= exchange_rows {
+            (large.site, broadcast_rows)
+        } else {
+            (Site::Scattered, small.rows)
+        };
+        let cost_ns = a.cost_ns
+            + b.cost_ns
+            + STAGE_NS
             + broadcast_rows.min(exchange_rows) * SHIP_ROW_NS
             + (3.0 * built_rows + large.rows) * HASH_ROW_NS
             + rows * ROW_NS;

@@ -64,9 +64,13 @@ pub enum Site {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
     Start,
-    Extend { atom: usize },
+    Extend {
+        atom: usize,
+    },
     /// Uses up the fragment `other`.
-    Join { other: usize },
+    Join {
+        other: usize,
+    },
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -148,7 +152,8 @@ mod tests {
 
     #[test]
     fn a_very_long_chain_is_planned_a_connected_part_at_a_time() {
-        let mut atoms: Vec<_> = (0..500).map(|i| Atom { rows: NODES, ..edge(i * 7 % 500, i * 7 % 500 + 1) }).collect();
+        let mut atoms: Vec<_> =
+            (0..500).map(|i| Atom { rows: NODES, ..edge(i * 7 % 500, i * 7 % 500 + 1) }).collect();
         atoms.push(anchor(250, 1.0));
         let steps = steps(&atoms, 8);
         assert!(steps.len() > 10 && steps.iter().all(|step| step.rows <= 1.0), "{steps:?}");

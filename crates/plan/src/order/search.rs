@@ -97,11 +97,17 @@ fn search(model: &Model<'_>, width: usize, bound_ns: f64) -> Vec<Way> {
         for way in levels.last().cloned().unwrap_or(0..0) {
             let from = &ways[way].outcome;
             for atom in each(if arounds[way] == 0 { all } else { arounds[way] | loners } & !from.atoms) {
-                model.extend(from, atom).into_iter().for_each(|outcome| offer(outcome, Made::Extend { way, atom }));
+                model
+                    .extend(from, atom)
+                    .into_iter()
+                    .for_each(|outcome| offer(outcome, Made::Extend { way, atom }));
             }
         }
         for smaller in 1..=size / 2 {
-            for (a, b) in levels[smaller - 1].clone().flat_map(|a| levels[size - smaller - 1].clone().map(move |b| (a, b))) {
+            for (a, b) in levels[smaller - 1]
+                .clone()
+                .flat_map(|a| levels[size - smaller - 1].clone().map(move |b| (a, b)))
+            {
                 let (ours, theirs) = (&ways[a].outcome, &ways[b].outcome);
                 let may_join = arounds[a] & theirs.atoms != 0 || arounds[a] == 0 || arounds[b] == 0;
                 if a < b && ours.atoms & theirs.atoms == 0 && may_join {
@@ -112,9 +118,19 @@ fn search(model: &Model<'_>, width: usize, bound_ns: f64) -> Vec<Way> {
 
         let start = ways.len();
         ways.extend(found.drain().map(|(_, way)| way));
-        ways[start..].sort_by(|a, b| a.score().total_cmp(&b.score()).then(a.outcome.atoms.cmp(&b.outcome.atoms)));
+        ways[start..]
+            .sort_by(|a, b| a.score().total_cmp(&b.score()).then(a.outcome.atoms.cmp(&b.outcome.atoms)));
         // Every single atom stays, so that whatever else is kept can be finished.
-        ways.truncate(start + if size == count { 1 } else if size == 1 { count } else { width });
+        ways.truncate(
+            start
+                + if size == count {
+                    1
+                } else if size == 1 {
+                    count
+                } else {
+                    width
+                },
+        );
         arounds.extend(ways[start..].iter().map(|way| model.around(way.outcome.atoms)));
         levels.push(start..ways.len());
     }
@@ -127,13 +143,16 @@ fn unfold(model: &Model<'_>, names: &[usize], ways: &[Way], way: usize, steps: &
     let (fragment, action, rows_before) = match made {
         Made::Start(atom) if matches!(model.atoms[atom].access, Access::Fragment(_)) => return names[atom],
         Made::Start(atom) => (names[atom], Action::Start, 1.0),
-        Made::Extend { way, atom } => {
-            (unfold(model, names, ways, way, steps), Action::Extend { atom: names[atom] }, ways[way].outcome.rows)
-        }
+        Made::Extend { way, atom } => (
+            unfold(model, names, ways, way, steps),
+            Action::Extend { atom: names[atom] },
+            ways[way].outcome.rows,
+        ),
         Made::Join(a, b) => {
             // The cheaper side first: what it teaches may change the plan for the other.
             let (a, b) = if ways[a].outcome.cost_ns <= ways[b].outcome.cost_ns { (a, b) } else { (b, a) };
-            let (fragment, other) = (unfold(model, names, ways, a, steps), unfold(model, names, ways, b, steps));
+            let (fragment, other) =
+                (unfold(model, names, ways, a, steps), unfold(model, names, ways, b, steps));
             (fragment, Action::Join { other }, ways[a].outcome.rows)
         }
     };
