@@ -7,7 +7,7 @@
 
 use hexad_model::{Error, Id, Result, TermList, TermRef};
 
-use crate::codec::{Found, Place};
+use crate::entry;
 use crate::file::{Sweep, hash_key, id_of_hash_entry, id_of_term_key, term_key};
 use crate::run::DictionaryRun;
 use crate::snapshot::View;
@@ -90,21 +90,21 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
 /// The term keys that `run` lists under each of the sorted hash keys, oldest first.
 fn read_candidates(run: &DictionaryRun, wanted: &[Wanted]) -> Result<Vec<Wanted>> {
     let same_hashes: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
-    let (mut sweep, mut visits, mut entries, mut candidates) =
-        (Sweep::new(), Vec::new(), Vec::new(), Vec::new());
-    while sweep.next_group(&run.hashes, &same_hashes, |same| key_of(&same[0]), Some(1), &mut visits)? {
-        visits
-            .iter()
-            .for_each(|visit| visit.block.prefetch_search(1, &key_of(&same_hashes[visit.keys.start][0])));
-        for visit in &visits {
-            let mut place = Place::default();
-            for same in &same_hashes[visit.keys.clone()] {
-                let key = key_of(&same[0]);
-                let Found::Span(span) = visit.block.find(1, &key, &mut place) else { continue };
-                visit.block.read(1, &key, span, Some(0), &mut entries);
-                for id in entries.drain(..).map(|entry| id_of_hash_entry(&entry.key())) {
-                    candidates.extend(same.iter().map(|(_, position)| (term_key(id), *position)));
-                }
+    let keys: Vec<[Id; 3]> = same_hashes.iter().map(|same| key_of(&same[0]).map(Id)).collect();
+    let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
+    let (mut entries, mut candidates) = (Vec::new(), Vec::new());
+    while sweep.next_group(&run.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
+        visits.iter().for_each(|visit| visit.block.prefetch_join(1, &keys[visit.keys.clone()]));
+        for (index, visit) in visits.iter().enumerate() {
+            let same_hashes = &same_hashes[visit.keys.clone()];
+            visit.block.join(1, &keys[visit.keys.clone()], |position, span| {
+                hits.push((index, same_hashes[position], span))
+            });
+        }
+        for (index, same, span) in hits.drain(..) {
+            visits[index].block.read(1, &key_of(&same[0]), span, Some(0), &mut entries);
+            for id in entries.drain(..).map(|entry| id_of_hash_entry(&entry.key())) {
+                candidates.extend(same.iter().map(|(_, position)| (term_key(id), *position)));
             }
         }
     }

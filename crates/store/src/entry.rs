@@ -41,12 +41,30 @@ impl Entry {
         Id(self.columns[3])
     }
 
+    /// The columns, in a form that compares as they do but faster.
+    #[inline(always)]
+    pub fn quad(&self) -> (u128, u128) {
+        let [a, b, c, d] = self.columns;
+        (pair(a, b), pair(c, d))
+    }
+
     /// Index order: by columns, and the newest version of a quad first.
     #[inline]
     pub fn order(&self, other: &Self) -> Ordering {
-        let ([a, b, c, d], [e, f, g, h]) = (self.columns, other.columns);
-        (a, b, c, d, other.stamp).cmp(&(e, f, g, h, self.stamp))
+        (self.quad(), other.stamp).cmp(&(other.quad(), self.stamp))
     }
+}
+
+#[inline(always)]
+fn pair(high: u64, low: u64) -> u128 {
+    u128::from(high) << 64 | u128::from(low)
+}
+
+/// `a < b`, which for arrays is a call and a loop. This has no branch.
+#[inline(always)]
+pub(crate) fn precedes(a: &Key, b: &Key) -> bool {
+    let (a_pair, b_pair) = (pair(a[0], a[1]), pair(b[0], b[1]));
+    (a_pair < b_pair) | ((a_pair == b_pair) & (a[2] < b[2]))
 }
 
 #[inline]

@@ -6,7 +6,7 @@
 use hexad_model::{Id, Order, Result};
 use rustc_hash::FxHashMap;
 
-use crate::entry::{Entry, Key};
+use crate::entry::{Entry, Key, precedes};
 use crate::file::Rank;
 use crate::run::IndexRun;
 use crate::snapshot::View;
@@ -41,7 +41,8 @@ pub(crate) fn estimate(view: &View, order: Order, prefix: &[Id]) -> Result<Estim
     }
     for delta in view.deltas() {
         let entries = &delta.indexes[order as usize];
-        let [start, end] = [low, high].map(|key| entries.partition_point(|entry| entry.key() < key));
+        let [start, end] =
+            [low, high].map(|key| entries.partition_point(|entry| precedes(&entry.key(), &key)));
         add(in_delta(&entries[start..end], prefix.len()));
     }
     Ok(total)

@@ -12,21 +12,18 @@
 //! 2^60 apart between tags. With no low bits they are a dictionary, which suits predicates. The encoder
 //! prices each way and takes the smallest. A constant column takes no bits at all.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use hexad_model::Result;
 
-use super::{Reader, malformed, put_varint};
+use super::{Reader, malformed};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
-/// A code and the bits before it in its first byte must fit a word. Wider ones are stored as whole words.
-const PACKED_BITS_MAX: u32 = 56;
-const SLOPE_FRACTION_BITS: u32 = 16;
+pub(super) const SLOPE_FRACTION_BITS: u32 = 16;
 /// Keeps `slope * index` within 64 bits.
-const SLOPED_SPAN_MAX: u64 = 1 << 44;
-const CLUSTERS_MAX: usize = 256;
-/// Clusters are chosen from about this many values. Sorting them all would be most of the encoder's time.
-const SAMPLE_VALUES: usize = 96;
+pub(super) const SLOPED_SPAN_MAX: u64 = 1 << 44;
+pub(super) const CLUSTERS_MAX: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Column {
@@ -73,18 +70,50 @@ impl Column {
     }
 
     #[inline(always)]
+    fn has_clusters(&self) -> bool {
+        self.low_bits < self.bits
+    }
+
+    #[inline(always)]
     pub fn get(&self, bytes: &[u8], index: usize) -> u64 {
-        let line = self.base.wrapping_add(self.slope.wrapping_mul(index as u64) >> SLOPE_FRACTION_BITS);
-        if self.bits == 0 {
-            return line;
+        match self.bits {
+            0 => self.line(index),
+            _ if self.has_clusters() => self.in_cluster(bytes, index),
+            _ => self.on_line(bytes, index),
         }
+    }
+
+    #[inline(always)]
+    fn line(&self, index: usize) -> u64 {
+        self.base.wrapping_add(self.slope.wrapping_mul(index as u64) >> SLOPE_FRACTION_BITS)
+    }
+
+    #[inline(always)]
+    fn code(&self, bytes: &[u8], index: usize) -> u64 {
         let bit = index * usize::from(self.bits);
-        let code = (word(bytes, self.codes_offset as usize + bit / 8) >> (bit % 8)) & mask(self.bits);
-        if self.low_bits == self.bits {
-            return line.wrapping_add(code);
-        }
+        (word(bytes, self.codes_offset as usize + bit / 8) >> (bit % 8)) & mask(self.bits)
+    }
+
+    #[inline(always)]
+    fn on_line(&self, bytes: &[u8], index: usize) -> u64 {
+        self.line(index).wrapping_add(self.code(bytes, index))
+    }
+
+    #[inline(always)]
+    fn in_cluster(&self, bytes: &[u8], index: usize) -> u64 {
+        let code = self.code(bytes, index);
         let base = word(bytes, self.base as usize + (code >> self.low_bits) as usize * 8);
         base.wrapping_add(code & mask(self.low_bits))
+    }
+
+    /// Appends what `make` turns each value of `range` into.
+    #[inline(always)]
+    pub fn extend<T>(self, bytes: &[u8], range: Range<usize>, out: &mut Vec<T>, make: impl Fn(u64) -> T) {
+        if self.has_clusters() {
+            out.extend(range.map(move |index| make(self.in_cluster(bytes, index))));
+        } else {
+            out.extend(range.map(move |index| make(self.on_line(bytes, index))));
+        }
     }
 
     /// Asks for the first few cache lines of `range`.
@@ -94,215 +123,89 @@ impl Column {
             return;
         }
         let [start, len] = [range.start, range.len()].map(|count| count * usize::from(self.bits) / 8);
-        prefetch(
-            bytes.as_ptr().wrapping_add(self.codes_offset as usize + start),
-            len.min(4 * CACHE_LINE_BYTES) + 8,
-        );
-        if self.low_bits < self.bits {
+        let codes = bytes.as_ptr().wrapping_add(self.codes_offset as usize + start);
+        prefetch(codes, len.min(8 * CACHE_LINE_BYTES) + 8);
+        if self.has_clusters() {
             prefetch(bytes.as_ptr().wrapping_add(self.base as usize), 1);
         }
     }
 
-    /// The part of `range` that can hold the first value at or above `target`, going by the line alone.
-    #[inline(always)]
-    pub fn window(&self, range: Range<usize>, target: u64) -> Range<usize> {
-        if self.slope == 0 {
-            return range;
+    /// The first index in the sorted `range` whose value is at least `target`, and whether it is equal.
+    #[inline]
+    pub fn lower_bound(&self, bytes: &[u8], range: Range<usize>, target: u64) -> (usize, bool) {
+        if range.is_empty() {
+            return (range.start, false);
         }
-        // A target far from the line, or a base that wrapped below zero, would overflow the arithmetic.
-        let height = target.saturating_sub(self.base);
-        if height >= 2 * SLOPED_SPAN_MAX || self.base > u64::MAX - SLOPED_SPAN_MAX {
-            return range;
-        }
-        let index_at = |height: u64| ((height << SLOPE_FRACTION_BITS) / self.slope) as usize;
-        let start = index_at(height.saturating_sub(mask(self.bits))).max(range.start).min(range.end);
-        start..(index_at(height) + 1).max(start).min(range.end)
+        let [(index, value)] = self.search(bytes, range).run([target]);
+        (index + usize::from(value < target), value == target)
     }
 
-    /// The first index in `range`, which must be sorted, whose value is at least `target`.
+    /// Prepares to search `range`, which is sorted and not empty.
     #[inline(always)]
-    pub fn lower_bound(&self, bytes: &[u8], range: Range<usize>, target: u64) -> usize {
-        let window = self.window(range, target);
-        let (mut low, mut len) = (window.start, window.len());
-        if len == 0 {
-            return low;
+    pub fn search(self, bytes: &[u8], range: Range<usize>) -> Search<'_> {
+        // A base that wrapped below zero would upset the arithmetic.
+        let is_sloped = self.slope > 0 && self.base <= u64::MAX - SLOPED_SPAN_MAX;
+        let per_height =
+            if is_sloped { f64::from(1 << SLOPE_FRACTION_BITS) / self.slope as i64 as f64 } else { 0.0 };
+        // Two more for the rounding at either end, which also covers that of the floats.
+        let spread = ((mask(self.bits) as i64 as f64 * per_height) as usize).saturating_add(3);
+        let window_len = if is_sloped { spread.min(range.len()) } else { range.len() };
+        Search { column: self, bytes, range, per_height, window_len }
+    }
+}
+
+/// Binary search within the window that the line leaves for a value.
+///
+/// Every window has the same length and no step branches, so several searches run in step. One alone would
+/// spend most of its time waiting for each read before it could start the next.
+pub(super) struct Search<'a> {
+    column: Column,
+    bytes: &'a [u8],
+    range: Range<usize>,
+    per_height: f64,
+    window_len: usize,
+}
+
+impl Search<'_> {
+    #[inline(always)]
+    pub fn window(&self, target: u64) -> Range<usize> {
+        let height = target.saturating_sub(self.column.base).saturating_sub(mask(self.column.bits));
+        let index = (height.min(2 * SLOPED_SPAN_MAX) as i64 as f64 * self.per_height) as u32 as usize;
+        let start = index.max(self.range.start).min(self.range.end - self.window_len);
+        start..start + self.window_len
+    }
+
+    /// For each target, the index and the value of the first that is not less; or of the last, if all are.
+    #[inline(always)]
+    pub fn run<const N: usize>(&self, targets: [u64; N]) -> [(usize, u64); N] {
+        let (column, bytes) = (self.column, self.bytes);
+        if column.has_clusters() {
+            self.run_on(targets, |index| column.in_cluster(bytes, index))
+        } else {
+            self.run_on(targets, |index| column.on_line(bytes, index))
         }
+    }
+
+    #[inline(always)]
+    fn run_on<const N: usize>(&self, targets: [u64; N], get: impl Fn(usize) -> u64) -> [(usize, u64); N] {
+        let mut found = [(0, 0); N];
+        for lane in 0..N {
+            found[lane].0 = self.window(targets[lane]).start;
+        }
+        let mut len = self.window_len;
         while len > 1 {
             let half = len / 2;
-            low = std::hint::select_unpredictable(self.get(bytes, low + half) < target, low + half, low);
+            for lane in 0..N {
+                let low = found[lane].0;
+                found[lane].0 = select_unpredictable(get(low + half - 1) < targets[lane], low + half, low);
+            }
             len -= half;
         }
-        low + usize::from(self.get(bytes, low) < target)
-    }
-}
-
-fn width(span: u64) -> u32 {
-    64 - span.leading_zeros()
-}
-
-#[derive(Clone, Copy)]
-struct Line {
-    base: u64,
-    slope: u64,
-    bits: u32,
-}
-
-impl Line {
-    fn rise(slope: u64, index: usize) -> u64 {
-        (slope * index as u64) >> SLOPE_FRACTION_BITS
-    }
-
-    /// The flat line, or for sorted values the one from the first to the last if that is closer.
-    fn fit(values: &[u64]) -> Self {
-        let is_sorted = values.is_sorted();
-        let (min, max) = match values {
-            [first, .., last] if is_sorted => (*first, *last),
-            _ => values.iter().fold((u64::MAX, 0), |(min, max), &v| (min.min(v), max.max(v))),
-        };
-        let bits = if width(max - min) > PACKED_BITS_MAX { 64 } else { width(max - min) };
-        let flat = Self { base: min, slope: 0, bits };
-        if !is_sorted || min == max || max - min >= SLOPED_SPAN_MAX {
-            return flat;
+        for (index, value) in &mut found {
+            *value = get(*index);
         }
-        let slope = ((max - min) << SLOPE_FRACTION_BITS) / (values.len() as u64 - 1);
-        let (below, above) = values.iter().enumerate().fold((0, 0), |(below, above), (index, value)| {
-            let residual = (value - min) as i64 - Self::rise(slope, index) as i64;
-            (residual.min(below), residual.max(above))
-        });
-        let sloped =
-            Self { base: min.wrapping_add(below as u64), slope, bits: width((above - below) as u64) };
-        if sloped.bits < flat.bits { sloped } else { flat }
+        found
     }
-}
-
-/// Holds the encoder's scratch space.
-#[derive(Default)]
-pub(super) struct ColumnEncoder {
-    sample: Vec<u64>,
-    /// The least and the greatest value of each cluster.
-    clusters: Vec<(u64, u64)>,
-    /// For each value, its cluster.
-    memberships: Vec<u8>,
-}
-
-/// The size in bits of `len` values in clusters, if that can be written.
-fn price(len: usize, low_bits: u32, clusters: usize) -> Option<usize> {
-    let bits = low_bits + width(clusters as u64 - 1);
-    ((2..=CLUSTERS_MAX).contains(&clusters) && bits <= PACKED_BITS_MAX)
-        .then(|| len * bits as usize + clusters * 64)
-}
-
-impl ColumnEncoder {
-    /// `values` is not empty.
-    pub fn encode(&mut self, values: &[u64], out: &mut Vec<u8>) {
-        let line = Line::fit(values);
-        // Clusters read more slowly, so they must save a bit for each value.
-        let bits_to_beat = values.len() * line.bits.saturating_sub(1) as usize;
-        if line.bits > if line.slope == 0 { 2 } else { 12 }
-            && let Some(shift) = self.guess_shift(values, bits_to_beat)
-            && let Some(low_bits) = self.assign_clusters(values, shift, bits_to_beat)
-        {
-            let bits = low_bits + width(self.clusters.len() as u64 - 1);
-            out.extend([bits as u8, low_bits as u8]);
-            put_varint(out, self.clusters.len() as u64);
-            out.extend(self.clusters.iter().flat_map(|(base, _)| base.to_le_bytes()));
-            let code = |(value, &cluster): (&u64, &u8)| {
-                u64::from(cluster) << low_bits | (value - self.clusters[usize::from(cluster)].0)
-            };
-            return pack(values.iter().zip(&self.memberships).map(code), bits, out);
-        }
-        out.extend([line.bits as u8; 2]);
-        put_varint(out, line.base);
-        put_varint(out, line.slope);
-        let code = |(index, value): (usize, &u64)| {
-            value.wrapping_sub(line.base).wrapping_sub(Line::rise(line.slope, index))
-        };
-        pack(values.iter().enumerate().map(code), line.bits, out);
-    }
-
-    /// Values that agree above some bit make a cluster. This finds the best bit for a sample of them.
-    fn guess_shift(&mut self, values: &[u64], bits_to_beat: usize) -> Option<u32> {
-        self.sample.clear();
-        // An odd step, so that it does not fall in with a short period in the data.
-        self.sample.extend(values.iter().step_by((values.len() / SAMPLE_VALUES) | 1));
-        self.sample.sort_unstable();
-        // Two neighbours are in different clusters when they differ above the shift, and a value is alone
-        // when both of its neighbours do. So two histograms price every shift.
-        let (mut splits_until, mut alone_until) = ([0; 65], [0; 65]);
-        let mut before = 64;
-        for pair in self.sample.windows(2) {
-            let after = width(pair[0] ^ pair[1]) as usize;
-            splits_until[after] += 1;
-            alone_until[after.min(before)] += 1;
-            before = after;
-        }
-        // Each cluster that the sample met only once stands for others that it missed.
-        let missed_per_alone = if self.sample.len() < values.len() { 2 } else { 0 };
-        let (mut clusters, mut alone) = (self.sample.len(), self.sample.len() - 1);
-        let prices = (0..=PACKED_BITS_MAX).filter_map(|shift| {
-            clusters -= splits_until[shift as usize];
-            alone -= alone_until[shift as usize];
-            Some((price(values.len(), shift, clusters + alone * missed_per_alone)?, shift))
-        });
-        // The sample may have missed the one value that makes the line so wide.
-        let spread = width(self.sample[0] ^ self.sample[self.sample.len() - 1]);
-        let outlier = price(values.len(), spread, 2).map(|bits| (bits, spread));
-        prices.chain(outlier).min().filter(|(bits, _)| *bits < bits_to_beat).map(|(_, shift)| shift)
-    }
-
-    /// Returns the low bits of the clusters that `shift` makes, if they beat `bits_to_beat`. Coarser ones are
-    /// tried if they are too many.
-    fn assign_clusters(&mut self, values: &[u64], shift: u32, bits_to_beat: usize) -> Option<u32> {
-        const SLOTS: usize = 4 * CLUSTERS_MAX;
-        let mut slots = [u16::MAX; SLOTS];
-        self.clusters.clear();
-        self.memberships.clear();
-        for &value in values {
-            let mut slot =
-                ((value >> shift).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - SLOTS.ilog2())) as usize;
-            while self
-                .clusters
-                .get(usize::from(slots[slot]))
-                .is_some_and(|(min, _)| (min ^ value) >> shift != 0)
-            {
-                slot = (slot + 1) % SLOTS;
-            }
-            if let Some((min, max)) = self.clusters.get_mut(usize::from(slots[slot])) {
-                (*min, *max) = (value.min(*min), value.max(*max));
-            } else if self.clusters.len() < CLUSTERS_MAX {
-                slots[slot] = self.clusters.len() as u16;
-                self.clusters.push((value, value));
-            } else {
-                let coarser = Some(shift + 8).filter(|shift| *shift < 64)?;
-                return self.assign_clusters(values, coarser, bits_to_beat);
-            }
-            self.memberships.push(slots[slot] as u8);
-        }
-        let low_bits = self.clusters.iter().map(|(min, max)| width(max - min)).max()?;
-        (price(values.len(), low_bits, self.clusters.len())? < bits_to_beat).then_some(low_bits)
-    }
-}
-
-fn pack(codes: impl ExactSizeIterator<Item = u64>, bits: u32, out: &mut Vec<u8>) {
-    if bits == 0 {
-        return;
-    }
-    if bits == 64 {
-        return out.extend(codes.flat_map(u64::to_le_bytes));
-    }
-    // Without a branch: write a whole word each time, and move on by the bytes that are complete.
-    let (mut offset, end) = (out.len(), out.len() + (codes.len() * bits as usize).div_ceil(8));
-    out.resize(end + 8, 0);
-    let (bytes, mut pending, mut filled) = (out.as_mut_slice(), 0u64, 0);
-    for code in codes {
-        pending |= code << filled;
-        filled += bits;
-        bytes[offset..offset + 8].copy_from_slice(&pending.to_le_bytes());
-        offset += filled as usize / 8;
-        pending >>= filled / 8 * 8;
-        filled %= 8;
-    }
-    out.truncate(end);
 }
 
 #[cfg(test)]
@@ -310,6 +213,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::codec::column_encoder::ColumnEncoder;
 
     fn round_trip(values: &[u64]) -> (Column, Vec<u8>) {
         let mut bytes = Vec::new();
@@ -345,7 +249,7 @@ mod tests {
             let near = values.iter().flat_map(|v| [v.wrapping_sub(1), *v, v.wrapping_add(1)]);
             for target in near.chain([0, u64::MAX]) {
                 let expected = start + values[start..end].partition_point(|value| *value < target);
-                prop_assert_eq!(column.lower_bound(&bytes, start..end, target), expected);
+                prop_assert_eq!(column.lower_bound(&bytes, start..end, target).0, expected);
             }
         }
     }

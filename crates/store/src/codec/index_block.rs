@@ -13,13 +13,16 @@
 
 use std::ops::Range;
 
-use hexad_model::Result;
+use hexad_model::{Id, Result};
 
-use super::column::{Column, ColumnEncoder};
+use super::column::Column;
+use super::column_encoder::ColumnEncoder;
 use super::{Block, PADDING, Reader, put_varint};
-use crate::entry::{Entry, Key};
+use crate::entry::{Entry, Key, gallop};
 
 pub(crate) const BLOCK_ENTRIES_MAX: usize = 1024;
+const SEARCH_LANES: usize = 4;
+const HITS_PER_ROUND: usize = 32;
 
 pub(crate) struct IndexBlock {
     bytes: Box<[u8]>,
@@ -35,17 +38,6 @@ pub(crate) struct IndexBlock {
     stamps: Column,
 }
 
-/// Where the last search ended. The next one, for a greater key, starts here.
-#[derive(Default)]
-pub(crate) struct Place {
-    first: usize,
-    /// The value at `first`, once it was looked at, and the end of its seconds.
-    first_value: Option<u64>,
-    seconds_end: usize,
-    second: usize,
-    entry: usize,
-}
-
 /// The entries of one block that share a prefix.
 #[derive(Clone, Copy)]
 pub(crate) struct Span {
@@ -56,15 +48,14 @@ pub(crate) struct Span {
 
 impl Span {
     #[inline]
+    fn new(first: usize, start: usize, end: usize) -> Self {
+        Self { first: first as u16, start: start as u16, end: end as u16 }
+    }
+
+    #[inline]
     pub fn entries(self) -> Range<usize> {
         self.start.into()..self.end.into()
     }
-}
-
-pub(crate) enum Found {
-    Span(Span),
-    /// Nothing has the prefix, and nothing lies between it and this key.
-    NothingBefore(Key),
 }
 
 impl Block for IndexBlock {
@@ -116,136 +107,223 @@ impl IndexBlock {
         self.second_starts.get(&self.bytes, second).min(self.entry_count.into()) as usize
     }
 
-    /// The first index in `range` at or above `target`, and its value.
-    #[inline(always)]
-    fn seek(&self, column: &Column, range: Range<usize>, target: u64) -> (usize, Option<u64>) {
-        let index = column.lower_bound(&self.bytes, range.clone(), target);
-        (index, (index < range.end).then(|| column.get(&self.bytes, index)))
-    }
-
     pub fn whole(&self) -> Span {
-        Span { first: 0, start: 0, end: self.entry_count }
+        Span::new(0, 0, self.len())
     }
 
-    /// Asks for what [`IndexBlock::find`] will read, as far as the header can tell.
+    fn seconds_of(&self, first: usize) -> Range<usize> {
+        self.first_start(first)..self.first_start(first + 1)
+    }
+
+    fn entries_of(&self, second: usize) -> Range<usize> {
+        self.second_start(second)..self.second_start(second + 1)
+    }
+
+    /// Asks for what [`IndexBlock::join`] will read, as far as the header can tell.
     #[inline]
-    pub fn prefetch_search(&self, prefix_len: usize, key: &Key) {
-        let window = |column: &Column, count: u16, target| {
-            let window = column.window(0..count.into(), target);
-            column.prefetch(&self.bytes, window.clone());
+    pub fn prefetch_join(&self, prefix_len: usize, keys: &[[Id; 3]]) {
+        let bytes = &*self.bytes;
+        let ask = |column: &Column, count: u16, level: usize| {
+            let search = column.search(bytes, 0..count.into());
+            let window =
+                search.window(keys[0][level].0).start..search.window(keys[keys.len() - 1][level].0).end;
+            column.prefetch(bytes, window.clone());
             window
         };
         if self.first_count > 1 {
-            self.first_starts.prefetch(&self.bytes, window(&self.firsts, self.first_count, key[0]));
+            self.first_starts.prefetch(bytes, ask(&self.firsts, self.first_count, 0));
         } else if self.second_count > 1 {
-            self.second_starts.prefetch(&self.bytes, window(&self.seconds, self.second_count, key[1]));
+            self.second_starts.prefetch(bytes, ask(&self.seconds, self.second_count, 1));
         } else if prefix_len == 3 {
-            window(&self.thirds, self.entry_count, key[2]);
+            ask(&self.thirds, self.entry_count, 2);
         }
     }
 
-    /// Asks for what [`IndexBlock::read`] will start with.
+    /// Calls `found` with the position of each key that has entries here, and those entries. The keys are
+    /// sorted and distinct, and only their first `prefix_len` columns count.
     #[inline]
-    pub fn prefetch_entries(&self, span: Span) {
-        self.thirds.prefetch(&self.bytes, span.entries());
-        self.stamps.prefetch(&self.bytes, span.entries());
-    }
-
-    /// The entries that start with the first `prefix_len` columns of `key`.
-    #[inline]
-    pub fn find(&self, prefix_len: usize, key: &Key, place: &mut Place) -> Found {
-        let found = |first: usize, start: usize, end: usize| {
-            Found::Span(Span { first: first as u16, start: start as u16, end: end as u16 })
-        };
+    pub fn join(&self, prefix_len: usize, keys: &[[Id; 3]], mut found: impl FnMut(usize, Span)) {
         if prefix_len == 0 {
-            return Found::Span(self.whole());
+            return found(0, self.whole());
         }
-        if place.first_value != Some(key[0]) {
-            let (first, value) = self.seek(&self.firsts, place.first..self.first_count.into(), key[0]);
-            let Some(value) = value else { return Found::NothingBefore(*key) };
-            (place.first, place.first_value) = (first, Some(value));
-            (place.second, place.seconds_end) = (self.first_start(first), self.first_start(first + 1));
-            if value != key[0] {
-                return Found::NothingBefore([value, 0, 0]);
+        let bytes = &*self.bytes;
+        let mut found_and_ask = |position: usize, span: Span| {
+            if prefix_len < 3 {
+                self.thirds.prefetch(bytes, span.entries());
+            }
+            self.stamps.prefetch(bytes, span.entries());
+            found(position, span);
+        };
+        if prefix_len == 1 {
+            return intersect(&self.firsts, bytes, 0..self.first_count.into(), keys, 0, |position, first| {
+                let seconds = self.seconds_of(first);
+                let span = Span::new(first, self.second_start(seconds.start), self.second_start(seconds.end));
+                found_and_ask(position, span);
+            });
+        }
+        // Mostly all keys share their leading columns, and each of these loops runs once.
+        for (start, keys) in groups(keys, 0) {
+            let (first, true) = self.firsts.lower_bound(bytes, 0..self.first_count.into(), keys[0][0].0)
+            else {
+                continue;
+            };
+            let seconds = self.seconds_of(first);
+            if prefix_len == 2 {
+                intersect(&self.seconds, bytes, seconds, keys, 1, |position, second| {
+                    found_and_ask(
+                        start + position,
+                        Span::new(first, self.second_start(second), self.second_start(second + 1)),
+                    );
+                });
+                continue;
+            }
+            for (offset, keys) in groups(keys, 1) {
+                let (second, true) = self.seconds.lower_bound(bytes, seconds.clone(), keys[0][1].0) else {
+                    continue;
+                };
+                let (entries, may_repeat) = (self.entries_of(second), self.uniform().is_none());
+                intersect(&self.thirds, bytes, entries.clone(), keys, 2, |position, entry| {
+                    // One triple has several entries only if they differ in graph or in stamp.
+                    let mut end = entry + 1;
+                    while may_repeat
+                        && end < entries.end
+                        && self.thirds.get(bytes, end) == keys[position][2].0
+                    {
+                        end += 1;
+                    }
+                    found_and_ask(start + offset + position, Span::new(first, entry, end));
+                });
             }
         }
-        if prefix_len == 1 {
-            return found(place.first, self.second_start(place.second), self.second_start(place.seconds_end));
-        }
-        let (second, value) = self.seek(&self.seconds, place.second..place.seconds_end, key[1]);
-        place.second = second;
-        if value != Some(key[1]) {
-            return Found::NothingBefore([key[0], value.unwrap_or(u64::MAX), 0]);
-        }
-        let (start, end) = (self.second_start(second), self.second_start(second + 1));
-        if prefix_len == 2 {
-            return found(place.first, start, end);
-        }
-        let (entry, value) = self.seek(&self.thirds, start.max(place.entry)..end, key[2]);
-        place.entry = entry;
-        if value != Some(key[2]) {
-            return Found::NothingBefore([key[0], key[1], value.unwrap_or(u64::MAX)]);
-        }
-        // One triple has several entries only if they differ in graph or in stamp.
-        let mut last = entry;
-        while self.uniform().is_none() && last + 1 < end && self.thirds.get(&self.bytes, last + 1) == key[2] {
-            last += 1;
-        }
-        found(place.first, entry, last + 1)
     }
 
-    /// Appends what [`IndexBlock::find`] returned for `key`. `stamp` stands in for the stored ones.
-    #[inline]
+    /// Appends what [`IndexBlock::join`] found for `key`. `stamp` stands in for the stored ones.
+    #[inline(always)]
     pub fn read(&self, prefix_len: usize, key: &Key, span: Span, stamp: Option<u64>, out: &mut Vec<Entry>) {
-        let bytes = &*self.bytes;
-        let (start, range, first) = (out.len(), span.entries(), usize::from(span.first));
-        let (thirds, graph) = (self.thirds, self.graphs.constant());
-        let template = (graph.unwrap_or(0), stamp.unwrap_or(0));
-        let mut append = |first: u64, second: u64, entries: Range<usize>| {
-            out.extend(entries.map(|entry| Entry {
-                columns: [first, second, thirds.get(bytes, entry), template.0],
-                stamp: template.1,
-            }));
-        };
-        if prefix_len >= 2 {
-            append(key[0], key[1], range.clone());
-        } else {
-            let firsts = if prefix_len == 0 { 0..self.first_count.into() } else { first..first + 1 };
-            let (mut second, mut entry) = (self.first_start(firsts.start), range.start);
-            for first in firsts {
-                let (first_value, seconds_end) = (self.firsts.get(bytes, first), self.first_start(first + 1));
-                while second < seconds_end {
-                    let end = self.second_start(second + 1).max(entry);
-                    append(first_value, self.seconds.get(bytes, second), entry..end);
-                    (second, entry) = (second + 1, end);
-                }
-            }
+        let (start, graph) = (out.len(), self.graphs.constant());
+        let template =
+            Entry { columns: [key[0], key[1], key[2], graph.unwrap_or(0)], stamp: stamp.unwrap_or(0) };
+        match prefix_len {
+            3 => span.entries().for_each(|_| out.push(template)),
+            2 => self.read_thirds(template, span.entries(), out),
+            _ => self.read_subtrees(prefix_len, template, span, out),
         }
         if graph.is_none() {
-            for (entry, index) in out[start..].iter_mut().zip(range.clone()) {
-                entry.columns[3] = self.graphs.get(bytes, index);
+            for (entry, index) in out[start..].iter_mut().zip(span.entries()) {
+                entry.columns[3] = self.graphs.get(&self.bytes, index);
             }
         }
         if stamp.is_none() {
-            for (entry, index) in out[start..].iter_mut().zip(range) {
-                entry.stamp = self.stamps.get(bytes, index);
+            for (entry, index) in out[start..].iter_mut().zip(span.entries()) {
+                entry.stamp = self.stamps.get(&self.bytes, index);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn read_thirds(&self, template: Entry, entries: Range<usize>, out: &mut Vec<Entry>) {
+        let Entry { columns: [first, second, _, graph], stamp } = template;
+        self.thirds.extend(&self.bytes, entries, out, |third| Entry {
+            columns: [first, second, third, graph],
+            stamp,
+        });
+    }
+
+    fn read_subtrees(&self, prefix_len: usize, template: Entry, span: Span, out: &mut Vec<Entry>) {
+        let start = out.len();
+        self.read_thirds(template, span.entries(), out);
+        let first = usize::from(span.first);
+        let firsts = if prefix_len == 0 { 0..self.first_count.into() } else { first..first + 1 };
+        let (mut second, mut index) = (self.first_start(first), usize::from(span.start));
+        let mut entries = out[start..].iter_mut();
+        for first in firsts {
+            let (first_value, seconds_end) =
+                (self.firsts.get(&self.bytes, first), self.first_start(first + 1));
+            while second < seconds_end {
+                let (second_value, end) =
+                    (self.seconds.get(&self.bytes, second), self.second_start(second + 1));
+                for entry in entries.by_ref().take(end.saturating_sub(index)) {
+                    (entry.columns[0], entry.columns[1]) = (first_value, second_value);
+                }
+                (second, index) = (second + 1, end);
             }
         }
     }
 
     /// How many distinct pairs of first and second column, and how many entries, sort before `key`.
     pub fn rank(&self, key: &Key) -> (usize, usize) {
-        let (first, value) = self.seek(&self.firsts, 0..self.first_count.into(), key[0]);
-        let start = self.first_start(first);
-        if value != Some(key[0]) {
-            return (start, self.second_start(start));
+        let (first, is_there) = self.firsts.lower_bound(&self.bytes, 0..self.first_count.into(), key[0]);
+        if !is_there {
+            return (self.first_start(first), self.second_start(self.first_start(first)));
         }
-        let (second, value) = self.seek(&self.seconds, start..self.first_start(first + 1), key[1]);
-        let start = self.second_start(second);
-        if value != Some(key[1]) {
-            return (second, start);
+        let (second, is_there) = self.seconds.lower_bound(&self.bytes, self.seconds_of(first), key[1]);
+        if !is_there {
+            return (second, self.second_start(second));
         }
-        (second, self.seek(&self.thirds, start..self.second_start(second + 1), key[2]).0)
+        (second, self.thirds.lower_bound(&self.bytes, self.entries_of(second), key[2]).0)
+    }
+}
+
+/// The stretches of `keys` that agree in `column`, each with its position. They agree in the columns before.
+#[inline(always)]
+fn groups(keys: &[[Id; 3]], column: usize) -> impl Iterator<Item = (usize, &[[Id; 3]])> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let rest = &keys[start..];
+        let is_same = |key: &[Id; 3]| key[column] == rest[0][column];
+        let len = if is_same(rest.last()?) { rest.len() } else { gallop(rest, is_same) };
+        start += len;
+        Some((start - len, &rest[..len]))
+    })
+}
+
+/// Calls `found` with the position of each key whose column `level` is among the sorted values of `range`,
+/// and the first index of that value. The shorter side searches the longer.
+#[inline(always)]
+fn intersect(
+    column: &Column,
+    bytes: &[u8],
+    range: Range<usize>,
+    keys: &[[Id; 3]],
+    level: usize,
+    mut found: impl FnMut(usize, usize),
+) {
+    if range.is_empty() {
+        return;
+    }
+    if keys.len() > 2 * range.len() {
+        let mut position = 0;
+        for index in range {
+            let value = Id(column.get(bytes, index));
+            position += gallop(&keys[position..], |key| key[level] < value);
+            let Some(key) = keys.get(position) else { return };
+            if key[level] == value {
+                found(position, index);
+                position += 1;
+            }
+        }
+        return;
+    }
+    let search = column.search(bytes, range);
+    let mut position = 0;
+    while position < keys.len() {
+        // Without a branch on each outcome, whose mispredictions would cost more than the searches.
+        let (mut hits, mut count) = ([(0, 0); HITS_PER_ROUND], 0);
+        let end = keys.len().min(position + HITS_PER_ROUND);
+        let mut note = |position: usize, (index, value): (usize, u64)| {
+            hits[count % HITS_PER_ROUND] = (position as u32, index as u32);
+            count += usize::from(value == keys[position][level].0);
+        };
+        while position + SEARCH_LANES <= end {
+            let targets: [u64; SEARCH_LANES] = std::array::from_fn(|lane| keys[position + lane][level].0);
+            search.run(targets).into_iter().enumerate().for_each(|(lane, hit)| note(position + lane, hit));
+            position += SEARCH_LANES;
+        }
+        while position < end {
+            note(position, search.run([keys[position][level].0])[0]);
+            position += 1;
+        }
+        hits[..count].iter().for_each(|&(position, index)| found(position as usize, index as usize));
     }
 }
 

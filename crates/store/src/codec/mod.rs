@@ -7,13 +7,16 @@
 //! whatever the bytes, they return an error or nonsense, and never panic or loop.
 
 mod column;
+mod column_encoder;
 mod index_block;
 mod term_block;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Id, Result};
 
-pub(crate) use index_block::{BLOCK_ENTRIES_MAX, Found, IndexBlock, IndexEncoder, Place, Span};
+pub(crate) use index_block::{BLOCK_ENTRIES_MAX, IndexBlock, IndexEncoder, Span};
 pub(crate) use term_block::{TermBlock, TermEncoder};
+
+use crate::entry::key_of;
 
 /// A kind of block that a table can hold.
 pub(crate) trait Block: Sized + Send + Sync + 'static {
@@ -78,14 +81,17 @@ pub fn exercise_decoders(bytes: &[u8]) {
     if let Ok(block) = IndexBlock::decode(bytes.to_vec()) {
         let mut entries = Vec::new();
         block.read(0, &[0; 3], block.whole(), None, &mut entries);
-        for prefix_len in 0..=3 {
-            let mut place = Place::default();
-            for entry in entries.iter().step_by(entries.len() / 8 + 1) {
-                block.rank(&entry.key());
-                if let Found::Span(span) = block.find(prefix_len, &entry.key(), &mut place) {
-                    block.read(prefix_len, &entry.key(), span, None, &mut Vec::new());
-                }
-            }
+        let sample = entries.iter().step_by(entries.len() / 8 + 1);
+        let mut keys: Vec<_> = sample.map(|entry| entry.key().map(Id)).chain([[Id(1); 3]]).collect();
+        keys.sort_unstable();
+        keys.iter().for_each(|key| _ = block.rank(&key_of(key)));
+        for prefix_len in (0..=3).rev() {
+            keys.iter_mut().for_each(|key| key[prefix_len..].fill(Id(0)));
+            keys.dedup();
+            block.prefetch_join(prefix_len, &keys);
+            block.join(prefix_len, &keys, |key, span| {
+                block.read(prefix_len, &key_of(&keys[key]), span, None, &mut entries)
+            });
         }
     }
     if let (Ok(block), Ok(symbols)) = (TermBlock::decode(bytes.to_vec()), TermBlock::decode_shared(bytes)) {

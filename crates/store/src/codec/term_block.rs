@@ -9,7 +9,8 @@ use std::ops::Range;
 use fsst::{Compressor, ESCAPE_CODE};
 use hexad_model::Result;
 
-use super::column::{Column, ColumnEncoder};
+use super::column::Column;
+use super::column_encoder::ColumnEncoder;
 use super::{Block, PADDING, Reader, malformed, put_varint};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
@@ -71,8 +72,13 @@ impl TermBlock {
 
     #[inline]
     pub fn position(&self, key: u64) -> Option<usize> {
-        let index = self.keys.lower_bound(&self.bytes, 0..self.len(), key);
-        (index < self.len() && self.key(index) == key).then_some(index)
+        // Counters are dense, so the first guess is nearly always right.
+        let guess = key.wrapping_sub(self.key(0)) as usize;
+        if guess < self.len() && self.key(guess) == key {
+            return Some(guess);
+        }
+        let (index, is_there) = self.keys.lower_bound(&self.bytes, 0..self.len(), key);
+        is_there.then_some(index)
     }
 
     /// Asks for the columns and the prefix.

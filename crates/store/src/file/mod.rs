@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use dictionary_writer::DictionaryWriter;
 pub use run_writer::RunWriter;
 pub(crate) use sink::Sink;
-pub(crate) use sweep::{Sweep, Visit};
+pub(crate) use sweep::{GROUP_BLOCKS, Sweep, Visit};
 pub(crate) use table::{Directory, Rank, Stream, Table};
 
 use crate::entry::Key;

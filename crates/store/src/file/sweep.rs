@@ -13,10 +13,10 @@ use hexad_model::Result;
 use super::table::{Chapter, Position, Table};
 use crate::cache::Page;
 use crate::codec::Block;
-use crate::entry::{Key, gallop, share_prefix};
+use crate::entry::{Key, gallop, precedes, share_prefix};
 
 /// About as many misses as a core can have in flight.
-const GROUP_BLOCKS: usize = 16;
+pub(crate) const GROUP_BLOCKS: usize = 16;
 
 /// A block, and the keys that may have entries in it.
 pub(crate) struct Visit<B: Block> {
@@ -70,7 +70,7 @@ impl<B: Block> Sweep<B> {
             };
             chapter.shelf.prefetch_slot(index);
             let last = chapter.last(index);
-            let end = start + 1 + gallop(&keys[start + 1..], |key| key_of(key) <= *last);
+            let end = start + 1 + gallop(&keys[start + 1..], |key| !precedes(last, &key_of(key)));
             self.is_continuing =
                 prefix_len.is_some_and(|len| share_prefix(&key_of(&keys[end - 1]), last, len));
             self.next_key = end - usize::from(self.is_continuing);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Extent, corrupt};
 use crate::cache::{Cache, Page, Shelf};
 use crate::codec::Block;
-use crate::entry::{Key, gallop};
+use crate::entry::{Key, gallop, precedes};
 
 /// How much of a table comes before some point. Estimates are differences of these.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -170,7 +170,7 @@ impl<B: Block> Position<B> {
     /// Moves to the first block that ends at or after `key`, unless it is further already.
     #[inline]
     pub fn seek(&mut self, table: &Table<B>, key: &Key) -> Result<()> {
-        let is_before = |last: &Key| last < key;
+        let is_before = |last: &Key| precedes(last, key);
         let chapters = &table.chapters.lasts[self.chapter_index..];
         match &self.chapter {
             Some(chapter) if !is_before(&chapters[0]) => {
@@ -214,7 +214,7 @@ impl<B: Block> Position<B> {
 /// between `low` and `high` is a good first guess, which spares the cache misses of a binary search.
 #[inline]
 fn interpolate(lasts: &[Key], low: &Key, high: &Key, key: &Key) -> usize {
-    let is_before = |last: &Key| last < key;
+    let is_before = |last: &Key| precedes(last, key);
     let column = (0..3).find(|column| low[*column] != high[*column]).unwrap_or(0);
     let [offset, span] = [key, high].map(|key| key[column].saturating_sub(low[column]) as f32);
     let guess = ((offset / span * lasts.len() as f32) as usize).min(lasts.len() - 1);

@@ -4,7 +4,7 @@ use hexad_model::{Commit, Id, Order, Result};
 
 use super::seeker::Seeker;
 use crate::clears::Clears;
-use crate::entry::{Entry, Key, gallop, key_of, share_prefix};
+use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
 use crate::run::IndexRun;
 use crate::snapshot::View;
 
@@ -15,6 +15,11 @@ pub(super) type Row = Entry;
 #[inline]
 pub(super) fn key_position(row: &Row) -> u32 {
     row.commit() as u32
+}
+
+#[inline]
+fn row_stamp(key_position: u32, entry: &Entry) -> u64 {
+    u64::from(key_position) << 1 | u64::from(entry.is_insert())
 }
 
 pub(super) struct Join<'a> {
@@ -37,7 +42,7 @@ pub(super) struct Layer {
 
 #[derive(Default)]
 struct Batch {
-    /// The position of the key being matched.
+    /// The position of the key being matched in a delta. Past the last key, the layer is done.
     key: usize,
     rows: Vec<Row>,
     has_tombstones: bool,
@@ -108,32 +113,39 @@ impl Batch {
     ) -> Result<()> {
         let (at, clears) = (join.view.at, &join.view.clears);
         while self.rows.len() < min_rows {
-            let Some((block, position, span)) = seeker.next(join, run)? else {
+            let Some((block, hits)) = seeker.next(join, run)? else {
                 self.key = join.keys.len();
                 break;
             };
-            self.key = position;
-            let (key, start) = (key_of(&join.keys[position]), self.rows.len());
+            let key = |position: u32| key_of(&join.keys[position as usize]);
             let Some((graph, stamp)) = block.uniform() else {
-                block.read(join.prefix_len, &key, span, run.adopted_stamp(), &mut self.rows);
-                self.keep_visible(start, at, clears);
+                for &(position, span) in hits {
+                    let start = self.rows.len();
+                    block.read(join.prefix_len, &key(position), span, run.adopted_stamp(), &mut self.rows);
+                    self.keep_visible(start, position, at, clears);
+                }
                 continue;
             };
             // One decision for the whole block, and no quad is in it twice.
             let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
-            if sample.commit() <= at && !clears.hide(&sample) {
-                let stamp = self.row_stamp(&sample);
-                block.read(join.prefix_len, &key, span, Some(stamp), &mut self.rows);
-                if span.entries().start == 0
-                    && self.rows.get(start).is_some_and(|row| Some(row.columns) == self.previous)
-                {
-                    self.rows.remove(start);
-                }
-                if span.entries().end == block.len()
-                    && let Some(last) = self.rows.last()
-                {
-                    self.previous = Some(last.columns);
-                }
+            if hits.is_empty() || sample.commit() > at || clears.hide(&sample) {
+                continue;
+            }
+            self.has_tombstones |= !sample.is_insert();
+            let start = self.rows.len();
+            for &(position, span) in hits {
+                block.read(
+                    join.prefix_len,
+                    &key(position),
+                    span,
+                    Some(row_stamp(position, &sample)),
+                    &mut self.rows,
+                );
+            }
+            let previous = self.previous;
+            self.previous = self.rows.last().map(|row| row.columns);
+            if self.rows.get(start).is_some_and(|row| Some(row.columns) == previous) {
+                self.rows.remove(start);
             }
         }
         Ok(())
@@ -149,7 +161,7 @@ impl Batch {
     ) {
         while self.key < join.keys.len() && self.rows.len() < min_rows {
             let key = key_of(&join.keys[self.key]);
-            let is_before = |entry: &Entry| entry.key() < key;
+            let is_before = |entry: &Entry| precedes(&entry.key(), &key);
             *position += match *position {
                 0 => entries.partition_point(is_before),
                 _ => gallop(&entries[*position..], is_before),
@@ -163,7 +175,7 @@ impl Batch {
             if len > 0 {
                 let start = self.rows.len();
                 self.rows.extend_from_slice(&rest[..len]);
-                self.keep_visible(start, at, &join.view.clears);
+                self.keep_visible(start, self.key as u32, at, &join.view.clears);
                 *position += len;
                 self.key += usize::from(len < min_rows);
             } else if let Some(next) = rest.first() {
@@ -180,25 +192,20 @@ impl Batch {
     #[inline]
     fn skip_keys_before(&mut self, join: &Join<'_>, next: &Key) {
         self.key += 1;
-        self.key += gallop(&join.keys[self.key..], |key| key_of(key) < *next);
-    }
-
-    #[inline]
-    fn row_stamp(&mut self, entry: &Entry) -> u64 {
-        self.has_tombstones |= !entry.is_insert();
-        (self.key as u64) << 1 | u64::from(entry.is_insert())
+        self.key += gallop(&join.keys[self.key..], |key| precedes(&key_of(key), next));
     }
 
     /// Turns the stored entries from `start` on into rows. A cleared version needs no tombstone in its place,
     /// because every older one is cleared too.
     #[inline]
-    fn keep_visible(&mut self, start: usize, at: Commit, clears: &Clears) {
+    fn keep_visible(&mut self, start: usize, key_position: u32, at: Commit, clears: &Clears) {
         let mut kept = start;
         for index in start..self.rows.len() {
             let entry = self.rows[index];
             if entry.commit() <= at && self.previous != Some(entry.columns) && !clears.hide(&entry) {
                 self.previous = Some(entry.columns);
-                self.rows[kept] = Row { columns: entry.columns, stamp: self.row_stamp(&entry) };
+                self.rows[kept] = Row { columns: entry.columns, stamp: row_stamp(key_position, &entry) };
+                self.has_tombstones |= !entry.is_insert();
                 kept += 1;
             }
         }

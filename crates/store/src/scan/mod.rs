@@ -97,9 +97,9 @@ impl Scan {
     }
 
     fn merge_stretch(&mut self, matches: &mut Matches, max_rows: usize) {
-        let head = |layer: &Layer| layer.rows()[0].columns;
+        let head = |layer: &Layer| layer.rows()[0].quad();
         // On a tie the newer layer wins.
-        let (mut least, mut runner_up) = (0, None::<[u64; 4]>);
+        let (mut least, mut runner_up) = (0, None);
         for index in 1..self.layers.len() {
             let (quad, least_quad) = (head(&self.layers[index]), head(&self.layers[least]));
             if quad <= least_quad {
@@ -117,7 +117,7 @@ impl Scan {
             1
         } else {
             let rows = self.layers[least].rows();
-            runner_up.map_or(rows.len(), |bound| gallop(rows, |row| row.columns < bound)).min(max_rows)
+            runner_up.map_or(rows.len(), |bound| gallop(rows, |row| row.quad() < bound)).min(max_rows)
         };
         let layer = &mut self.layers[least];
         let rows = &layer.rows()[..len];
