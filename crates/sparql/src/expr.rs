@@ -197,6 +197,11 @@ impl Expr {
             && self.operands().all(Self::is_deterministic)
     }
 
+    /// Counts its operators and operands.
+    pub(crate) fn size(&self) -> usize {
+        1 + self.operands().map(Self::size).sum::<usize>()
+    }
+
     fn operands(&self) -> impl Iterator<Item = &Self> {
         let (first, rest): (Option<&Self>, &[Self]) = match self {
             Self::Column(_) | Self::Bound(_) | Self::Exists(_) => (None, &[]),

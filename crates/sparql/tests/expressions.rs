@@ -180,10 +180,26 @@ fn strings_times_and_casts() {
 #[test]
 fn limits_end_the_query_even_where_errors_are_absorbed() {
     let doubled = (0..8).fold("'aaaa'".to_owned(), |text, _| format!("REPLACE({text}, 'a', 'aaaaaaaa')"));
-    for text in [&doubled, "REGEX('a', '((a{1000}){1000}){1000}')"] {
-        assert!(matches!(evaluate(&format!("COALESCE({text}, 1)")), Err(Error::OverBudget(_))), "{text}");
+    let long = "A".repeat(1 << 20);
+    let wide_search = format!("REGEX('{long}', '[AB]{{5000}}C')");
+    let many_searches = format!("REPLACE('{}', '.*[^A]|A', '')", &long[..50_000]);
+    let many_copies = (0..20).fold(format!("'{long}'"), |text, _| format!("LCASE({text})"));
+    for text in
+        [&doubled, "REGEX('a', '((a{1000}){1000}){1000}')", &wide_search, &many_searches, &many_copies]
+    {
+        assert!(matches!(evaluate(&format!("COALESCE({text}, 1)")), Err(Error::OverBudget(_))), "{text:.40}");
     }
     assert!(matches!(evaluate("<x:unknown>(1)"), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_compiled_pattern_is_reported_once() {
+    let mut evaluator =
+        Evaluator::new(&compile(r"REGEX(STR(?iri), '\\w{20}')").unwrap(), &Context::default()).unwrap();
+    assert_eq!(evaluator.test(&OneIri), Ok(false));
+    assert!(evaluator.take_toll().is_some_and(|toll| toll.held_bytes > 500_000));
+    assert_eq!(evaluator.test(&OneIri), Ok(false));
+    assert!(evaluator.take_toll().is_none());
 }
 
 #[test]

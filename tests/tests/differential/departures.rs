@@ -32,6 +32,8 @@ pub enum Departure {
     OrderOfEqualTerms,
     /// §18.5.1: solutions do not bind the blank nodes of a pattern, so they cannot differ in them.
     CountOfDistinctSolutions,
+    /// §17.3.1: an extension, which the W3C's tests cover.
+    OperatorsOnDates,
     /// §16.4: left to the store.
     Describe,
     /// Left to the store: `2`, `2.0` or `2.0e0`.
@@ -75,6 +77,7 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Spareval, BooleanOrderOrNaN, "ASK { FILTER(false < true) } ON "),
         (Spareval, OrderOfEqualTerms, "ASK { ?s :p ?o FILTER(?s <= ?s) } ON :a :p 1"),
         (Spareval, CountOfDistinctSolutions, "SELECT (COUNT(DISTINCT *) AS ?n) { ?s :p [] } ON :a :p 1, 2"),
+        (Spareval, OperatorsOnDates, "ASK { FILTER('2019-03-01'^^xsd:date < '2020-02-29'^^xsd:date) } ON "),
         (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
         (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
         (Jena, TruthOfUnusualTerm, "SELECT (IF(?s, 1, 2) AS ?n) { ?s :p ?o } ON [] :p 1"),

@@ -156,12 +156,29 @@ impl<'a> Generator<'a> {
                 let pattern = self.group(depth, &mut Vec::new());
                 format!("CONSTRUCT {{ {} }} {dataset} {pattern}", self.template(true))
             }
+            4 | 5 => self.table(),
             3 if self.chance(30) => {
                 let pattern = self.group(depth, &mut Vec::new());
                 format!("DESCRIBE {} {} {dataset} {pattern}", self.variable_of(NODES), self.node())
             }
             _ => self.select(&dataset, depth, &mut Vec::new()),
         }
+    }
+
+    /// One expression on many combinations of terms, which patterns would seldom bring together.
+    fn table(&mut self) -> String {
+        let mut text = String::new();
+        for (variable, rows) in [("?u", 8), ("?x", 3), ("?s", 3)] {
+            let terms: Vec<_> = (0..rows).map(|_| self.constant_for(variable)).collect();
+            text += &format!("VALUES {variable} {{ {} }} ", terms.join(" "));
+            self.note(variable, &mut Vec::new());
+        }
+        let kind = *['B', 'B', 'N', 'S', 'T'].choose(&mut self.random).unwrap();
+        let value = self.expression(kind, 2);
+        format!(
+            "SELECT * {{ {text} BIND( {} AS ?value ) }}",
+            value.replacen(&self.pick(&[" ?x ", " ?s ", " ?none "]), " ?u ", 1)
+        )
     }
 
     pub fn update(mut self) -> String {

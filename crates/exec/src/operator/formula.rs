@@ -7,13 +7,16 @@ use hexad_plan::Var;
 use hexad_sparql::{Computed, Evaluator, Expr};
 
 use super::Rows;
+use crate::budget::Grant;
 use crate::rows::Batch;
 use crate::worker::{Context, Terms};
 
 /// Computed terms are sent to their shards once this many bytes of them wait.
 const COMPUTED_BYTES_MAX: usize = 256 << 10;
-/// An expression on text takes about as long as this many rows of a join, and a regular expression longer.
+/// An expression on text takes about as long as this many rows of a join, to fetch the text.
 const TEXT_ROW_WORK: usize = 16;
+/// An evaluator's steps that take as long as one row of a join.
+const STEPS_PER_ROW: usize = 32;
 
 pub(super) struct Row<'a> {
     pub batch: &'a Batch,
@@ -33,11 +36,27 @@ impl hexad_sparql::Row for Row<'_> {
     }
 }
 
-pub(super) fn evaluator(context: &Context, expr: &Expr) -> Result<Evaluator> {
-    // No two evaluators may draw the same random numbers or blank nodes.
-    let mut settings = context.header.context.clone();
-    settings.seed ^= context.engine.env.random.u64();
-    Evaluator::new(expr, &settings)
+/// An evaluator that gives way to other tasks when its rows are costly, and whose memory is reserved.
+pub(super) struct Metered {
+    pub evaluator: Evaluator,
+    grant: Grant,
+}
+
+impl Metered {
+    pub fn new(context: &Context, expr: &Expr) -> Result<Self> {
+        // No two evaluators may draw the same random numbers or blank nodes.
+        let mut settings = context.header.context.clone();
+        settings.seed ^= context.engine.env.random.u64();
+        Ok(Self { evaluator: Evaluator::new(expr, &settings)?, grant: context.grant() })
+    }
+
+    /// After each row.
+    #[inline]
+    pub async fn pay(&mut self, context: &Context) -> Result<()> {
+        let Some(toll) = self.evaluator.take_toll() else { return Ok(()) };
+        self.grant.need(toll.held_bytes, "regular expressions")?;
+        context.pace(toll.steps / STEPS_PER_ROW).await
+    }
 }
 
 /// A row that occurs twice gets two different random numbers.
@@ -60,13 +79,14 @@ fn work(terms: &Terms) -> usize {
 
 pub(super) fn filter<'a>(context: &'a Context, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
-        let (mut evaluator, vars) = (evaluator(context, expr)?, expr.columns_needing_terms());
+        let (mut metered, vars) = (Metered::new(context, expr)?, expr.columns_needing_terms());
         for await batch in separately(context, expr, input) {
             let (batch, mut passed) = (batch?, Vec::new());
             while passed.len() < batch.len {
                 let terms = context.terms(&batch, &vars, passed.len()).await?;
                 for row in terms.rows.clone() {
-                    passed.push(evaluator.test(&Row { batch: &batch, terms: &terms, row })?);
+                    passed.push(metered.evaluator.test(&Row { batch: &batch, terms: &terms, row })?);
+                    metered.pay(context).await?;
                 }
                 context.pace(work(&terms)).await?;
             }
@@ -77,15 +97,16 @@ pub(super) fn filter<'a>(context: &'a Context, expr: &'a Expr, input: Rows<'a>) 
 
 pub(super) fn extend<'a>(context: &'a Context, var: Var, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
-        let (mut evaluator, vars) = (evaluator(context, expr)?, expr.columns_needing_terms());
+        let (mut metered, vars) = (Metered::new(context, expr)?, expr.columns_needing_terms());
         for await batch in separately(context, expr, input) {
             let (batch, mut values) = (batch?, Values::default());
             while values.len() < batch.len {
                 let terms = context.terms(&batch, &vars, values.len()).await?;
                 for row in terms.rows.clone() {
-                    if values.push(evaluator.value(&Row { batch: &batch, terms: &terms, row })?) {
+                    if values.push(metered.evaluator.value(&Row { batch: &batch, terms: &terms, row })?) {
                         values.number(context).await?;
                     }
+                    metered.pay(context).await?;
                 }
                 context.pace(work(&terms)).await?;
             }

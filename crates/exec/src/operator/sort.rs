@@ -9,9 +9,9 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Id, Inline, Result};
 use hexad_plan::Var;
-use hexad_sparql::{Computed, Evaluator, Expr, sort_key};
+use hexad_sparql::{Computed, Expr, sort_key};
 
-use super::formula::{Row, evaluator};
+use super::formula::{Metered, Row};
 use super::{Rows, SPILL_PARTS};
 use crate::budget::Grant;
 use crate::rows::{Batch, Buffer, Notes};
@@ -23,7 +23,7 @@ const KEYED_ROWS_MAX: usize = 4_096;
 const RUN_PIECE_BYTES: usize = 32 << 10;
 
 struct Key {
-    evaluator: Evaluator,
+    metered: Metered,
     /// A key that is a variable gives back an id of the row, whose text is then needed too.
     vars: Vec<Var>,
     descending: bool,
@@ -37,7 +37,7 @@ pub(super) fn with_keys<'a>(
 ) -> Rows<'a> {
     Box::pin(try_stream! {
         let prepare = |(expr, descending): &(Expr, bool)| {
-            Ok(Key { evaluator: evaluator(context, expr)?, vars: expr.columns(), descending: *descending })
+            Ok(Key { metered: Metered::new(context, expr)?, vars: expr.columns(), descending: *descending })
         };
         let mut keys: Vec<Key> = keys.iter().map(prepare).collect::<Result<_>>()?;
         let (mut best, mut grant) = (Batch::default(), context.grant());
@@ -80,7 +80,7 @@ impl Key {
             for row in terms.rows.clone() {
                 notes.bytes.extend_from_slice(rows.note(row));
                 let start = notes.bytes.len();
-                match self.evaluator.value(&Row { batch: rows, terms: &terms, row })? {
+                match self.metered.evaluator.value(&Row { batch: rows, terms: &terms, row })? {
                     None => sort_key(Id::UNBOUND, None, &mut notes.bytes),
                     Some(Computed::Id(id)) => {
                         let source =
@@ -93,6 +93,7 @@ impl Key {
                         sort_key(id, Some(term), &mut notes.bytes);
                     }
                 }
+                self.metered.pay(context).await?;
                 if self.descending {
                     notes.bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
                 }

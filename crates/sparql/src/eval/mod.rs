@@ -8,6 +8,7 @@ mod cast;
 mod functions;
 mod pattern;
 mod strings;
+mod work;
 
 use std::cmp::Ordering;
 
@@ -17,7 +18,8 @@ use oxiri::Iri;
 use oxsdatatypes::{DateTime, DayTimeDuration, Decimal};
 use serde::{Deserialize, Serialize};
 
-use crate::value::{Value, check_string_size};
+pub use self::work::Toll;
+use crate::value::Value;
 use crate::{Comparison, Computed, Expr, Function};
 
 /// What an expression may depend on besides its row.
@@ -35,6 +37,8 @@ pub trait Row {
     fn term(&self, column: usize) -> TermRef<'_>;
 }
 
+const STEPS_PER_OPERATOR: usize = 4;
+
 pub struct Evaluator {
     expr: Expr,
     state: State,
@@ -46,6 +50,9 @@ struct State {
     seed: u64,
     draws: u64,
     patterns: pattern::Cache,
+    work: work::Work,
+    /// What a row costs even without text.
+    fixed_steps: usize,
     /// The limit that the current row has run into.
     exceeded: Option<Error>,
 }
@@ -61,6 +68,8 @@ impl Evaluator {
             seed: context.seed,
             draws: 0,
             patterns: pattern::Cache::default(),
+            work: work::Work::default(),
+            fixed_steps: STEPS_PER_OPERATOR * expr.size(),
             exceeded: None,
         };
         Ok(Self { expr: expr.clone(), state })
@@ -70,13 +79,19 @@ impl Evaluator {
     #[inline]
     pub fn test(&mut self, row: &impl Row) -> Result<bool> {
         let passes = self.state.truth(&self.expr, row) == Some(true);
-        self.state.checked(passes)
+        self.state.end_row(passes)
     }
 
     /// `None` is a SPARQL error.
     pub fn value(&mut self, row: &impl Row) -> Result<Option<Computed>> {
         let value = self.state.value(&self.expr, row).map(Value::into_computed);
-        self.state.checked(value)
+        self.state.end_row(value)
+    }
+
+    /// To be asked after each row. It is `None` until there has been enough work to be worth a pause.
+    #[inline]
+    pub fn take_toll(&mut self) -> Option<Toll> {
+        self.state.work.take_steps().map(|steps| Toll { steps, held_bytes: self.state.patterns.held_bytes() })
     }
 }
 
@@ -89,7 +104,8 @@ fn now(unix_ms: i64) -> Option<Term> {
 
 impl State {
     #[inline]
-    fn checked<T>(&mut self, value: T) -> Result<T> {
+    fn end_row<T>(&mut self, value: T) -> Result<T> {
+        self.work.end_row(self.fixed_steps);
         if self.exceeded.is_none() {
             return Ok(value);
         }
@@ -99,6 +115,16 @@ impl State {
     /// Notes a limit for the end of the row, and carries on as after a SPARQL error.
     fn within_limits<T>(&mut self, result: Result<T>) -> Option<T> {
         result.map_err(|error| self.exceeded = Some(error)).ok()
+    }
+
+    /// Every use of a term's text passes here, so after a limit nothing more is read.
+    #[inline(always)]
+    fn read<'a>(&mut self, value: Value<'a>) -> Option<Value<'a>> {
+        if !matches!(value, Value::Inline(_)) {
+            let spent = self.work.spend(value.text_bytes());
+            self.within_limits(spent)?;
+        }
+        Some(value)
     }
 
     fn truth(&mut self, expr: &Expr, row: &impl Row) -> Option<bool> {
@@ -115,6 +141,8 @@ impl State {
             Expr::In(_, list) if list.is_empty() => Some(false),
             Expr::In(needle, list) => {
                 let needle = self.operand(needle, row)?;
+                let spent = self.work.spend(needle.text_bytes().saturating_mul(list.len()));
+                self.within_limits(spent)?;
                 any(list.iter().map(|member| needle.equals(&self.operand(member, row)?)))
             }
             Expr::SameTerm(pair) if expr.reads_only_ids() => Some(id(&pair[0], row)? == id(&pair[1], row)?),
@@ -143,16 +171,16 @@ impl State {
     fn operand<'a>(&mut self, expr: &'a Expr, row: &'a impl Row) -> Option<Value<'a>> {
         match expr {
             Expr::Inline(id) => Some(Value::Inline(*id)),
-            Expr::Column(column) => cell(row, *column),
+            Expr::Column(column) => self.read(cell(row, *column)?),
             _ => self.value(expr, row),
         }
     }
 
     fn value<'a>(&mut self, expr: &'a Expr, row: &'a impl Row) -> Option<Value<'a>> {
         match expr {
-            Expr::Column(column) | Expr::Exists(column) => cell(row, *column),
+            Expr::Column(column) | Expr::Exists(column) => self.read(cell(row, *column)?),
             Expr::Inline(id) => Some(Value::Inline(*id)),
-            Expr::Constant(term) => Some(Value::Borrowed(Id::UNBOUND, term.as_ref())),
+            Expr::Constant(term) => self.read(Value::Borrowed(Id::UNBOUND, term.as_ref())),
             Expr::Error => None,
             Expr::Bound(_)
             | Expr::Or(_)
@@ -178,7 +206,9 @@ impl State {
             Expr::Call(function, operands) => {
                 let arguments: Option<Vec<_>> =
                     operands.iter().map(|operand| self.value(operand, row)).collect();
-                self.call(function, &arguments?)
+                let value = self.call(function, &arguments?)?;
+                let built = self.work.build(value.text_bytes(), value.text_bytes());
+                self.within_limits(built).map(|()| value)
             }
         }
     }
@@ -189,7 +219,8 @@ impl State {
         for (index, operand) in operands.iter().enumerate() {
             let value = self.value(operand, row)?;
             let (piece, language) = value.as_string()?;
-            self.within_limits(check_string_size(text.len() + piece.len()))?;
+            let built = self.work.build(piece.len(), text.len() + piece.len());
+            self.within_limits(built)?;
             text.push_str(piece);
             if index == 0 {
                 shared_language = language.map(str::to_owned);

@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256, Sha384, Sha512};
 use super::State;
 use super::functions::text;
 use crate::Function;
-use crate::value::{Value, check_string_size};
+use crate::value::Value;
 
 impl State {
     pub(super) fn call_on_strings(
@@ -31,7 +31,7 @@ impl State {
                 return Some(Value::Boolean(language_matches(first.as_simple()?, range.as_simple()?)));
             }
             (F::Regex, [pattern, ..]) => {
-                let is_match = self.patterns.is_match(value, pattern.as_simple()?, flags(1)?);
+                let is_match = self.patterns.is_match(&mut self.work, value, pattern.as_simple()?, flags(1)?);
                 return self.within_limits(is_match)?.map(Value::Boolean);
             }
             (F::StrBefore | F::StrAfter, _) => match value.split_once(compatible()?) {
@@ -44,8 +44,13 @@ impl State {
             (F::LCase, []) => (value.to_lowercase(), language),
             (F::EncodeForUri, []) => (percent_encode(value), None),
             (F::Replace, [pattern, with, ..]) => {
-                let replaced =
-                    self.patterns.replace(value, pattern.as_simple()?, with.as_simple()?, flags(2)?);
+                let replaced = self.patterns.replace(
+                    &mut self.work,
+                    value,
+                    pattern.as_simple()?,
+                    with.as_simple()?,
+                    flags(2)?,
+                );
                 (self.within_limits(replaced)??, language)
             }
             (F::Md5, []) => (hash::<Md5>(first.as_simple()?), None),
@@ -55,7 +60,6 @@ impl State {
             (F::Sha512, []) => (hash::<Sha512>(first.as_simple()?), None),
             _ => return None,
         };
-        self.within_limits(check_string_size(result.len()))?;
         Some(Value::string(result, language))
     }
 }

@@ -91,6 +91,17 @@ impl<'a> Value<'a> {
         }
     }
 
+    /// The length of a term that is held as text.
+    #[inline]
+    pub fn text_bytes(&self) -> usize {
+        match self {
+            Self::Borrowed(_, term) => term.encoded().len(),
+            Self::Owned(term) => term.as_ref().encoded().len(),
+            Self::Text(text) => text.len(),
+            Self::Inline(_) | Self::Number(_) | Self::Boolean(_) => 0,
+        }
+    }
+
     pub fn kind(&self) -> TermKind {
         match self.parts() {
             Some(TermParts::Iri(_)) => TermKind::Iri,

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use hexad_tests::answers::Solution;
 use oxrdf::vocab::xsd;
-use oxrdf::{Dataset, Literal, Term, Variable};
+use oxrdf::{Dataset, Literal, NamedNodeRef, Term, Variable};
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::Query;
 use spargebra::algebra::{Expression as E, Function, GraphPattern};
@@ -110,6 +110,19 @@ impl Reference {
     }
 
     pub(super) fn binary(&self, make: fn(Box<E>, Box<E>) -> E, a: Term, b: Term) -> Result<Option<Term>> {
+        if [&a, &b].into_iter().any(|term| has_type(term, xsd::DAY_TIME_DURATION)) {
+            return Err(Unusable::Open);
+        }
+        // Dates compare as their first moments do, but only with each other.
+        if [&a, &b].into_iter().any(|term| has_type(term, xsd::DATE)) {
+            self.note(Departure::OperatorsOnDates);
+            let is_mixed = [&a, &b].into_iter().any(|term| has_type(term, xsd::DATE_TIME));
+            return if is_mixed {
+                self.binary(make, Literal::from("").into(), Literal::from(0).into())
+            } else {
+                self.binary(make, midnight(a), midnight(b))
+            };
+        }
         let (x, y) = (number(&a), number(&b));
         let expression = make(self.operand(a.clone())?.into(), self.operand(b.clone())?.into());
         let is_order =
@@ -145,12 +158,12 @@ impl Reference {
             self.note(Departure::OrderOfEqualTerms);
         }
         // An operator outside the specification's table is an error, unless the implementation extends it.
-        if is_order && result.is_some() && !(x.is_some() || both(&[xsd::STRING, xsd::DATE_TIME, xsd::DATE])) {
+        if is_order && result.is_some() && !(x.is_some() || both(&[xsd::STRING, xsd::DATE_TIME])) {
             let language = |term: &Term| {
                 if let Term::Literal(l) = term { l.language().map(str::to_owned) } else { None }
             };
             self.note(Departure::OrderOfEqualTerms);
-            return Ok(result.filter(|_| language(&a).is_some() || both(&[xsd::DAY_TIME_DURATION])));
+            return Ok(result.filter(|_| language(&a).is_some()));
         }
         Ok(result)
     }
@@ -163,6 +176,10 @@ impl Reference {
             return Ok(None);
         }
         Ok(match (function, &arguments[..]) {
+            (Function::Year, [date]) if has_type(date, xsd::DATE) => {
+                self.note(Departure::OperatorsOnDates);
+                self.call(function, vec![midnight(date.clone())])?
+            }
             // Shrinking can turn an IRI and brackets into a call.
             (Function::Custom(name), _) if !name.as_str().contains("XMLSchema#") => {
                 return Err(Unusable::Open);
@@ -241,6 +258,19 @@ fn ask_spareval(expression: E) -> Option<Term> {
 
 fn or(a: Option<bool>, b: Option<bool>) -> Option<bool> {
     if a == Some(true) || b == Some(true) { Some(true) } else { a.and(b) }
+}
+
+fn has_type(term: &Term, datatype: NamedNodeRef<'_>) -> bool {
+    matches!(term, Term::Literal(literal) if literal.datatype() == datatype)
+}
+
+fn midnight(term: Term) -> Term {
+    match term {
+        Term::Literal(date) if date.datatype() == xsd::DATE => {
+            Literal::new_typed_literal(format!("{}T00:00:00", date.value()), xsd::DATE_TIME).into()
+        }
+        _ => term,
+    }
 }
 
 fn is_huge(literal: &Literal) -> bool {
