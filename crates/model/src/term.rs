@@ -189,6 +189,11 @@ impl TermList {
         self.ends.extend(other.ends.iter().map(|end| start + end));
     }
 
+    pub fn reserve(&mut self, terms: usize, text_bytes: usize) {
+        self.ends.reserve(terms);
+        self.text.reserve(text_bytes);
+    }
+
     pub fn push_parts(&mut self, parts: TermParts<'_>) {
         parts.encode_into(&mut self.text);
         self.end_term();

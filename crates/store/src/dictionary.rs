@@ -5,10 +5,13 @@
 //! Layers are searched oldest first: most look-ups end there, and if a bulk load repeats a term that a
 //! writer numbered meanwhile, the id that the store had first stays the term's id.
 
-use hexad_model::{Error, Id, Result, TermList, TermRef};
+use std::ops::Range;
 
+use hexad_model::{BUCKETS, Error, Id, Result, TermList, TermRef};
+
+use crate::codec::{TermBlock, Text};
 use crate::entry;
-use crate::file::{Sweep, hash_key, id_of_hash_entry, id_of_term_key, term_key};
+use crate::file::{Sweep, Visit, bucket_of_term_key, hash_key, id_of_hash_entry, id_of_term_key, term_key};
 use crate::run::DictionaryRun;
 use crate::snapshot::View;
 
@@ -19,15 +22,17 @@ fn key_of(wanted: &Wanted) -> [u64; 3] {
     [wanted.0, 0, 0]
 }
 
-/// Calls `found` with the index and the text of each of the sorted term keys that `run` holds.
-fn read_terms(
+/// Calls `found` for each of the sorted term keys that `run` holds, with its index, until that returns false.
+fn find_terms(
     run: &DictionaryRun,
     wanted: &[Wanted],
-    mut found: impl FnMut(usize, TermRef<'_>),
-) -> Result<()> {
-    let (mut sweep, mut visits, mut hits, mut scratch) = (Sweep::new(), Vec::new(), Vec::new(), Vec::new());
+    mut found: impl FnMut(usize, &Visit<TermBlock>, Range<usize>) -> Result<bool>,
+) -> Result<bool> {
+    let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
     while sweep.next_group(&run.terms, wanted, key_of, None, &mut visits)? {
-        visits.iter().for_each(|visit| visit.block.prefetch_header());
+        visits
+            .iter()
+            .for_each(|visit| visit.block.prefetch(wanted[visit.keys.start].0, wanted[visit.keys.end - 1].0));
         for (visit_index, visit) in visits.iter().enumerate() {
             for index in visit.keys.clone() {
                 if let Some(position) = visit.block.position(wanted[index].0) {
@@ -36,45 +41,75 @@ fn read_terms(
             }
         }
         for (visit_index, index, codes) in hits.drain(..) {
-            let visit = &visits[visit_index];
-            found(index, TermRef::from_encoded(visit.block.read(codes, visit.shared(), &mut scratch)?));
+            if !found(index, &visits[visit_index], codes)? {
+                return Ok(false);
+            }
         }
     }
-    Ok(())
+    Ok(true)
 }
 
-pub(crate) fn terms_of(view: &View, ids: &[Id], out: &mut TermList) -> Result<()> {
-    let mut missing: Vec<Wanted> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
-    missing.sort_unstable_by_key(|(key, _)| *key);
-    // `places[i]` is where the term of `ids[i]` is in `found`.
-    let (mut found, mut places) = (TermList::default(), vec![None; ids.len()]);
-    for run in &view.runs().dictionaries {
-        read_terms(run, &missing, |index, term| {
-            places[missing[index].1] = Some(found.len() as u32);
-            found.push(term);
-        })?;
-        missing.retain(|(_, position)| places[*position].is_none());
+/// Sorted ids are in the order of term keys within each bucket, so dealing them out by bucket sorts them.
+fn sorted_term_keys(ids: &[Id]) -> Vec<Wanted> {
+    let mut wanted: Vec<Wanted> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
+    if ids.len() >= BUCKETS / 8 {
+        let mut starts = vec![0u32; BUCKETS];
+        wanted.iter().for_each(|(key, _)| starts[usize::from(bucket_of_term_key(*key))] += 1);
+        starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for (key, position) in ids.iter().map(|id| term_key(*id)).zip(0..) {
+            let next = &mut starts[usize::from(bucket_of_term_key(key))];
+            wanted[*next as usize] = (key, position);
+            *next += 1;
+        }
     }
+    wanted.sort_unstable();
+    wanted
+}
+
+/// False, with only some terms appended, if they would take more than `max_bytes`.
+pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut TermList) -> Result<bool> {
+    let mut missing = sorted_term_keys(ids);
+    // The terms in the order of the runs, and where each id's is. No term is empty.
+    let (mut text, mut places) = (Text::default(), vec![0..0; ids.len()]);
+    for run in &view.runs().dictionaries {
+        let fits = find_terms(run, &missing, |index, visit, codes| {
+            places[missing[index].1] = visit.block.read(codes, visit.shared(), &mut text)?;
+            Ok(text.len() <= max_bytes)
+        })?;
+        if !fits {
+            return Ok(false);
+        }
+        missing.retain(|(_, position)| places[*position].is_empty());
+    }
+    let (text, start_bytes) = (text.as_str()?, out.size_bytes());
+    out.reserve(ids.len(), text.len());
     for (id, place) in ids.iter().zip(places) {
         let in_deltas = || view.deltas().find_map(|delta| delta.terms.term(term_key(*id)));
-        let term = place.map(|place| found.get(place as usize)).or_else(in_deltas);
+        let term =
+            text.get(place).filter(|term| !term.is_empty()).map(TermRef::from_encoded).or_else(in_deltas);
         out.push(term.ok_or_else(|| Error::Internal(format!("shard {} has no term {id:?}", view.shard)))?);
+        if out.size_bytes() - start_bytes > max_bytes {
+            return Ok(false);
+        }
     }
-    Ok(())
+    Ok(true)
 }
 
 pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
     let mut missing: Vec<Wanted> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
     missing.sort_unstable();
-    let mut ids = vec![None; terms.len()];
+    let (mut ids, mut text) = (vec![None; terms.len()], Text::default());
     for run in &view.runs().dictionaries {
         let candidates = read_candidates(run, &missing)?;
         let mut by_id: Vec<Wanted> = candidates.iter().map(|(key, _)| *key).zip(0..).collect();
         by_id.sort_unstable();
         let mut is_right = vec![false; candidates.len()];
-        read_terms(run, &by_id, |index, term| {
+        find_terms(run, &by_id, |index, visit, codes| {
+            text.clear();
+            visit.block.read(codes, visit.shared(), &mut text)?;
             let candidate = by_id[index].1;
-            is_right[candidate] = term == terms.get(candidates[candidate].1);
+            is_right[candidate] = text.as_str()? == terms.get(candidates[candidate].1).encoded();
+            Ok(true)
         })?;
         for ((key, position), _) in candidates.into_iter().zip(is_right).filter(|(_, is_right)| *is_right) {
             ids[position].get_or_insert(id_of_term_key(key));

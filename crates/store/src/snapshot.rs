@@ -110,7 +110,13 @@ impl Snapshot {
 
     /// Appends the term of each id, which may come in any order. An id that is not here is an error.
     pub fn terms_of(&self, ids: &[Id], out: &mut TermList) -> Result<()> {
-        crate::dictionary::terms_of(&self.0, ids, out)
+        self.terms_within(ids, usize::MAX, out).map(drop)
+    }
+
+    /// As [`Self::terms_of`], but it gives up and returns false once the terms pass `max_bytes`. While it works
+    /// it holds them twice. One long call is faster than several short ones.
+    pub fn terms_within(&self, ids: &[Id], max_bytes: usize, out: &mut TermList) -> Result<bool> {
+        crate::dictionary::terms_of(&self.0, ids, max_bytes, out)
     }
 
     /// The named graphs that have a visible quad with its subject here, sorted.

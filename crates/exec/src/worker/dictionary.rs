@@ -13,9 +13,6 @@ use super::Engine;
 use crate::budget::Grant;
 use crate::protocol::{Intern, Interned, TermsOf, WithEpoch};
 
-/// Terms are read in growing groups, so that very long ones are noticed before many are in memory.
-const READ_GROUP_MIN: usize = 16;
-const READ_GROUP_MAX: usize = 4_096;
 /// A map entry, a list entry, and room for both to double.
 const TEMPORARY_TERM_BYTES: usize = 112;
 
@@ -61,15 +58,19 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
     let read = |snapshot: &Snapshot| {
         let (mut terms, mut rest) = (TermList::default(), &ids[..]);
         while let Some(first) = rest.first() {
-            let group = &rest[..rest.len().min(terms.len().clamp(READ_GROUP_MIN, READ_GROUP_MAX))];
-            let stored = group.iter().take_while(|id| !id.is_temporary()).count();
+            let stored = rest.iter().take_while(|id| !id.is_temporary()).count();
             match &state {
                 Some(state) if stored == 0 => {
                     let temporary = state.temporary_terms.lock();
                     let term = temporary.terms.get(first.counter() as usize).ok_or_else(|| lost(&engine))?;
                     terms.push(TermRef::from_encoded(term));
                 }
-                _ => snapshot.terms_of(&group[..stored], &mut terms)?,
+                _ if snapshot.terms_within(
+                    &rest[..stored],
+                    request.max_bytes - terms.size_bytes(),
+                    &mut terms,
+                )? => {}
+                _ => return Ok(None),
             }
             if terms.size_bytes() > request.max_bytes {
                 return Ok(None);

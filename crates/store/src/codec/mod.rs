@@ -14,7 +14,7 @@ mod term_block;
 use hexad_model::{Error, Id, Result};
 
 pub(crate) use index_block::{BLOCK_ENTRIES_MAX, IndexBlock, IndexEncoder, Span};
-pub(crate) use term_block::{TermBlock, TermEncoder};
+pub(crate) use term_block::{TermBlock, TermEncoder, Text};
 
 use crate::entry::key_of;
 
@@ -95,10 +95,12 @@ pub fn exercise_decoders(bytes: &[u8]) {
         }
     }
     if let (Ok(block), Ok(symbols)) = (TermBlock::decode(bytes.to_vec()), TermBlock::decode_shared(bytes)) {
-        let mut text = Vec::new();
+        let mut text = Text::default();
         for index in 0..block.len() {
+            block.prefetch(0, block.key(index));
             block.position(block.key(index));
             block.read(block.locate(index), &symbols, &mut text).ok();
+            text.clear();
         }
     }
 }

@@ -12,13 +12,14 @@ use hexad_model::Result;
 use super::column::Column;
 use super::column_encoder::ColumnEncoder;
 use super::{Block, PADDING, Reader, malformed, put_varint};
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
+use crate::prefetch::prefetch;
 
 const BLOCK_TERMS_MAX: usize = 256;
 /// Before compression. A block is cut once it has this much, so one long term makes a long block.
 const BLOCK_TEXT_BYTES: usize = 8 << 10;
 /// A shorter block is not cut at a gap in the keys.
 const BLOCK_TERMS_MIN: usize = 48;
+const TEXT_GROWTH_BYTES: usize = 4 << 10;
 
 pub(crate) struct TermBlock {
     bytes: Box<[u8]>,
@@ -81,10 +82,16 @@ impl TermBlock {
         is_there.then_some(index)
     }
 
-    /// Asks for the columns and the prefix.
+    /// Asks for what finding the terms between two keys will read.
     #[inline]
-    pub fn prefetch_header(&self) {
-        prefetch(self.bytes.as_ptr(), (self.text_offset as usize).min(8 * CACHE_LINE_BYTES));
+    pub fn prefetch(&self, first_key: u64, last_key: u64) {
+        prefetch(self.bytes.as_ptr().wrapping_add(self.prefix_offset as usize), 1);
+        if self.len() > 0 {
+            let search = self.keys.search(&self.bytes, 0..self.len());
+            let window = search.window(first_key).start..search.window(last_key).end;
+            self.keys.prefetch(&self.bytes, window.clone());
+            self.starts.prefetch(&self.bytes, window);
+        }
     }
 
     /// Where a term's codes are. It also asks for them.
@@ -95,34 +102,51 @@ impl TermBlock {
         start..end
     }
 
-    /// Decodes a term into `scratch`, which only ever grows.
+    /// Appends a term to `text`, and returns where it is.
     #[inline]
-    pub fn read<'a>(
-        &self,
-        codes: Range<usize>,
-        symbols: &Symbols,
-        scratch: &'a mut Vec<u8>,
-    ) -> Result<&'a str> {
+    pub fn read(&self, codes: Range<usize>, symbols: &Symbols, text: &mut Text) -> Result<Range<usize>> {
         let prefix = &self.bytes[self.prefix_offset as usize..self.text_offset as usize];
         let codes = self.bytes[self.text_offset as usize..].get(codes).ok_or_else(malformed)?;
-        let capacity = prefix.len() + 8 * codes.len();
-        if scratch.len() < capacity {
-            scratch.resize(capacity, 0);
+        let (start, room) = (text.len, prefix.len() + 8 * codes.len());
+        if text.bytes.len() < start + room {
+            text.bytes.resize(start + room + start.min(TEXT_GROWTH_BYTES), 0);
         }
-        let text = scratch.as_mut_slice();
-        text[..prefix.len()].copy_from_slice(prefix);
+        let out = &mut text.bytes[start..];
+        out[..prefix.len()].copy_from_slice(prefix);
         let mut len = prefix.len();
         let mut codes = codes.iter();
         while let Some(&code) = codes.next() {
             if code == ESCAPE_CODE {
-                text[len] = *codes.next().ok_or_else(malformed)?;
+                out[len] = *codes.next().ok_or_else(malformed)?;
                 len += 1;
             } else {
-                text[len..len + 8].copy_from_slice(&symbols.texts[usize::from(code)]);
+                out[len..len + 8].copy_from_slice(&symbols.texts[usize::from(code)]);
                 len += usize::from(symbols.lens[usize::from(code)]);
             }
         }
-        std::str::from_utf8(&text[..len]).map_err(|_| malformed())
+        text.len += len;
+        Ok(start..text.len)
+    }
+}
+
+/// Decoded terms, end to end. There is room after them, because a symbol is always copied as eight bytes.
+#[derive(Default)]
+pub(crate) struct Text {
+    bytes: Vec<u8>,
+    len: usize,
+}
+
+impl Text {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn clear(&mut self) {
+        self.len = 0;
+    }
+
+    pub fn as_str(&self) -> Result<&str> {
+        std::str::from_utf8(&self.bytes[..self.len]).map_err(|_| malformed())
     }
 }
 

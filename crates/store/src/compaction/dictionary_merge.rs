@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hexad_model::{Id, Result, ShardId};
 
 use super::index_merge::EntryReader;
-use crate::codec::TermBlock;
+use crate::codec::{TermBlock, Text};
 use crate::entry::Key;
 use crate::file::{DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_term_key};
 use crate::run::DictionaryRun;
@@ -48,7 +48,7 @@ pub(crate) struct DictionaryMerge {
     /// Terms of other buckets are left out, which is how a shard's dictionary is split.
     shard: ShardId,
     writer: DictionaryWriter<Sink>,
-    scratch: Vec<u8>,
+    text: Text,
     same_hash: Vec<Key>,
 }
 
@@ -69,7 +69,7 @@ impl DictionaryMerge {
             inputs,
             shard,
             writer: DictionaryWriter::new(sink),
-            scratch: Vec::new(),
+            text: Text::default(),
             same_hash: Vec::new(),
         })
     }
@@ -91,8 +91,9 @@ impl DictionaryMerge {
             if std::mem::take(&mut is_wanted)
                 && let Some((block, symbols)) = input.terms.block()
             {
-                self.writer
-                    .push_term(key, block.read(block.locate(input.index), symbols, &mut self.scratch)?)?;
+                self.text.clear();
+                block.read(block.locate(input.index), symbols, &mut self.text)?;
+                self.writer.push_term(key, self.text.as_str()?)?;
             }
             input.move_to(input.index + 1)?;
         }

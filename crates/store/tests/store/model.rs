@@ -98,6 +98,8 @@ pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {
     let mut found = TermList::default();
     snapshot.terms_of(&ids, &mut found).unwrap();
     assert!(found == list);
+    let fits = |max_bytes| snapshot.terms_within(&ids, max_bytes, &mut TermList::default()).unwrap();
+    assert!(fits(list.size_bytes()) && (list.is_empty() || !fits(list.size_bytes() / 2)));
     list.push(Term::iri("urn:never").as_ref());
     assert!(snapshot.ids_of(&list).unwrap() == ids.into_iter().map(Some).chain([None]).collect::<Vec<_>>());
 }
