@@ -30,6 +30,11 @@ pub(crate) struct Opened {
 /// Unless `may_cut` is set, damage is an error and the files stay as they are. This blocks.
 pub(crate) fn open(disk: &Disk, may_cut: bool) -> Result<Opened> {
     disk.create_dir(FOLDER)?;
+    // Segments are about to be removed on the word of the base that is there.
+    disk.sync_dir(FOLDER)?;
+    for name in disk.list(FOLDER)?.iter().filter(|name| name.ends_with(".tmp")) {
+        disk.remove(format!("{FOLDER}/{name}"))?;
+    }
     let mut ballot = unless_damaged(Ballot::read(disk), true)?.unwrap_or_default();
     let base = unless_damaged(Base::read(disk), may_cut)?;
     let position = base.as_ref().map(|base| base.position).unwrap_or_default();
@@ -65,10 +70,11 @@ pub(crate) fn open(disk: &Disk, may_cut: bool) -> Result<Opened> {
     }
     unwanted.iter().rev().try_for_each(|segment| disk.remove(segment.path()))?;
     if let Some(last) = segments.back() {
-        // After a crash of the process alone, its last writes are readable but not yet safe.
-        let file = disk.open(last.path())?;
-        file.truncate(last.bytes)?;
-        file.sync()?;
+        // Its last writes may be readable without being safe. A sync is not enough: if one failed before the
+        // restart, the kernel has marked those pages as clean, and a second one would not write them.
+        let mut bytes = disk.read(last.path())?.unwrap_or_default();
+        bytes.truncate(last.bytes as usize);
+        disk.write_atomically(last.path(), &bytes)?;
     }
     disk.sync_dir(FOLDER)?;
 

@@ -83,6 +83,11 @@ impl Voter {
         if synced >= floor {
             tracing::info!(term = self.raw.raft.term, last = self.last().index, "caught up; voting again");
             self.abstention.stage = Stage::Over;
+            if self.shared.layouts.voters() == [self.shared.env.node] {
+                // The removal of the last other voter is committed, even if no later entry came to say so.
+                let log = &mut self.raw.raft.raft_log;
+                log.commit_to(self.shared.layouts.current().version.min(log.persisted));
+            }
             if self.raft_voters() == [self.shared.env.node] {
                 let _ = self.raw.campaign();
             }

@@ -1,18 +1,20 @@
 //! What a voter does only while it leads: taking records, and answering when they are committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, Error, NodeId, Result};
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Voter;
 use super::messages::{Append, AppendReply};
 use super::trimming::Durability;
+use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
 use crate::sequencer::{Decision, Proposal, Sequencer, is_idempotent};
+use crate::state::{majority, voters_of};
+use crate::storage::raft_id;
 
 /// A leader whose sync has taken this long looks for a successor.
 const STALLED_TICKS: usize = 20;
@@ -34,8 +36,8 @@ pub(super) struct Leader {
     /// Answers that hold once their commit is applied.
     waiting: BTreeMap<Commit, Vec<(Outcome, Reply)>>,
     pub durability: Durability,
-    /// The Raft ids of the followers whose disks take writes.
-    writable: BTreeSet<u64>,
+    /// The Raft ids of the followers whose disks take writes, and when each last said so.
+    writable: BTreeMap<u64, Instant>,
     /// Whether a change of voters has yet to be followed by an entry that records it as committed.
     owes_entry: bool,
 }
@@ -46,7 +48,15 @@ impl Leader {
     }
 
     pub fn note_disk(&mut self, follower: u64, can_write: bool) {
-        let _ = if can_write { self.writable.insert(follower) } else { self.writable.remove(&follower) };
+        let _ = if can_write {
+            self.writable.insert(follower, Instant::now())
+        } else {
+            self.writable.remove(&follower)
+        };
+    }
+
+    fn is_writable(&self, follower: u64) -> bool {
+        self.writable.get(&follower).is_some_and(|said| said.elapsed() < TICK * FRESH_TICKS as u32)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -73,7 +83,7 @@ impl Voter {
                 since_ms: state.time_ms,
                 waiting: BTreeMap::new(),
                 durability: Durability::default(),
-                writable: BTreeSet::new(),
+                writable: BTreeMap::new(),
                 owes_entry: false,
             });
         }
@@ -102,8 +112,6 @@ impl Voter {
         self.is_leader()
             && self.leader.as_ref().is_some_and(|leader| leader.term == raft.term)
             && raft.lead_transferee.is_none()
-            // It may have been elected before it applied its own removal.
-            && raft.promotable()
     }
 
     pub(super) fn append(&mut self, Request { append, reply }: Request) {
@@ -124,7 +132,7 @@ impl Voter {
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Err(AppendReply::NotTaken));
         }
-        let sequencer = &self.leader.as_ref().expect("it can propose").sequencer;
+        let (sequencer, news) = (&self.leader.as_ref().expect("it can propose").sequencer, self.news());
         if let Some(commit) = sequencer.earlier_commit(*request, record) {
             return Ok(Ok((commit, Outcome::Repeated { commit })));
         }
@@ -134,25 +142,42 @@ impl Voter {
         if let Record::SetPlacement { layout_version, placement } = &**record
             && *layout_version == sequencer.state().layout.version
         {
-            let keeps_its_vote = placement.member(self.shared.env.node).is_some_and(|member| member.voter);
-            if self.raw.raft.has_pending_conf() || (!keeps_its_vote && self.hand_over()) {
+            let voters = voters_of(placement);
+            let refusal = |reason: &str| Ok(Err(AppendReply::Done(Outcome::Refused(reason.into()), news)));
+            if self.raw.raft.has_pending_conf() {
                 return Ok(Err(AppendReply::NotTaken));
-            } else if !keeps_its_vote {
-                let refusal = Outcome::Refused("the leader has nobody to hand over to".into());
-                return Ok(Err(AppendReply::Done(refusal, self.news())));
+            } else if !self.could_go_on_with(&voters) {
+                return refusal("too few of the voters that would stay are up to date");
+            } else if !voters.contains(&self.shared.env.node) {
+                return if self.hand_over() {
+                    Ok(Err(AppendReply::NotTaken))
+                } else {
+                    refusal("the leader has no successor")
+                };
             }
         }
         self.check_room(record)?;
 
         let leader = self.leader.as_mut().expect("it can propose");
         Ok(match leader.sequencer.decide(*request, record, leader.time_ms())? {
-            Decision::Answer(outcome) => Err(AppendReply::Done(outcome, self.news())),
+            Decision::Answer(outcome) => Err(AppendReply::Done(outcome, news)),
             Decision::Propose(proposal, outcome) => {
                 let commit = proposal.commit;
                 self.propose(proposal);
                 Ok((commit, outcome))
             }
         })
+    }
+
+    /// Whether those of the present voters that are among `voters` make a working majority by themselves.
+    fn could_go_on_with(&self, voters: &[NodeId]) -> bool {
+        let (Some(leader), mut staying) = (&self.leader, self.raft_voters()) else { return false };
+        let before = staying.len();
+        staying.retain(|node| voters.contains(node));
+        let works = |&&node: &&NodeId| node == self.shared.env.node || leader.is_writable(raft_id(node));
+        staying.len() == before
+            || staying.is_empty()
+            || staying.iter().filter(works).count() >= majority(staying.len())
     }
 
     /// A log that is full because it cannot be trimmed still takes placements, which are the cure.
@@ -205,12 +230,10 @@ impl Voter {
     fn hand_over(&mut self) -> bool {
         let Some(leader) = &self.leader else { return false };
         let raft = &self.raw.raft;
-        let is_current = |&&follower: &&u64| {
-            raft.prs()
-                .get(follower)
-                .is_some_and(|it| it.recent_active && it.matched >= raft.raft_log.committed)
+        let is_fit = |&(&follower, progress): &(&u64, &raft::Progress)| {
+            leader.is_writable(follower) && progress.matched >= raft.raft_log.committed
         };
-        let successor = leader.writable.iter().find(is_current).copied();
+        let successor = raft.prs().iter().filter(is_fit).map(|(&follower, _)| follower).min();
         successor.map(|successor| self.raw.transfer_leader(successor)).is_some()
     }
 }

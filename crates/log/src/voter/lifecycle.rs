@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Layout, Result};
 use protobuf::Message as _;
 use tokio::sync::{mpsc, oneshot};
 
@@ -19,7 +19,7 @@ use super::messages::{
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
 use crate::client::Shared;
 use crate::record::ReadPoint;
-use crate::state::{FOUNDING_COMMIT, State};
+use crate::state::{FOUNDING_COMMIT, State, voters};
 use crate::storage::{self, Base, FOLDER, Opened, Position, READ_BYTES};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
@@ -41,25 +41,25 @@ async fn open(shared: &Shared) -> Result<Opened> {
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
-    let mut layouts = shared.layouts.watch();
     loop {
-        let _ = layouts
-            .wait_for(|layout| layout.placement.member(shared.env.node).is_some_and(|it| it.voter))
-            .await
-            .map(drop);
-        let (disk, founding) = (shared.env.disk.clone(), shared.config.clone());
+        let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
+        if !has_vote(&shared.layouts.current()) {
+            let (mut layouts, cleaner) = (shared.layouts.watch(), shared.clone());
+            let discarded = shared.env.tasks.spawn(async move { discard_log(&cleaner).await });
+            let _ = layouts.wait_for(has_vote).await.map(drop);
+            discarded.await;
+        }
+        let (disk, config) = (shared.env.disk.clone(), shared.config.clone());
         let result = match run(&shared, opened.take()).await {
             Stop::Found => {
                 tracing::info!("founding the commit log");
                 let position = Position { term: 1, index: FOUNDING_COMMIT };
-                let base = Base { position, state: State::founding(&founding.founding) };
+                let base = Base { position, state: State::founding(&config.founding) };
                 shared.env.tasks.blocking(move || base.write(&disk)).await
             }
             Stop::Dismissed => {
                 tracing::info!("no longer a voter");
-                // The layout first, or a restart would take this node for a voter with an empty disk.
-                let saved = shared.layouts.save().await;
-                shared.env.tasks.blocking(move || saved.and_then(|()| disk.remove_dir(FOLDER))).await
+                Ok(())
             }
             Stop::Failed(error) => Err(error),
         };
@@ -67,6 +67,25 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             tracing::error!("the voter has stopped, and will start again: {error}");
             tokio::time::sleep(RESTART_PAUSE).await;
         }
+    }
+}
+
+/// Removes the log of a node that has lost its vote, once the other voters have committed something without
+/// it. Until then `hexad recover` might need it. It gives up if the node gets its vote back.
+async fn discard_log(shared: &Shared) {
+    let has_vote = || shared.layouts.voters().contains(&shared.env.node);
+    while shared.env.disk.exists(FOLDER) && !has_vote() {
+        if let Ok(point) = shared.read_commit().await
+            && point.commit > point.layout_version
+            && shared.layouts.at_least(point.layout_version).await.is_ok()
+            // First, or a restart would take this node for a voter with an empty disk.
+            && shared.layouts.save().await.is_ok()
+            && !has_vote()
+        {
+            let disk = shared.env.disk.clone();
+            let _ = shared.env.tasks.blocking(move || disk.remove_dir(FOLDER)).await;
+        }
+        tokio::time::sleep(RESTART_PAUSE).await;
     }
 }
 

@@ -3,6 +3,7 @@
 //! - `lifecycle` starts and stops it as the layout and its disk demand, and takes its messages.
 //! - `replication` carries out what Raft asks for: send, sync, apply.
 //! - `leader` takes records, and decides when the log may be trimmed.
+//! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey` and `abstention` keep a voter whose disk may be old from harming a committed entry.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
@@ -11,6 +12,7 @@ mod abstention;
 mod leader;
 mod lifecycle;
 pub(crate) mod messages;
+mod removal;
 mod replication;
 mod survey;
 mod trimming;
@@ -29,6 +31,7 @@ use self::abstention::Abstention;
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
 use self::messages::{News, SurveyReply};
+use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
 use crate::client::Shared;
@@ -113,6 +116,7 @@ struct Voter {
     ballot: Ballot,
     abstention: Abstention,
     leader: Option<Leader>,
+    removal: Removal,
     syncs: Syncs,
     is_short_of_room: bool,
     /// Moves the base forward.
@@ -148,7 +152,10 @@ impl Voter {
         if let Some(state) = &state {
             shared.layouts.adopt(state.layout.clone());
         }
+        let mut removal = Removal::default();
+        removal.note(&store.cached(applied + 1, Commit::MAX, usize::MAX).unwrap_or_default());
         Ok(Self {
+            removal,
             syncs: Syncs::start(&shared, store.clone(), inputs.clone()),
             memory: shared.env.memory.empty(Pool::Log),
             shared,
@@ -240,7 +247,9 @@ impl Voter {
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
         let is_flooded = self.syncs.queued_bytes() > self.shared.limits.pending_bytes;
         let is_data = matches!(message.get_msg_type(), MessageType::MsgAppend | MessageType::MsgSnapshot);
-        if !(is_flooded && is_data) && self.admit(&mut message) {
+        let is_discounted = self.removal.discounts(&message, self.applied, self.raw.raft.prs().iter().len());
+        let is_dropped = is_discounted || (is_flooded && is_data);
+        if !is_dropped && self.admit(&mut message) {
             // An error is a message from a node that is no longer a voter.
             let _ = self.raw.step(message);
         }

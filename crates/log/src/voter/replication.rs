@@ -10,8 +10,8 @@ use std::time::Duration;
 use hexad_model::{Error, Result};
 use hexad_runtime::Task;
 use protobuf::Message as _;
-use raft::SnapshotStatus;
 use raft::prelude::{ConfChange, ConfChangeType, Entry, Message, MessageType};
+use raft::{SnapshotStatus, StateRole};
 use tokio::sync::mpsc;
 
 use super::messages::{RaftData, RaftSignal};
@@ -168,6 +168,7 @@ impl Voter {
             job.base = Some(base);
         }
         self.store.append(&job.entries);
+        self.removal.note(&job.entries);
         self.syncs.push(job);
         self.syncs.next.ready_number = ready.number();
 
@@ -207,6 +208,11 @@ impl Voter {
         for change in added.chain(removed) {
             let changed = self.raw.apply_conf_change(&change.for_raft());
             changed.map_err(|error| Error::Internal(format!("cannot change the voters: {error}")))?;
+        }
+        // It may have been elected before it applied its own removal, and raft-rs would let it go on leading.
+        let raft = &mut self.raw.raft;
+        if !raft.promotable() && raft.state == StateRole::Leader {
+            raft.become_follower(raft.term, raft::INVALID_ID);
         }
         Ok(())
     }

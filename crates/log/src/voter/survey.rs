@@ -72,7 +72,7 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
 }
 
 async fn survey(shared: &Shared, is_first: bool, fence: bool) -> Result<Finding, Inconclusive> {
-    let voters = shared.layouts.voters();
+    let (voters, layout_version) = (shared.layouts.voters(), shared.layouts.current().version);
     let mut replies = pass(shared, &voters, fence).await?;
     let has_leader = has_confirmed_leader(&replies, voters.len());
     let seen = if is_first && !has_leader { canvass(shared, &voters).await? } else { 0 };
@@ -80,8 +80,7 @@ async fn survey(shared: &Shared, is_first: bool, fence: bool) -> Result<Finding,
 
     let floor = replies.iter().map(|reply| reply.last).max().unwrap_or_default();
     let committed = replies.iter().map(|reply| reply.lost_through).fold(seen, Commit::max);
-    let is_founded = shared.layouts.current().version > FOUNDING_COMMIT;
-    if floor.index < committed || (floor.index == 0 && is_founded) {
+    if floor.index < committed || (floor.index < layout_version && layout_version > FOUNDING_COMMIT) {
         let first = floor.index + 1;
         let problem =
             format!("the commits from {first} on are lost or damaged on every voter; see `hexad recover`");

@@ -136,7 +136,7 @@ impl Nemesis {
             13 => disk.set_capacity(Some(disk.used_bytes() + random.below(2000))),
             14 | 15 => {
                 let heir = others.iter().find(|&&other| other % 3 == node % 3);
-                if let Some(&heir) = heir.filter(|_| voters.contains(&node) && self.harmed.is_empty()) {
+                if let Some(&heir) = heir.filter(|_| voters.contains(&node)) {
                     self.swap_voter(*random.choose(&ids).unwrap(), node, heir).await;
                 }
             }
@@ -150,8 +150,7 @@ impl Nemesis {
             let record = change_of_votes(&log, &[(voter, false), (heir, true)]).await?;
             log.append(record, Instant::now() + SECOND).await
         });
-        // The old voter drops its copies, which is a loss until the heir has caught up.
-        self.harmed.insert(heir);
+
         let _ = tokio::time::timeout(2 * SECOND, swap).await;
     }
 

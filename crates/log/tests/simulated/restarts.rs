@@ -312,6 +312,49 @@ fn every_voter_can_be_replaced_dead_or_alive() {
 }
 
 #[test]
+fn a_voter_does_not_leave_with_the_second_copy_of_a_write() {
+    for lead_ms in [0, 1000] {
+        sim::run(1, async |world| {
+            let mut cluster = Cluster::start(world, 6, 3).await;
+            let (leader, [leaving, stuck]) = (cluster.leader(), followers(&cluster));
+            cluster.world.disk(stuck).fail_syncs(true);
+            if lead_ms == 0 {
+                cluster.world.pause(stuck);
+            }
+            cluster.write(leader, insert(1)).await;
+            sleep(SECOND / 1000 * lead_ms).await;
+            let _ = cluster.set_votes(leader, &[(leaving, false), (leaving + 3, true)]).await;
+
+            cluster.world.kill(leader);
+            cluster.world.disk(leader).wipe();
+            cluster.restart(leader).await;
+            cluster.world.resume(stuck);
+            cluster.world.disk(stuck).fail_syncs(false);
+            cluster.settle().await;
+            assert_eq!(cluster.inserted(stuck).await, [quad(1)]);
+        });
+    }
+}
+
+#[test]
+fn what_a_failed_sync_left_readable_is_written_again_after_a_restart() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 1, 1).await;
+        cluster.world.disk(0).fail_syncs(true);
+        let keyed = Write { key: Some("k".into()), ..insert(1) };
+        let outcome = cluster.log(0).append(Record::Write(keyed.clone()), Instant::now() + SECOND / 10).await;
+        assert!(matches!(outcome, Err(Error::Timeout(_))));
+        cluster.world.kill(0);
+        cluster.world.disk(0).fail_syncs(false);
+        cluster.restart(0).await;
+        cluster.write(0, keyed).await;
+        cluster.world.crash(0);
+        cluster.restart(0).await;
+        assert_eq!(cluster.inserted(0).await, [quad(1)]);
+    });
+}
+
+#[test]
 fn no_zone_gets_a_majority_of_the_voters() {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 6, 3).await;
