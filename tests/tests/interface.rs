@@ -6,8 +6,8 @@ use std::net::TcpStream;
 use hexad_tests::{Cluster, Port, hexad, wait_until};
 
 const COUNT: &str = "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }";
-/// Over `numbers(1000)`, this would run for hours and make one row.
-const ENDLESS: &str = "SELECT (SUM(?a * ?b + ?c * ?d) AS ?n) { ?s ?p ?a . ?t ?q ?b . ?u ?r ?c . ?v ?w ?d }";
+/// Over `numbers(1000)`, this would run for many minutes and make one row.
+const ENDLESS: &str = "SELECT (MAX(SHA512(STR(?a * ?b + ?c))) AS ?n) { ?s ?p ?a . ?t ?q ?b . ?u ?r ?c }";
 
 fn numbers(count: usize) -> String {
     let triples: String = (0..count).map(|number| format!("<urn:s:{number}> <urn:p> {number} .\n")).collect();
@@ -157,11 +157,12 @@ fn a_large_answer_is_the_same_spooled_compressed_or_streamed() {
 fn a_stream_that_fails_ends_in_an_invalid_line_and_no_last_chunk() {
     let cluster = Cluster::start(1);
     cluster.update(1, &numbers(1000)).ok();
-    let mut socket = connect_and_ask(&cluster, "stream=true", "SELECT * { ?s ?p ?a . ?t ?q ?b . ?u ?r ?c }");
+    let mut socket = connect_and_ask(&cluster, "stream=true", "SELECT * { ?s ?p ?a . ?t ?q ?b }");
     let mut start = [0; 12];
     socket.read_exact(&mut start).unwrap();
     assert_eq!(&start, b"HTTP/1.1 200");
 
+    // The answer is far longer than the socket's buffers, so the query is still running.
     let overview = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
     let id = overview["nodes"][0]["report"]["requests"][0]["id"].as_str().unwrap();
     cluster.request(1, "DELETE", &format!("/admin/nodes/1/requests/{id}")).send().ok();

@@ -30,6 +30,7 @@ pub(crate) struct AttemptId {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub id: AttemptId,
+    pub query_id: u64,
     pub commit: Commit,
     pub layout_version: Commit,
     /// Every shard, with the replica that this attempt uses.

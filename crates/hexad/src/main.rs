@@ -1,5 +1,6 @@
 //! The one binary: a node, the launcher of clusters, and their clients.
 
+mod allocator;
 mod certificates;
 mod client;
 mod cluster;
@@ -13,13 +14,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
-
-#[cfg(feature = "jemalloc")]
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-#[cfg(not(any(feature = "jemalloc", feature = "system-allocator")))]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A distributed RDF store: SPARQL 1.1, exact and replicated, on a live graph
 #[derive(Parser)]

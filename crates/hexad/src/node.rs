@@ -18,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{self, Config, Entry, Machine};
-use crate::{certificates, process};
+use crate::{allocator, certificates, process};
 
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -109,6 +109,7 @@ pub fn run(args: Args) -> Result<()> {
     process::refuse_huge_pages();
     let plan = Plan::new(&args)?;
     process::start_logging();
+    allocator::guard(plan.env.memory_bytes)?;
     let runtime =
         process::node_runtime(plan.threads).context("cannot start threads; is `ulimit -u` too low?")?;
     let outcome = runtime.block_on(async {
@@ -178,6 +179,7 @@ impl Plan {
         check_doors(&config, http_address, resolve(&me.member.peer_address)?)?;
         let is_here =
             |other: &&Entry<'_>| other.machine.host == me.machine.host || other.machine.is_loopback();
+        let memory_bytes = config.memory_bytes(me.member.voter)?;
         let tls = config.certificates.as_ref().map(|folder| certificates::load(folder, &me.machine.host));
         let (http_tls, peer_tls) = tls.transpose()?.unzip();
         Ok(Self {
@@ -186,7 +188,7 @@ impl Plan {
                 cluster: config.cluster.clone(),
                 listen: me.member.peer_address.clone(),
                 folder: args.dir.clone(),
-                memory_bytes: config.memory_bytes(me.member.voter)?,
+                memory_bytes,
                 tls: peer_tls,
             },
             node: NodeConfig {
@@ -201,7 +203,7 @@ impl Plan {
             http_tls,
             threads: config
                 .threads
-                .unwrap_or(process::worker_threads(entries.iter().filter(is_here).count())),
+                .unwrap_or(process::worker_threads(entries.iter().filter(is_here).count(), memory_bytes)),
         })
     }
 

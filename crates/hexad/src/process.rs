@@ -10,14 +10,16 @@ use tracing_subscriber::EnvFilter;
 /// Planning and evaluating recurse on the depth of a query, which the parser bounds to fit in this. Pages
 /// that are never touched cost nothing.
 const STACK_BYTES: usize = 8 << 20;
+/// A busy thread's stack and its cache of the allocator's come to a megabyte or two, which nobody reserves.
+const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
 /// Threads for the disk come and go, so that an idle node has a handful.
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 
 /// A query keeps to one zone's replicas, a third of the nodes, so each node may use three times its share of
 /// the cores. With a single thread, one long task would hold up the heartbeats.
-pub fn worker_threads(nodes_on_machine: usize) -> usize {
+pub fn worker_threads(nodes_on_machine: usize, budget_bytes: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores * 3).div_ceil(nodes_on_machine).min(cores).max(2)
+    (cores * 3).div_ceil(nodes_on_machine).min(cores).min(budget_bytes / BUDGET_BYTES_PER_THREAD).max(2)
 }
 
 pub fn node_runtime(worker_threads: usize) -> std::io::Result<Runtime> {

@@ -14,8 +14,14 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<Commit> {
     let (update, key) = (hexad_sparql::parse_update(text, Some("x:/"))?, key.map(str::to_owned));
-    node.update(UpdateRequest { update, key, client: "test".into(), deadline: Instant::now() + TIMEOUT })
-        .await
+    node.update(UpdateRequest {
+        id: 0,
+        update,
+        key,
+        client: "test".into(),
+        deadline: Instant::now() + TIMEOUT,
+    })
+    .await
 }
 
 async fn update(node: Arc<Node>, text: &str) -> Result<Commit> {
@@ -31,6 +37,7 @@ async fn count(node: Arc<Node>, pattern: &str) -> usize {
         }
     }
     let request = QueryRequest {
+        id: 0,
         query: Arc::new(
             hexad_sparql::parse_query(&format!("SELECT * {{ {pattern} }}"), Some("x:/")).unwrap(),
         ),

@@ -13,11 +13,11 @@ use hexad_node::{Explain, QueryRequest, UpdateRequest};
 use spargebra::{Query, Update};
 use tokio::sync::mpsc;
 
-use crate::body::Room;
 use crate::gzip::Gzip;
 use crate::parameters::{self, Parameters, header_text};
 use crate::patience::HangUp;
 use crate::results::{Format, Shape, invalid_line};
+use crate::room::Room;
 use crate::running::Job;
 use crate::sink::{Destination, Sink, Streamed};
 use crate::{Problem, Server, guard};
@@ -68,6 +68,7 @@ impl Question {
             Format::negotiate(&shape, accept.unwrap_or_default()).ok_or_else(|| not_acceptable(&shape))?;
         let union = parameters.take_flag("union-default-graph")?;
         let request = QueryRequest {
+            id: job.id,
             query: Arc::new(query),
             union_default_graph: union.unwrap_or(server.settings.union_default_graph),
             deadline: job.deadline,
@@ -181,7 +182,8 @@ fn not_acceptable(shape: &Shape) -> Problem {
 
 pub async fn commit(server: &Server, job: Job, update: Update, head: &Parts) -> Result<Response, Problem> {
     let key = parameters::idempotency_key(&head.headers)?;
-    let request = UpdateRequest { update, key, client: job.client.clone(), deadline: job.deadline };
+    let request =
+        UpdateRequest { id: job.id, update, key, client: job.client.clone(), deadline: job.deadline };
     let committed = job.supervise(server, async { Ok(server.node.update(request).await?) }).await;
     let response = committed.map(|commit| (StatusCode::NO_CONTENT, [(COMMIT, commit)]));
     Ok(([(QUERY_ID, job.id_text())], response).into_response())

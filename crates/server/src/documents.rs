@@ -14,20 +14,19 @@ use spargebra::{GraphUpdateOperation, Update};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::body::Room;
+use crate::room::Room;
 use crate::{Problem, Server, graph_store};
 
 const REDIRECTS_MAX: usize = 5;
 const READ_BYTES: usize = 64 << 10;
-const ACCEPT: &str =
-    "application/n-triples, text/turtle, application/rdf+xml;q=0.8, application/ld+json;q=0.5";
+const ACCEPT: &str = "application/n-triples, text/turtle, application/rdf+xml;q=0.8";
 
 /// Gives the memory that holds the documents' triples.
 pub async fn load(server: &Server, update: &mut Update, deadline: Instant) -> Result<Vec<Room>, Problem> {
     let mut rooms = Vec::new();
     for operation in &mut update.operations {
         let GraphUpdateOperation::Load { silent, source, destination } = operation else { continue };
-        let loaded = timeout_at(deadline, quads_of(server, source, destination, deadline)).await;
+        let loaded = timeout_at(deadline, quads_of(server, source, destination)).await;
         let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
             Ok((data, room)) => {
                 rooms.push(room);
@@ -50,7 +49,6 @@ async fn quads_of(
     server: &Server,
     source: &NamedNode,
     graph: &GraphName,
-    deadline: Instant,
 ) -> Result<(Vec<Quad>, Room), Problem> {
     let places: Vec<Url> = server.settings.load_from.iter().filter_map(|place| place.parse().ok()).collect();
     let url = source
@@ -59,8 +57,7 @@ async fn quads_of(
         .ok()
         .filter(|url| is_allowed(url, &places))
         .ok_or_else(|| forbidden(source))?;
-    let mut document =
-        Document { source, bytes: Vec::new(), room: server.bodies.reserve(0, deadline).await? };
+    let mut document = Document { source, bytes: Vec::new(), room: server.rooms.empty() };
     let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
         Some(path) => document.read_file(path, &places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,

@@ -24,10 +24,10 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::body::{self, Room};
 use crate::parameters::{self, Parameters, header_text};
+use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, routes};
+use crate::{Problem, Role, Server, body, expansion, routes};
 
 /// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
 const QUAD_BYTES: usize = 2 * size_of::<Quad>();
@@ -172,6 +172,7 @@ impl Operation<'_> {
             return Ok(true);
         }
         let request = QueryRequest {
+            id: self.job.id,
             query: Arc::new(hexad_sparql::parse_query(&format!("ASK {}", self.pattern()), None)?),
             union_default_graph: false,
             deadline: self.job.deadline,
@@ -232,6 +233,8 @@ pub fn parse(
     let mut held_bytes: usize = documents.iter().map(|(_, document)| document.len()).sum();
     let graph_bytes = if let GraphName::NamedNode(iri) = graph { iri.as_str().len() } else { 0 };
     for (format, document) in documents {
+        held_bytes = held_bytes.saturating_add(expansion::hidden_bytes(*format, document)?);
+        room.cover(held_bytes)?;
         let parser = RdfParser::from_format(*format).without_named_graphs().rename_blank_nodes();
         let parser =
             parser.with_base_iri(base.as_str()).map_err(|error| Error::Invalid(error.to_string()))?;

@@ -1,7 +1,7 @@
 //! A node's face to clients: the SPARQL protocols, access control, metrics and the workbench.
 //!
 //! A request reads top to bottom: `listen` accepts its connection, `routes` picks its handler, `guard` finds
-//! out who sent it, `body` reads it into reserved memory, and `protocol` or `graph_store` turns it into a
+//! out who sent it, `body` reads it into a `room` of reserved memory, and `protocol` or `graph_store` turns it into a
 //! query or an update for the node. `answer` runs a query and `results` writes its rows, into a `spool` that
 //! is complete before the status line is sent. Whatever goes wrong becomes a `problem`.
 
@@ -10,6 +10,7 @@ mod answer;
 mod body;
 mod description;
 mod documents;
+mod expansion;
 mod graph_store;
 mod guard;
 mod gzip;
@@ -23,7 +24,9 @@ mod patience;
 mod probes;
 mod problem;
 mod protocol;
+mod resident;
 pub mod results;
+mod room;
 mod routes;
 mod running;
 mod settings;
@@ -42,6 +45,7 @@ use tokio_util::sync::CancellationToken;
 pub use listen::Listener;
 pub use probes::Readiness;
 pub(crate) use problem::Problem;
+pub use resident::resident_bytes;
 pub use settings::Settings;
 pub use tokens::{new_token, token_hash};
 
@@ -50,7 +54,7 @@ pub struct Server {
     settings: Settings,
     /// `http` or `https`.
     scheme: &'static str,
-    bodies: body::Bodies,
+    rooms: room::Rooms,
     spools: Arc<spool::Spools>,
     limits: limits::Limits,
     running: running::Running,
@@ -71,7 +75,7 @@ impl Server {
         let env = node.env();
         let server = Arc::new(Self {
             scheme: listener.scheme(),
-            bodies: body::Bodies::new(&env.memory),
+            rooms: room::Rooms::new(&env.memory),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),
             running: running::Running::default(),
@@ -82,7 +86,6 @@ impl Server {
         });
         overview::answer_peers(&server);
         tokens::answer_peers(&server);
-        server.node.env().tasks.spawn(metrics::watch_memory(server.clone())).detach();
         listener.serve(&server, routes::router(&server)).await;
         Ok(())
     }

@@ -24,8 +24,9 @@ use crate::patience::{HangUp, Patient};
 const BACKLOG: u32 = 4096;
 /// Bounds a request's head, and so the query of a GET.
 const CONNECTION_BUFFER_BYTES_MAX: usize = 72 << 10;
-/// One connection is allowed for each so much of the memory budget. Others wait in the kernel's backlog.
-const BUDGET_BYTES_PER_CONNECTION: usize = 128 << 10;
+/// One connection is allowed for each so much of the memory budget. Others wait in the kernel's backlog. The
+/// last quarter of the places are not kept alive, so idle clients cannot shut everybody else out.
+const BUDGET_BYTES_PER_CONNECTION: usize = 256 << 10;
 /// Longer than most clients keep an idle connection, so that they close it first and never race with us.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
@@ -58,8 +59,13 @@ impl Listener {
                 let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
                 match self.socket.accept().await {
                     Ok((socket, address)) => {
-                        let connection =
-                            Connection { server: server.clone(), router: router.clone(), address };
+                        let keep_alive = places.available_permits() > connections_max / 4;
+                        let connection = Connection {
+                            server: server.clone(),
+                            router: router.clone(),
+                            address,
+                            keep_alive,
+                        };
                         let served = connection.open(socket, self.tls.clone());
                         env.tasks.spawn(async move { (served.await, drop(place)) }).detach();
                     }
@@ -83,6 +89,7 @@ struct Connection {
     server: Arc<Server>,
     router: Router,
     address: SocketAddr,
+    keep_alive: bool,
 }
 
 impl Connection {
@@ -110,6 +117,7 @@ impl Connection {
         });
         let mut connection = pin!(
             http1::Builder::new()
+                .keep_alive(self.keep_alive)
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIME_MAX)
                 .max_buf_size(CONNECTION_BUFFER_BYTES_MAX)

@@ -2,8 +2,6 @@
 //! the node at the moment of the scrape, so an idle node spends nothing on it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -15,13 +13,10 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts, TextEncoder};
 
-use crate::Server;
 use crate::running::Kind;
+use crate::{Server, resident};
 
 const WELL_FORMED: &str = "metrics have valid names";
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-/// A thousand idle nodes may share a machine.
-const SAMPLE_INTERVAL_WHILE_SMALL: Duration = Duration::from_secs(3);
 const DURATION_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 15.0, 60.0];
 
@@ -30,7 +25,6 @@ pub struct Metrics {
     jobs: IntCounterVec,
     durations: HistogramVec,
     pub sent_bytes: IntCounter,
-    resident_peak_bytes: AtomicU64,
 }
 
 impl Metrics {
@@ -44,7 +38,6 @@ impl Metrics {
             durations: HistogramVec::new(durations.buckets(DURATION_BUCKETS_SECONDS.into()), &["kind"])
                 .expect(WELL_FORMED),
             sent_bytes: IntCounter::new("hexad_http_sent_bytes_total", "To clients.").expect(WELL_FORMED),
-            resident_peak_bytes: AtomicU64::new(0),
         }
     }
 
@@ -61,7 +54,7 @@ impl Metrics {
 }
 
 pub async fn scrape(State(server): State<Arc<Server>>) -> impl IntoResponse {
-    let Metrics { responses, jobs, durations, sent_bytes, .. } = &server.metrics;
+    let Metrics { responses, jobs, durations, sent_bytes } = &server.metrics;
     let mut page =
         Page([responses.collect(), jobs.collect(), durations.collect(), sent_bytes.collect()].concat());
     add_node(&mut page, &server);
@@ -113,14 +106,17 @@ fn add_resources(page: &mut Page, server: &Server) {
     page.gauge("hexad_memory_budget_bytes", "What the process may hold.", env.memory.budget() as u64);
     page.gauges("hexad_memory_limit_bytes", "A pool's share.", "pool", pools(&|pool| env.memory.limit(pool)));
     page.gauges("hexad_memory_reserved_bytes", "A pool's use.", "pool", pools(&|pool| env.memory.used(pool)));
-    if let Some(bytes) = resident_bytes() {
+    if let Some(bytes) = resident::resident_bytes() {
         page.gauge(
             "hexad_memory_resident_bytes",
             "What the kernel cannot reclaim: RssAnon and RssShmem.",
             bytes,
         );
-        let peak = server.metrics.resident_peak_bytes.fetch_max(bytes, Relaxed).max(bytes);
-        page.gauge("hexad_memory_peak_bytes", "The most that was resident in any sample.", peak);
+        page.gauge(
+            "hexad_memory_peak_bytes",
+            "The most that was resident in any sample.",
+            resident::peak_bytes(),
+        );
     }
     if let Ok(bytes) = env.disk.free_bytes() {
         page.gauge("hexad_disk_free_bytes", "Room on the disk of the node's folder.", bytes);
@@ -143,22 +139,6 @@ fn add_resources(page: &mut Page, server: &Server) {
         "User and system time.",
         cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
     );
-}
-
-/// The kernel's own high-water mark includes files' pages, which it can reclaim; so we take samples.
-pub async fn watch_memory(server: Arc<Server>) {
-    while let Some(bytes) = resident_bytes() {
-        server.metrics.resident_peak_bytes.fetch_max(bytes, Relaxed);
-        let is_small = bytes < server.node.env().memory.budget() as u64 / 8;
-        tokio::time::sleep(if is_small { SAMPLE_INTERVAL_WHILE_SMALL } else { SAMPLE_INTERVAL }).await;
-    }
-}
-
-/// Only Linux says.
-pub fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = |name| status.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
-    Some((kibibytes("RssAnon:")? + kibibytes("RssShmem:")?) << 10)
 }
 
 struct Page(Vec<MetricFamily>);

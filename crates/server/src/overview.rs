@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
 use crate::running::JobSummary;
-use crate::{Problem, Server, metrics, parameters};
+use crate::{Problem, Server, parameters, resident_bytes};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
 
@@ -65,7 +65,7 @@ fn report(server: &Server) -> Report {
         status: server.node.status(),
         budget_bytes: memory.budget(),
         reserved_bytes: Pool::ALL.map(|pool| memory.used(pool)).iter().sum(),
-        resident_bytes: metrics::resident_bytes(),
+        resident_bytes: resident_bytes(),
         tasks_running: server.node.tasks_running(),
         requests: server.running.oldest(),
     }

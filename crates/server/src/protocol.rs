@@ -16,10 +16,10 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::body::{self, Room};
 use crate::parameters::{self, Parameters};
+use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, description, documents};
+use crate::{Problem, Role, Server, body, description, documents};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new().route("/sparql", get(handle).post(handle)).route("/sparql/", get(handle).post(handle))
@@ -89,7 +89,7 @@ async fn read_body(
     deadline: Instant,
 ) -> Result<Room, Problem> {
     if head.method != Method::POST {
-        return server.bodies.reserve(head.uri.query().map_or(0, str::len), deadline).await;
+        return server.rooms.reserve(Kind::Query, head.uri.query().map_or(0, str::len), deadline).await;
     }
     let (bytes, room) = body::read(server, &head.headers, body, deadline).await?;
     match parameters::media_type(&head.headers)?.as_str() {

@@ -48,6 +48,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
     let exchange = exchange(cluster, id, async move |node| {
         let (update, key) = (hexad_sparql::parse_update(&text, Some(BASE))?, Some(number.to_string()));
         node.update(UpdateRequest {
+            id: 0,
             update,
             key,
             client: "writer".into(),
@@ -67,6 +68,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
 /// Whether it succeeded.
 pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
     let request = QueryRequest {
+        id: 0,
         query: Arc::new(hexad_sparql::parse_query(text, Some(BASE)).expect("it parses")),
         union_default_graph: false,
         deadline: Instant::now() + TIMEOUT,

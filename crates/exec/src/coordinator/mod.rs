@@ -65,6 +65,8 @@ pub trait AnswerSink: Send {
 }
 
 pub struct Attempt<'a> {
+    /// For the logs; the same for all attempts of a query.
+    pub query_id: u64,
     pub program: &'a Program,
     pub commit: Commit,
     /// No older than `commit`.
@@ -115,6 +117,7 @@ impl Engine {
         let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
         let header = Arc::new(Header {
             id: self.begin(),
+            query_id: attempt.query_id,
             commit: attempt.commit,
             layout_version: attempt.layout.version,
             routes: shards.zip(attempt.replicas.iter().copied()).collect(),

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Result, ShardId};
+use tokio::time::Instant;
 
 use super::exchange::Exchange;
 use super::{Context, Engine};
@@ -12,20 +14,33 @@ use crate::operator::{self, Op, Rows};
 use crate::protocol::{Estimate, Report, RunTask, Source};
 use crate::rows::Batch;
 
+/// Longer tasks are logged, so that a slow query's id leads to the shards where its time went.
+const SLOW_TASK: Duration = Duration::from_secs(1);
+
 pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     let Some(&(shard, _)) = task.header.routes.get(usize::from(task.shard)) else {
         return Err(Error::Internal("a task for a shard that is not in the attempt".into()));
     };
     engine.tasks_running.fetch_add(1, Relaxed);
-    let running = Running(engine.clone());
-    run_counted(engine, task).await.map_err(|error| running.0.blame_disk(shard, error))
+    let running =
+        Running { engine: engine.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
+    run_counted(engine, task).await.map_err(|error| running.engine.blame_disk(shard, error))
 }
 
-struct Running(Arc<Engine>);
+struct Running {
+    engine: Arc<Engine>,
+    query_id: u64,
+    shard: ShardId,
+    since: Instant,
+}
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.tasks_running.fetch_sub(1, Relaxed);
+        self.engine.tasks_running.fetch_sub(1, Relaxed);
+        if self.since.elapsed() >= SLOW_TASK {
+            let (query_id, seconds) = (format!("{:016x}", self.query_id), self.since.elapsed().as_secs_f64());
+            tracing::info!(query_id, shard = %self.shard, seconds, "a slow task");
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use rustix::process::{Resource, geteuid, getrlimit};
 /// A connection to and from each peer on each lane, if it comes to that.
 const FILES_PER_PEER: u64 = 4;
 const FILES_BESIDES_PEERS: u64 = 256;
-/// Its main thread, and a few for the disk while it starts.
-const THREADS_BESIDES_WORKERS: u64 = 4;
+/// Its main thread, the allocator's guard, and a few for the disk while it starts.
+const THREADS_BESIDES_WORKERS: u64 = 5;
 const IDLE_NODE_KIB: u64 = 10 << 10;
 
 pub fn check(starting: usize, cluster_nodes: usize, worker_threads: usize) -> Result<()> {

@@ -84,7 +84,7 @@ pub async fn run(args: Args) -> Result<()> {
     limits::check(
         missing.len(),
         entries.len(),
-        config.threads.unwrap_or(process::worker_threads(here.len())),
+        config.threads.unwrap_or(process::worker_threads(here.len(), config.memory_bytes(false)?)),
     )?;
     if is_new {
         here.iter().try_for_each(|entry| check_ports(entry))?;

@@ -25,6 +25,8 @@ use self::routes::{Failures, Zones};
 use crate::{Node, Replicas, Settings};
 
 pub struct QueryRequest {
+    /// Names it in the logs of every node that works on it.
+    pub id: u64,
     pub query: Arc<spargebra::Query>,
     pub union_default_graph: bool,
     pub deadline: Instant,
@@ -139,6 +141,7 @@ impl Node {
             let is_avoided = |node| engine.peers.is_shunned(node) || self.health().is_suspect(node);
             let replicas = failures.choose(&layout.placement, zone.name(), is_avoided)?;
             let attempt = Attempt {
+                query_id: request.id,
                 program,
                 commit: point.commit,
                 layout: layout.clone(),
@@ -155,7 +158,7 @@ impl Node {
                 Err(Error::Unreachable { node, reason }) => (node, reason),
                 Err(error) => return Err(error),
             };
-            tracing::debug!(node, reason, commit = point.commit, "an attempt failed");
+            tracing::info!(node, reason, commit = point.commit, "an attempt failed");
             engine.peers.shun(node);
             self.health().report_failure(node);
             if watched.has_rows && !request.restartable {

@@ -30,6 +30,8 @@ const ATTEMPTS_MAX: u32 = 40;
 const BACK_OFF_MAX: Duration = Duration::from_millis(250);
 
 pub struct UpdateRequest {
+    /// Names its queries in the logs.
+    pub id: u64,
     /// Its `LOAD`s must have been replaced by the data that they load; a node reads no documents itself.
     pub update: Update,
     /// The client's idempotency key.

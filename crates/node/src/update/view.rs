@@ -70,6 +70,7 @@ impl<'a> View<'a> {
         }
         let (dataset, base_iri) = (self.dataset.cloned(), self.request.update.base_iri.clone());
         let request = QueryRequest {
+            id: self.request.id,
             query: Arc::new(Query::Select { dataset, pattern, base_iri }),
             union_default_graph: false,
             deadline: self.request.deadline,
