@@ -64,6 +64,7 @@ fell to the figures above.
   were a few too high. For that constant `?d rdfs:subClassOf* $d` gives 1,740 rows and 1,739 distinct diseases:
   one with two parents comes twice, where SPARQL 1.1 (18.4) wants it once. A hierarchy that was a tree would have
   hidden this. The other ten classes agreed with the oracle in every answer checked, spelling included.
+- QLever agreed in all eleven classes, in over 500 answers at 100 million triples, with numbers compared by value.
 - Virtuoso never replies to a query that is posted as `application/sparql-query`; hence `--form`.
 
 ## Choices that affect comparisons
