@@ -32,6 +32,8 @@ pub fn check(history: &History) -> Result<Tally, String> {
         .try_for_each(|read| error_is_allowed("queries", &read.text, &read.exchange, &mut tally))?;
     let commits = each_write_has_one_commit(history)?;
     commits_follow_real_time(history)?;
+    // In a run that was cut short, some writes are still in doubt, so the serial order is not known.
+    history.failure.clone().map_or(Ok(()), Err)?;
     answers_match_the_serial_order(history, &commits)?;
     Ok(tally)
 }

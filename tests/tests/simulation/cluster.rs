@@ -18,6 +18,8 @@ use tokio::time::timeout;
 
 use crate::history::History;
 
+const NODES_MAX: NodeId = 9;
+
 /// A node once it has started, or why it has not.
 type Process = Arc<Mutex<Result<Arc<Node>>>>;
 
@@ -34,10 +36,15 @@ pub struct Cluster {
 
 impl Cluster {
     /// With thresholds so low that a few hundred triples make hubs, trim the log and outlive old versions.
-    pub fn found(world: World) -> Self {
+    pub fn found(world: World, seed: u64) -> Self {
         let random = world.random().fork();
         let pick = |options: &[u64]| *random.choose(options).expect("there are some");
-        let mut config = TestConfig::new(pick(&[3, 3, 3, 4, 5, 6, 6, 7]) as u32);
+        let mut config = TestConfig::new(match seed % 20 {
+            // Five voters, and a node that has no peer to cover up what it loses.
+            15 => 15,
+            16 => 1,
+            _ => pick(&[3, 3, 3, 4, 5, 6, 6, 7]) as u32,
+        });
         config.shards = Some(pick(&[1, 2, 3, 4]) as usize);
         config.settings = Settings {
             hub_entries_min: Some(pick(&[6, 12, 32])),
@@ -77,6 +84,15 @@ impl Cluster {
             *process.lock() = started.inspect_err(|_| env.shutdown());
         });
         starting.detach();
+    }
+
+    pub fn has_one_zone(&self) -> bool {
+        self.config.zones == 1
+    }
+
+    /// An id for a node that is to join, while the cluster may still grow.
+    pub fn next_id(&self) -> Option<NodeId> {
+        Some(self.ids().len() as NodeId + 1).filter(|&id| id <= NODES_MAX.max(self.config.nodes + 2))
     }
 
     pub fn ids(&self) -> Vec<NodeId> {

@@ -17,8 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 
-const NODES_MAX: usize = 9;
-
 #[derive(Debug, Clone, Copy)]
 enum Fault {
     Kill,
@@ -184,9 +182,7 @@ impl<'a> Faults<'a> {
                     self.cut_power(&[id]).await;
                 }
             }
-            Fault::AddNode => self
-                .cluster
-                .start(Some(self.cluster.ids().len() + 1).filter(|&id| id <= NODES_MAX)? as NodeId),
+            Fault::AddNode => self.cluster.start(self.cluster.next_id()?),
             Fault::DrainNode => self.order(PlacementOrder::Drain(first)).await?,
             Fault::SplitShard => {
                 self.order(PlacementOrder::Split(
@@ -221,6 +217,9 @@ impl<'a> Faults<'a> {
 
     /// Those of `victims` that may lose data now, if any.
     fn may_lose_data(&self, victims: &[NodeId], is_hidden: bool) -> Option<Vec<NodeId>> {
+        if self.cluster.has_one_zone() {
+            return None;
+        }
         let mut damage = self.damage.borrow_mut();
         let damage =
             damage.get_or_insert_with(|| Damage { zone: self.cluster.zone_of(victims[0]), is_hidden });

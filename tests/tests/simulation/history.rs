@@ -14,6 +14,8 @@ pub struct History {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     pub tally: Tally,
+    /// Why the run was cut short, if it was.
+    pub failure: Option<String>,
 }
 
 impl History {

@@ -86,7 +86,8 @@ fn a_seed_replays_exactly() {
 }
 
 fn run(seed: u64) -> Result<History, String> {
-    catch_unwind(|| sim::run(seed, scenario::run)).unwrap_or_else(|_| Err("it panicked".into()))
+    catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed).await))
+        .map_err(|_| "it panicked".into())
 }
 
 fn variable(name: &str) -> Option<String> {

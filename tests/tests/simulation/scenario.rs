@@ -29,27 +29,29 @@ pub fn clock(writer: &mut Writer<'_>) -> std::fmt::Result {
     write!(writer, "{:8.3}", BEGAN.get().map_or(0.0, |began| began.elapsed().as_secs_f64()))
 }
 
-pub async fn run(world: World) -> Result<History, String> {
+pub async fn run(world: World, seed: u64) -> History {
     BEGAN.set(Some(Instant::now()));
-    let cluster = Cluster::found(world);
+    let cluster = Cluster::found(world, seed);
+    let failure = storm_and_recover(&cluster).await.err();
+    let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
+    History { failure: panic.or(failure), ..cluster.history.take() }
+}
+
+async fn storm_and_recover(cluster: &Cluster) -> Result<(), String> {
     // Some storms break over a cluster that is still being founded.
     if cluster.random.chance(0.9) {
-        eventually(&cluster, "come up", async || cluster.is_whole()).await?;
+        eventually(cluster, "come up", async || cluster.is_whole()).await?;
     }
 
-    let (faults, until) = (Faults::new(&cluster), Instant::now() + STORM);
+    let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
     futures::join!(
         join_all((0..=cluster.random.below(3)).map(|_| faults.keep_striking(until))),
-        join_all((0..WRITERS).map(|_| clients::keep_writing(&cluster, until))),
-        join_all((0..READERS).map(|_| clients::keep_reading(&cluster, until))),
+        join_all((0..WRITERS).map(|_| clients::keep_writing(cluster, until))),
+        join_all((0..READERS).map(|_| clients::keep_reading(cluster, until))),
     );
 
     tracing::info!("the storm is over");
-    let recovered = recover(&cluster).await;
-    if cluster.world.panics() > 0 {
-        return Err("a node's task panicked".into());
-    }
-    recovered.map(|()| cluster.history.take())
+    recover(cluster).await
 }
 
 async fn recover(cluster: &Cluster) -> Result<(), String> {
