@@ -80,7 +80,9 @@ async fn survey(shared: &Shared, is_first: bool, fence: bool) -> Result<Finding,
 
     let floor = replies.iter().map(|reply| reply.last).max().unwrap_or_default();
     let committed = replies.iter().map(|reply| reply.lost_through).fold(seen, Commit::max);
-    if floor.index < committed || (floor.index < layout_version && layout_version > FOUNDING_COMMIT) {
+    // The founding commit is the same everywhere, so if that is all that was lost it can be made again.
+    let committed = committed.max(layout_version);
+    if floor.index < committed && committed > FOUNDING_COMMIT {
         let first = floor.index + 1;
         let problem =
             format!("the commits from {first} on are lost or damaged on every voter; see `hexad recover`");
