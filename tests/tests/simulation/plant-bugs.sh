@@ -28,9 +28,12 @@ no_attempt_check() {
     replace crates/exec/src/worker/mod.rs 'attempts.abandoned.contains(&id)' 'false'
 }
 
+# A voter that finds a log on its disk trusts it, as in plain Raft.
 vote_on_restart() {
-    replace crates/log/src/voter/abstention.rs 'Stage::Below(floor);' 'Stage::Below(Position::default());'
-    replace crates/log/src/voter/survey.rs 'let is_conclusive =' 'let is_conclusive = layout_version > FOUNDING_COMMIT ||'
+    replace crates/log/src/voter/mod.rs 'abstention: Abstention::default(),' \
+        'abstention: if applied > 1 { Abstention::over() } else { Abstention::default() },'
+    replace crates/log/src/voter/abstention.rs 'impl Abstention {' \
+        'impl Abstention { pub fn over() -> Self { Self { stage: Stage::Over, ..Self::default() } }'
 }
 
 read_before_catching_up() {
