@@ -1,0 +1,45 @@
+# Join order: dynamic programming over fragments, replanned from real counts
+
+## The problem
+
+"Gene to disease" has a constant at each end of five hops with tenfold fan-out. Walking from the gene builds 100,000
+paths and throws nearly all away. Which end is selective depends on the constants, not on the query's shape.
+
+## What is planned
+
+A plan grows *fragments*. A step starts one from a pattern, extends one by merging its keys with an index, or joins two.
+When one of two fragments is small it is sent to the shards of the other, where it filters rows before they are shipped.
+That is our sideways information passing between shards: an exact set of keys, from whichever end is selective.
+
+We did not build Yannakakis's full reduction (keys forward, survivors back, then rows). It walks every hop twice more,
+which is ten more stages on this chain, and the forward pass alone already ships the 100,000 keys that meeting in the
+middle avoids. Nor are there Bloom filters: a set large enough to need one is cheaper to join by partitioning.
+
+## Statistics
+
+Hashing makes each shard a fair sample, so a predicate's counts are read from the nearest shard's indexes and scaled.
+Nothing is gathered or maintained. A constant's own count costs a round trip, and is fetched only if there is more than
+one place to start. There are no characteristic sets. In their place is one rule: a variable's values are assumed to come
+from the *smaller* of the two populations being joined. The textbook rule (the larger) expects `?c a :Compound` to keep a
+tenth of the compounds, because only a tenth of typed things are compounds; three such tests in a chain are out by a
+thousand. With our rule, estimates against real rows for one "gene to trials" at 100 million triples were, by stage:
+10/6, 59/51, 504/460, 4,566/4,414, 43,754/43,869 and 873/833 (`explain=analyze`; each estimate starts from the real count
+of the stage before).
+
+## The search: two were built
+
+**Greedy rollouts** (commit c20bb91, removed in the commit "plan: order joins by dynamic programming"). Score each possible
+next step by finishing greedily from it; ask again after every step. It looked cheap and robust. It was neither:
+
+- A unit test showed it tying two selective ends together by a cross product of 100 rows, after which both ends' fan-outs
+  multiplied: 10 million rows where 10,000 would do. That needed a special rule.
+- Fetching a label looks cheap at every step and should be done last. That needed a penalty. The penalty then made the greedy
+  finish so bad that a full scan of all 2.4 million labels scored better, and that is what "gene to trials" did: 31 of its
+  40 ms.
+
+**Dynamic programming** keeps the cheapest way to make each set of patterns at each site, with a bound from a first narrow
+pass and a beam for large groups. It needs neither special rule. It plans once, and again only when a stage's count is out by
+a factor of three. It fetches the labels for the 833 rows that survive.
+
+Our wrong guess was that exact search would cost too much for each query. The bound removes everything that begins with a
+large scan, and the search does not appear among the seventy costliest functions of the main job's profile.
