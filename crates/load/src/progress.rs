@@ -53,14 +53,14 @@ pub(crate) fn progress_bar(name: &'static str, amount: Amount, quiet: bool) -> P
     }
     let (bar, template) = match amount {
         Amount::Bytes(Some(total)) => {
-            (ProgressBar::new(total), "{prefix:>10} {bar:40} {bytes}/{total_bytes}, {eta} left")
+            (ProgressBar::new(total), "{prefix:>10} {wide_bar} {bytes}/{total_bytes}, {eta} left")
         }
         Amount::Bytes(None) => (ProgressBar::no_length(), "{prefix:>10} {spinner} {bytes}, {bytes_per_sec}"),
         Amount::Quads => {
             (ProgressBar::no_length(), "{prefix:>10} {spinner} {human_pos} quads {elapsed} {msg}")
         }
         Amount::Pieces(total) => {
-            (ProgressBar::new(total as u64), "{prefix:>10} {bar:40} {percent}% {elapsed} {msg}")
+            (ProgressBar::new(total as u64), "{prefix:>10} {wide_bar} {percent}% {elapsed} {msg}")
         }
     };
     let style = ProgressStyle::with_template(template).expect("the template is valid");
