@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::loads::LoadRecord;
+use crate::packed::PackedEvent;
 use crate::record::ShardEvent;
 use crate::state::{Key, LayoutChange};
 
@@ -53,7 +54,7 @@ impl Slice {
     }
 
     pub fn decode(&self) -> Result<ShardEvent> {
-        decode(&self.event)
+        decode::<PackedEvent<'_>>(&self.event).map(ShardEvent::from)
     }
 }
 
@@ -68,7 +69,7 @@ pub(crate) fn encode_payload(effect: &Effect, events: &[(ShardId, ShardEvent)]) 
     let table_start = payload.len();
     payload.resize(table_start + events.len() * TABLE_ROW_BYTES, 0);
     for (row, (shard, event)) in events.iter().enumerate() {
-        payload = postcard::to_extend(event, payload).expect("an event can be encoded");
+        payload = postcard::to_extend(&PackedEvent::from(event), payload).expect("an event can be encoded");
         let end = length(payload.len());
         let row = &mut payload[table_start + row * TABLE_ROW_BYTES..][..TABLE_ROW_BYTES];
         row[..2].copy_from_slice(&shard.start.to_le_bytes());

@@ -24,6 +24,7 @@ mod config;
 mod entry;
 mod feed;
 mod loads;
+mod packed;
 mod record;
 pub mod recovery;
 mod sequencer;
