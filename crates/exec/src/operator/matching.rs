@@ -12,6 +12,7 @@ use hexad_store::Matches;
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
+use super::sift::sift;
 use crate::rows::{Batch, add, multiply, sorted_rows};
 use crate::worker::Context;
 
@@ -55,7 +56,7 @@ impl Graphs {
         }
     }
 
-    fn contains_all(&self, graphs: &[Id]) -> bool {
+    pub(super) fn contains_all(&self, graphs: &[Id]) -> bool {
         let Some(&first) = graphs.first() else { return true };
         self.contains(first) && graphs.iter().fold(true, |same, graph| same & (*graph == first))
     }
@@ -82,6 +83,10 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
             && !matches!(pattern.graph, Some(Place::Bound(_)));
         while let Some(batch) = input.try_next().await? {
             if batch.is_empty() {
+                continue;
+            }
+            if let Some(sifted) = sift(context, pattern, &batch).await? {
+                yield sifted;
                 continue;
             }
             let (keys, groups) = Groups::of(&batch, pattern);

@@ -5,6 +5,7 @@ mod join;
 mod matching;
 mod reduce;
 mod reshape;
+mod sift;
 mod sort;
 
 use std::sync::Arc;
