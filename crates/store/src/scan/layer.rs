@@ -83,6 +83,11 @@ impl Layer {
         self.batch.has_tombstones
     }
 
+    pub fn buffer_bytes(&self) -> usize {
+        let hits = if let Source::Run { seeker, .. } = &self.source { seeker.buffer_bytes() } else { 0 };
+        self.batch.rows.capacity() * size_of::<Row>() + hits
+    }
+
     /// Replaces the rows with at least `min_rows` more, or with all that are left.
     pub fn fill(&mut self, join: &Join<'_>, min_rows: usize) -> Result<()> {
         self.batch.rows.clear();

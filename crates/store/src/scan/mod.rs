@@ -11,13 +11,15 @@ mod seeker;
 use std::sync::Arc;
 
 use hexad_model::{Id, Order, Result};
+use hexad_runtime::{Pool, Reservation};
 
 use crate::entry::gallop;
 use crate::snapshot::View;
 use layer::{Join, Layer, Row};
 
-/// Rows that a layer finds ahead of the merge. It stops at the end of a block, so it may find twice as many.
+/// Rows that a layer finds ahead of the merge. It stops at the end of a block, so it may find a block more.
 const LAYER_BATCH_ROWS: usize = 512;
+const UNCHARGED_BYTES_MAX: usize = 16 << 10;
 
 /// Visible quads in index order, as columns.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -54,6 +56,8 @@ pub struct Scan {
     keys: Arc<Vec<[Id; 3]>>,
     /// Those that may have rows left, oldest first.
     layers: Vec<Layer>,
+    /// For the layers' buffers, once they are large enough to matter.
+    charge: Option<Reservation>,
 }
 
 impl Scan {
@@ -62,7 +66,7 @@ impl Scan {
         debug_assert!(keys.is_sorted_by(|a, b| a < b), "the keys of a scan are sorted and distinct");
         debug_assert!(prefix_len == 0 || keys.iter().all(|key| key[prefix_len..].iter().all(|id| id.0 == 0)));
         let layers = Layer::all(&view, order);
-        Self { view, order, prefix_len, keys, layers }
+        Self { view, order, prefix_len, keys, layers, charge: None }
     }
 
     /// Replaces `matches` with the next rows, at most `max_rows` of them. False when none were left.
@@ -78,7 +82,19 @@ impl Scan {
             }
             self.merge_stretch(matches, wanted);
         }
+        self.account();
         Ok(!matches.is_empty())
+    }
+
+    /// The buffers are bounded, and a scan cannot do without them, so this never fails. It makes the operators
+    /// around it spill a little sooner.
+    fn account(&mut self) {
+        let bytes: usize = self.layers.iter().map(Layer::buffer_bytes).sum();
+        if self.charge.is_some() || bytes > UNCHARGED_BYTES_MAX {
+            let charge = self.charge.get_or_insert_with(|| self.view.memory.empty(Pool::Query));
+            charge.shrink(charge.bytes().saturating_sub(bytes));
+            charge.force_grow(bytes - charge.bytes());
+        }
     }
 
     /// Leaves only layers that have a row in hand.

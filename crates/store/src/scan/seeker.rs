@@ -26,6 +26,10 @@ impl Seeker {
         Self { sweep: Sweep::new(), visits: Vec::new(), hits: Vec::new(), ends: [0; _], visits_taken: 0 }
     }
 
+    pub fn buffer_bytes(&self) -> usize {
+        self.hits.capacity() * size_of::<Hit>()
+    }
+
     /// The next block that keys fall in, and their hits in it, if any.
     #[inline]
     pub fn next(&mut self, join: &Join<'_>, run: &IndexRun) -> Result<Option<(&IndexBlock, &[Hit])>> {

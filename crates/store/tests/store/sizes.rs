@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hexad_model::{GraphTarget, Id, Order, ShardChanges};
+use hexad_model::{GraphTarget, Id, Order, Quad, ShardChanges, Side};
 use hexad_runtime::{Env, Pool, sim};
 use hexad_store::{Cache, ShardStore};
 use rand::SeedableRng;
@@ -64,6 +64,26 @@ fn deleted_and_cleared_quads_give_their_space_back() {
             assert_eq!(store.disk_bytes(), 0);
         }
     });
+}
+
+#[test]
+fn versions_on_either_side_of_a_block_boundary_show_once() {
+    // Each quad count puts the boundary somewhere else; one of them falls between two uniform blocks.
+    for count in 1020..1028 {
+        sim::run(0, async |world| {
+            let store = open(&world.start(1));
+            let quad = |number| (Side::Subject, Quad { subject: Id(number), ..Quad::default() });
+            let changes = |numbers: std::ops::RangeInclusive<u64>| ShardChanges {
+                inserts: numbers.map(quad).collect(),
+                ..ShardChanges::default()
+            };
+            store.apply(1, &changes(count..=count + 500)).unwrap();
+            store.apply(2, &changes(1..=count)).unwrap();
+            store.flush().unwrap();
+            let rows = scan(&store.snapshot(2).unwrap(), Order::Spo, 0, &[[Id(0); 3]], 100).unwrap();
+            assert_eq!(rows.len() as u64, count + 500);
+        });
+    }
 }
 
 #[test]
