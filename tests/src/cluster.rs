@@ -75,11 +75,14 @@ impl Builder {
         self
     }
 
+    /// `{port}` in a setting or a flag stands for the cluster's port.
     pub fn start(self) -> Cluster {
         let mut cluster =
             Cluster { dir: tempfile::tempdir().unwrap(), port: Port::reserve(), nodes: Vec::new() };
         let size = [format!("--nodes={}", self.nodes), format!("--memory={}", self.memory)];
-        let flags = [&size[..], &[format!("--port={}", cluster.port.number)], &self.flags].concat();
+        let port = cluster.port.number.to_string();
+        let flags: Vec<_> = self.flags.iter().map(|flag| flag.replace("{port}", &port)).collect();
+        let flags = [&size[..], &[format!("--port={port}")], &flags].concat();
         cluster.up_with(&flags.iter().map(String::as_str).collect::<Vec<_>>());
         cluster.nodes = cluster.status();
         cluster

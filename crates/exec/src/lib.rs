@@ -28,5 +28,6 @@ mod worker;
 
 pub use budget::Limits;
 pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
+pub use operator::Federation;
 pub use peers::Peers;
 pub use worker::{Engine, Host};

@@ -30,7 +30,7 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use health::Health;
-pub use hexad_exec::{AnswerSink, Explain, Overlay};
+pub use hexad_exec::{AnswerSink, Explain, Federation, Overlay};
 pub use identity::Identity;
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement};

@@ -72,6 +72,10 @@ impl<'a> Describer<'a> {
                 let ends = [closure.subject, closure.object].map(|end| self.program.slot_text(end));
                 ("closure", json!({ "ends": ends }), vec![&closure.step])
             }
+            Kind::Service(service) => {
+                let endpoint = self.program.slot_text(service.endpoint);
+                ("service", json!({ "endpoint": endpoint, "pattern": service.remote.pattern }), Vec::new())
+            }
             Kind::Union(branches) => ("union", Value::Null, branches.iter().collect()),
             Kind::Optional { left, right, condition } => (
                 "optional",

@@ -13,7 +13,7 @@ mod vars;
 
 pub use lower::lower;
 pub use tree::{
-    Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Select, Slot, SortKey, Template,
-    Triple,
+    Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote, RemoteColumn, Select,
+    Service, Slot, SortKey, Template, Triple,
 };
 pub use vars::{Var, VarSet};

@@ -3,6 +3,7 @@
 
 use hexad_model::Term;
 use hexad_sparql::{AggregateKind, Expr};
+use serde::{Deserialize, Serialize};
 
 use crate::{Var, VarSet};
 
@@ -83,6 +84,7 @@ pub enum Kind {
         rows: Vec<Vec<Option<usize>>>,
     },
     Closure(Box<Closure>),
+    Service(Box<Service>),
     Union(Vec<Plan>),
     Optional {
         left: Box<Plan>,
@@ -144,6 +146,32 @@ pub struct Closure {
     /// A path of no steps between two variables exists only for nodes of the graph. This is set where
     /// something else in the query already ensures that.
     pub ends_are_nodes: bool,
+}
+
+/// A pattern that another endpoint evaluates.
+#[derive(Debug)]
+pub struct Service {
+    pub endpoint: Slot,
+    pub remote: Remote,
+    /// There are no statistics on an endpoint, so the query's author decides: one that is written first in its
+    /// group is called first. Any other is called last, with the bindings of all the rest.
+    pub leads: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Remote {
+    /// As SPARQL.
+    pub pattern: String,
+    pub columns: Vec<RemoteColumn>,
+    pub is_silent: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RemoteColumn {
+    pub name: String,
+    pub var: Var,
+    /// Whether every solution is known to bind it.
+    pub is_certain: bool,
 }
 
 /// An expression, with the `EXISTS` patterns whose outcomes it reads from variables.
@@ -255,6 +283,12 @@ impl Plan {
             }
             Kind::EachGraph { name, inner } => {
                 (inner.vars.with(name.var()), inner.certain.with(name.var()), inner.mentions.with(name.var()))
+            }
+            // The endpoint's variable counts, so that no rewriting moves the call before whatever binds it.
+            Kind::Service(service) => {
+                let columns = service.remote.columns.iter().map(|column| column.var);
+                let vars: VarSet = columns.chain(service.endpoint.var()).collect();
+                (vars.clone(), VarSet::default(), vars)
             }
             Kind::Construct { template, .. } => all(template.output.into_iter().collect()),
         };

@@ -31,6 +31,7 @@ pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem
             sd:resultFormat :SPARQL_Results_JSON, :SPARQL_Results_XML, :SPARQL_Results_CSV, :SPARQL_Results_TSV,
                 :Turtle, :N-Triples, :RDF_XML, :N-Quads, :TriG, :JSON-LD ;
             sd:inputFormat :Turtle, :N-Triples, :RDF_XML ;
+            sd:feature sd:BasicFederatedQuery ;
             {union}
             sd:defaultEntailmentRegime <http://www.w3.org/ns/entailment/Simple> ;
             sd:defaultDataset [ a sd:Dataset ; sd:defaultGraph [ a sd:Graph ] ] ."

@@ -73,7 +73,7 @@ async fn quads_of(
 }
 
 /// A place allows itself and all that is below it. Parsing has resolved any `..`.
-fn is_allowed(url: &Url, places: &[Url]) -> bool {
+pub fn is_allowed(url: &Url, places: &[Url]) -> bool {
     let path = url.path().to_ascii_lowercase();
     let hides_a_slash = path.contains("%2f") || path.contains("%5c");
     let is_within = |place: &Url| {

@@ -11,6 +11,7 @@ mod body;
 mod description;
 mod documents;
 mod expansion;
+mod federation;
 mod graph_store;
 mod guard;
 mod gzip;
@@ -73,6 +74,7 @@ impl Server {
         stop: CancellationToken,
     ) -> Result<()> {
         let env = node.env();
+        node.federate(federation::Endpoints::new(env, &settings.services));
         let server = Arc::new(Self {
             scheme: listener.scheme(),
             rooms: room::Rooms::new(&env.memory),

@@ -35,6 +35,8 @@ pub struct Settings {
     pub client_requests_per_second: Option<u32>,
     /// The places below which SPARQL's `LOAD` may read, such as `file:///srv/rdf` or `https://example.org/data`.
     pub load_from: Vec<String>,
+    /// The endpoints that SPARQL's `SERVICE` may call, such as `https://sparql.uniprot.org/sparql`.
+    pub services: Vec<String>,
 }
 
 impl Default for Settings {
@@ -51,6 +53,7 @@ impl Default for Settings {
             client_requests_max: None,
             client_requests_per_second: None,
             load_from: Vec::new(),
+            services: Vec::new(),
         }
     }
 }

@@ -15,7 +15,8 @@ pub use aggregate::{Accumulator, AggregateKind};
 pub use eval::{Context, Evaluator, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope};
 pub use parse::{
-    DEPTH_MAX, Reserve, parse_query, parse_query_within, parse_update, parse_update_within, variables,
+    DEPTH_MAX, Reserve, parse_query, parse_query_within, parse_update, parse_update_within, service_text,
+    variables,
 };
 pub use sort_key::sort_key;
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX};

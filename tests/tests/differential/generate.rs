@@ -12,6 +12,9 @@ use crate::world::{GRAPHS, LINKS, World, pick};
 /// A comment that asks for the default graph to be the union of all graphs.
 pub const UNION_MARK: &str = "#union";
 
+/// In `SERVICE`, stands for the cluster under test.
+pub const SELF: &str = "<urn:self>";
+
 const NODES: &[&str] = &["?a", "?b", "?c", "?d"];
 const NUMBERS: &[&str] = &["?x", "?y"];
 
@@ -136,16 +139,25 @@ pub struct Generator<'a> {
     /// Inside `EXISTS`, where the specification's substitution breaks down on `MINUS`, subqueries and `BIND`s
     /// to outer variables, and engines differ.
     is_in_exists: bool,
+    /// Not in an update, whose earlier operations an endpoint cannot see.
+    may_federate: bool,
 }
 
 impl<'a> Generator<'a> {
     pub fn new(world: &'a World, seed: u64) -> Self {
-        Self { world, random: StdRng::seed_from_u64(seed), used: Vec::new(), is_in_exists: false }
+        Self {
+            world,
+            random: StdRng::seed_from_u64(seed),
+            used: Vec::new(),
+            is_in_exists: false,
+            may_federate: false,
+        }
     }
 
     pub fn query(mut self) -> String {
+        self.may_federate = true;
         let query = self.form();
-        if self.chance(12) { format!("{query} {UNION_MARK}") } else { query }
+        if self.chance(12) && !query.contains(SELF) { format!("{query} {UNION_MARK}") } else { query }
     }
 
     fn form(&mut self) -> String {
@@ -373,6 +385,9 @@ impl<'a> Generator<'a> {
             }
             16 | 17 if !self.is_in_exists => format!("MINUS {}", self.group(inner, &mut Vec::new())),
             18 | 19 if !self.is_in_exists => format!("{{ {} }}", self.select("", inner, scope)),
+            15 if self.may_federate && !self.is_in_exists => {
+                format!("SERVICE {SELF} {}", self.group(inner, scope))
+            }
             _ => self.group(inner, scope),
         }
     }

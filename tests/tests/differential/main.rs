@@ -104,6 +104,7 @@ impl Fuzzer {
             .set("hub_entries_min", "8")
             .set("review_interval", "100ms")
             .set("flush_interval", "200ms");
+        let builder = builder.set("http.services", "['http://127.0.0.1:{port}/sparql']");
         Ok(Self { cluster: Some(builder.start()), ..Self::without_cluster()? })
     }
 
@@ -193,10 +194,13 @@ impl Fuzzer {
             }
         };
         self.count("queries");
+        if text.contains(generate::SELF) {
+            self.count("queries with SERVICE");
+        }
         if expected.exact.as_ref().is_none_or(|answer| !answer.0.is_empty()) {
             self.count("queries with rows");
         }
-        for library in self.libraries.present() {
+        for library in self.libraries.present().into_iter().filter(|_| !text.contains(generate::SELF)) {
             if !expected.departures.iter().any(|departure| departure.excuses(library)) {
                 let answer = self.libraries.answer(library, text, query, store);
                 let Some(answer) = answer? else {

@@ -71,6 +71,7 @@ pub struct World {
     pub prologue: String,
     pub quads: usize,
     nodes: usize,
+    has_blank_nodes: bool,
     numbers: Vec<&'static str>,
     strings: Vec<&'static str>,
     others: Vec<&'static str>,
@@ -90,6 +91,7 @@ impl World {
             numbers: some(NUMBERS),
             strings: some(STRINGS),
             others: some(OTHERS),
+            has_blank_nodes: random.random_ratio(2, 3),
             quads: nodes * random.random_range(6..16),
             nodes,
         }
@@ -125,7 +127,7 @@ impl World {
         let mut block = String::new();
         while block.matches(" . ").count() < quads {
             let mut resource = || match random.random_range(0..30) {
-                label @ 0..2 if has_blank_nodes => format!("_:b{label}"),
+                label @ 0..2 if has_blank_nodes && self.has_blank_nodes => format!("_:b{label}"),
                 2 => pick(&[":p", ":g"], random),
                 _ => Some(self.node(random)).filter(|node| node != ":absent").unwrap_or(":n0".into()),
             };

@@ -9,7 +9,7 @@ use oxrdf::{GraphName, Literal, NamedNode, Quad, Term};
 use spargebra::Query;
 use spargebra::algebra::GraphPattern;
 
-use crate::manifest::{Node, Suite};
+use crate::manifest::{Node, REMOTE_GRAPH, Suite};
 
 /// A request's text, with its own IRI as its base.
 fn request(suite: &Suite, file: &Node) -> Result<String> {
@@ -43,6 +43,11 @@ pub fn dataset(suite: &Suite, description: &Node) -> Result<Vec<Quad>> {
         let (file, name) =
             (graph.get("ut:graph").unwrap_or(graph.clone()), graph.get("rdfs:label").unwrap_or(graph));
         quads.extend(named_graph(suite, file.text(), name.text())?);
+    }
+    for service in description.all("qt:serviceData") {
+        if let Some((_, name)) = service.one("qt:endpoint")?.text().split_once(REMOTE_GRAPH) {
+            quads.extend(named_graph(suite, service.one("qt:data")?.text(), name)?);
+        }
     }
     Ok(quads)
 }

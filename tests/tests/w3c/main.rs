@@ -24,7 +24,6 @@ const OUT_OF_SCOPE: &str = "sparql11/entailment/manifest.ttl";
 
 /// How a test's name begins, and why it cannot pass.
 const SKIPS: &[(&str, &str)] = &[
-    ("sparql11/service/", "needs SERVICE"),
     (
         "sparql11/cast/cast-decimal",
         "expects a stored 0E1 back as 0.0, where cast-float and cast-double expect it unchanged",
@@ -42,9 +41,14 @@ struct Counts {
 #[test]
 #[ignore = "needs HEXAD_RDF_TESTS, the path of a checkout of w3c/rdf-tests"]
 fn the_w3c_suites_pass() -> Result<()> {
-    let suite = Suite::new(std::env::var("HEXAD_RDF_TESTS")?.as_ref());
+    let checkout = std::env::var("HEXAD_RDF_TESTS")?;
     let only = std::env::var("HEXAD_W3C_ONLY").unwrap_or_default();
-    let cluster = Cluster::builder().nodes(6).flag("--shards=4").start();
+    let cluster = Cluster::builder()
+        .nodes(6)
+        .flag("--shards=4")
+        .set("http.services", "['http://127.0.0.1:{port}/sparql']")
+        .start();
+    let suite = Suite::new(checkout.as_ref(), cluster.url(1));
     let mut kinds: BTreeMap<String, Counts> = BTreeMap::new();
     let mut nodes = (1..=6).cycle();
     for (name, test) in suite.tests(&MANIFESTS, OUT_OF_SCOPE)? {

@@ -9,6 +9,8 @@ use oxrdf::{Graph, NamedNodeRef, NamedOrBlankNode, Quad, Term, Triple};
 use oxrdfio::{RdfFormat, RdfParser};
 
 pub const MF: &str = "http://www.w3.org/2001/sw/DataAccess/tests/test-manifest#";
+/// In the URL of a remote endpoint, what comes before the name of the graph that holds its data.
+pub const REMOTE_GRAPH: &str = "default-graph-uri=";
 const PUBLISHED_AT: &str = "https://w3c.github.io/rdf-tests/sparql/";
 
 const PREFIXES: &[(&str, &str)] = &[
@@ -25,17 +27,26 @@ const PREFIXES: &[(&str, &str)] = &[
 
 pub struct Suite {
     folder: PathBuf,
+    cluster_url: String,
 }
 
 impl Suite {
-    pub fn new(checkout: &Path) -> Self {
-        Self { folder: checkout.join("sparql") }
+    pub fn new(checkout: &Path, cluster_url: &str) -> Self {
+        Self { folder: checkout.join("sparql"), cluster_url: cluster_url.to_owned() }
     }
 
     pub fn text(&self, iri: &str) -> Result<String> {
         let path =
             self.folder.join(iri.strip_prefix(PUBLISHED_AT).with_context(|| format!("{iri} is not a file"))?);
-        std::fs::read_to_string(&path).with_context(|| path.display().to_string())
+        let mut text = std::fs::read_to_string(&path).with_context(|| path.display().to_string())?;
+        // The cluster plays each remote endpoint too, from a graph of its own.
+        for host in
+            ["example.org", "example1.org", "example2.org"].into_iter().filter(|_| iri.contains("/service/"))
+        {
+            let played = format!("{}/sparql?{REMOTE_GRAPH}urn:{host}", self.cluster_url);
+            text = text.replace(&format!("http://{host}/sparql"), &played);
+        }
+        Ok(text)
     }
 
     /// Its blank nodes are fresh.

@@ -6,10 +6,10 @@
 
 use futures::future::BoxFuture;
 use hexad_model::{Result, Side};
-use hexad_plan::{Formula, Group, Kind, Plan, Var, VarSet};
+use hexad_plan::{Formula, Group, Kind, Plan, Service, Var, VarSet};
 
 use super::{Coordinator, Flow, Want};
-use crate::operator::{JoinKind, Match, Op, Operand};
+use crate::operator::{Call, JoinKind, Match, Op, Operand};
 
 /// A larger star is worth planning.
 const LOCAL_TRIPLES_MAX: usize = 8;
@@ -103,6 +103,23 @@ impl Coordinator<'_> {
         }
         let (rows, seed) = self.with_keys(rows, &keys.union(&shared), want).await?;
         Ok((rows, seed, keys))
+    }
+
+    /// Sends each different combination of the rows' values for `vars` to the endpoint once.
+    pub(super) async fn service(
+        &mut self,
+        rows: Flow,
+        service: &Service,
+        vars: &VarSet,
+        want: &Want,
+    ) -> Result<Flow> {
+        let (rows, seed, keys) = self.seed(rows, vars, &want.and(vars)).await?;
+        let endpoint = self.fresh_var();
+        let call = Op::Call(Call { endpoint, remote: service.remote.clone() });
+        let found =
+            seed.assign(endpoint, self.operand(service.endpoint)).binds(vars, &VarSet::default()).then(call);
+        let found = found.project(&Want { vars: keys.union(vars), counted: true, ..Want::default() });
+        if rows.is_unit() { Ok(found) } else { self.join_on(rows, found, &keys, JoinKind::Inner, want).await }
     }
 
     pub(super) async fn minus(&mut self, left: Flow, right: &Plan, want: &Want) -> Result<Flow> {

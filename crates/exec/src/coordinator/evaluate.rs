@@ -27,7 +27,12 @@ impl Coordinator<'_> {
             if input.is_empty() {
                 return Ok(input);
             }
-            if input.is_unit() || matches!(plan.kind, Kind::Group(_) | Kind::Union(_) | Kind::Values { .. }) {
+            if input.is_unit()
+                || matches!(
+                    plan.kind,
+                    Kind::Group(_) | Kind::Union(_) | Kind::Values { .. } | Kind::Service(_)
+                )
+            {
                 return self.evaluate(input, plan, want).await;
             }
             let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
@@ -76,6 +81,7 @@ impl Coordinator<'_> {
         match &plan.kind {
             Kind::Group(group) => Box::pin(self.group(input, group, want)),
             Kind::Values { vars, rows } => Box::pin(self.join_flows(input, self.values(vars, rows), want)),
+            Kind::Service(service) => Box::pin(self.service(input, service, &plan.vars, want)),
             Kind::Closure(closure) => Box::pin(self.closure(input, closure, want)),
             Kind::Union(branches) => Box::pin(async move {
                 let (input, mut flows) = (self.share(input, &want.and(&plan.mentions)).await?, Vec::new());

@@ -173,6 +173,7 @@ impl Coordinator<'_> {
             }
             Op::SortKeys { top: Some(top), .. } => format!("top {top}"),
             Op::SortKeys { .. } => "make sort keys".into(),
+            Op::Call(_) => "call a service".into(),
             Op::Sort => "sort".into(),
             Op::Slice { .. } => "slice".into(),
             Op::Truncate(rows) => format!("stop after {rows} rows"),

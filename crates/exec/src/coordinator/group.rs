@@ -2,7 +2,7 @@
 
 use hexad_model::Result;
 use hexad_plan::order::{self, Access, Action, Atom, Column, Site, Step};
-use hexad_plan::{Group, Plan, Slot, Triple, VarSet};
+use hexad_plan::{Group, Kind, Plan, Slot, Triple, VarSet};
 use hexad_sparql::Expr;
 
 use super::statistics::UNKNOWN_DOMAIN;
@@ -77,6 +77,29 @@ impl<'a> Progress<'a> {
     }
 }
 
+/// When a member of a group is joined.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    First,
+    /// When the planner sees fit, and perhaps apart from the rest.
+    Any,
+    Last,
+}
+
+/// `outer` are the variables of the row that an `EXISTS` is testing.
+fn turn_of(member: &Plan, outer: &VarSet) -> Turn {
+    match &member.kind {
+        Kind::Service(service) if service.leads => Turn::First,
+        Kind::Service(_) => Turn::Last,
+        _ if outer.is_empty() => Turn::Any,
+        // A path that leaves from one of them must start there.
+        _ if !member.zero_step_ends().intersection(outer).is_empty() => Turn::First,
+        // A member that reads one must see it.
+        _ if !member.mentions.difference(&member.certain).intersection(outer).is_empty() => Turn::Last,
+        _ => Turn::Any,
+    }
+}
+
 impl Coordinator<'_> {
     /// The group's triples, and then `members`.
     pub(super) async fn atoms(&self, group: &Group, members: &[&Plan], has_input: bool) -> Result<Vec<Atom>> {
@@ -97,11 +120,21 @@ impl Coordinator<'_> {
         Ok(atoms)
     }
 
-    pub(super) async fn group(&mut self, input: Flow, group: &Group, want: &Want) -> Result<Flow> {
-        // A member that reads the row under test must see it, so it cannot start a fragment of its own.
-        let is_free =
-            |member: &&Plan| member.mentions.difference(&member.certain).intersection(&want.outer).is_empty();
-        let (members, correlated): (Vec<&Plan>, Vec<&Plan>) = group.members.iter().partition(is_free);
+    pub(super) async fn group(&mut self, mut input: Flow, group: &Group, want: &Want) -> Result<Flow> {
+        let at = |turn| {
+            group.members.iter().filter(|member| turn_of(member, &want.outer) == turn).collect::<Vec<_>>()
+        };
+        let (first, members, correlated) = (at(Turn::First), at(Turn::Any), at(Turn::Last));
+        for member in first {
+            let mut needed = want.clone();
+            needed.vars.extend(group.triples.iter().flat_map(Triple::vars));
+            needed.vars.extend(group.members.iter().flat_map(|member| member.mentions.iter()));
+            needed.vars.extend(group.filters.iter().flat_map(Expr::columns));
+            input = self.join(input, member, &needed).await?;
+        }
+        if input.is_empty() {
+            return Ok(input);
+        }
         let filters: Vec<(&Expr, VarSet)> =
             group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
         let mut later = want.clone();

@@ -217,6 +217,7 @@ impl Coordinator<'_> {
                 }
                 Kind::Closure(closure) if closure.zero_steps => UNKNOWN_DOMAIN,
                 Kind::Closure(closure) => CLOSURE_REACH * self.size(&closure.step).await?,
+                Kind::Service(_) => UNKNOWN_DOMAIN,
                 Kind::Aggregate { keys, .. } if keys.is_empty() => 1.0,
                 Kind::Select(select) => {
                     self.size(&select.input).await?.min(select.limit.unwrap_or(u64::MAX) as f64)

@@ -5,6 +5,7 @@ mod join;
 mod matching;
 mod reduce;
 mod reshape;
+mod service;
 mod sift;
 mod sort;
 
@@ -21,6 +22,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::join::{Join, JoinKind};
 pub(crate) use self::matching::{Graphs, Match, Place};
 pub(crate) use self::reduce::{Fold, Function, Reduce};
+pub(crate) use self::service::Call;
+pub use self::service::Federation;
 use crate::protocol::RelationId;
 use crate::rows::{Batch, Buffer, hash_rows};
 use crate::worker::Context;
@@ -67,6 +70,8 @@ pub(crate) enum Op {
         counted: bool,
     },
     Reduce(Reduce),
+    /// A join with another endpoint's solutions.
+    Call(Call),
     /// Gives each row its sort key as a note. With `top`, keeps only that many rows of the least keys.
     SortKeys {
         keys: Vec<(Expr, bool)>,
@@ -115,6 +120,7 @@ pub(crate) fn pipeline<'a>(context: &'a Context, ops: &'a [Op], input: Rows<'a>)
         Op::Project { vars, counted } => map(input, |batch| reshape::project(batch, vars, *counted)),
         Op::Reduce(reduce) => reduce::reduce(context, reduce, input, 0),
         Op::SortKeys { keys, top } => sort::with_keys(context, keys, *top, input),
+        Op::Call(call) => service::call(context, call, input),
         Op::Sort => sort::sort(context, input),
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit, input),
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),

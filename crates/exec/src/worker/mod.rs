@@ -8,9 +8,9 @@ mod task;
 mod terms;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
@@ -26,6 +26,7 @@ pub(crate) use self::inbox::AttemptState;
 pub(crate) use self::terms::Terms;
 use crate::budget::{Budget, Limits};
 use crate::coordinator::Caches;
+use crate::operator::Federation;
 use crate::peers::Peers;
 use crate::protocol::{AttemptId, Finish, IsRunning, Push, Target};
 
@@ -50,6 +51,8 @@ pub struct Engine {
     pub(crate) budget: Arc<Budget>,
     pub(crate) caches: Caches,
     pub peers: Arc<Peers>,
+    /// Set by whoever speaks HTTP.
+    pub federation: OnceLock<Box<dyn Federation>>,
     host: Box<dyn Host>,
     attempts: Mutex<Attempts>,
     tasks_running: AtomicUsize,
@@ -71,6 +74,7 @@ impl Engine {
             budget: Budget::new(env, limits)?,
             caches: Caches::new(env),
             peers: Peers::new(env),
+            federation: OnceLock::new(),
             host: Box::new(host),
             attempts: Mutex::default(),
             tasks_running: AtomicUsize::new(0),

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
-use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Host, Limits, Overlay};
+use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits, Overlay};
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Commit, Error, Layout, Result, ShardId};
 use hexad_plan::Program;
@@ -114,6 +114,11 @@ impl Node {
         timeout_at(deadline, admitted)
             .await
             .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
+    }
+
+    /// Lets `SERVICE` reach other endpoints. Only the first call counts.
+    pub fn federate(&self, federation: impl Federation) {
+        self.queries.engine.federation.get_or_init(|| Box::new(federation));
     }
 
     /// The tasks of queries, from any node, that are running here.

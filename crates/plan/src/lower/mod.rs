@@ -6,6 +6,7 @@
 mod path;
 mod pattern;
 mod rewrite;
+mod service;
 
 use hexad_model::{Error, Result, Term};
 use hexad_sparql::{Expr, Scope};

@@ -1,6 +1,6 @@
 //! Lowers [graph patterns](https://www.w3.org/TR/sparql11-query/#GraphPattern).
 
-use hexad_model::{Error, Result};
+use hexad_model::Result;
 use hexad_sparql::{AggregateKind, Expr, Scope};
 use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, Expression, GraphPattern};
@@ -59,7 +59,7 @@ impl Lowering {
             | GraphPattern::Reduced { .. }
             | GraphPattern::Slice { .. }
             | GraphPattern::OrderBy { .. } => subquery(self.select(pattern)?),
-            GraphPattern::Service { .. } => return Err(Error::Invalid("SERVICE is not supported".into())),
+            GraphPattern::Service { name, inner, silent } => self.service(name, inner, *silent),
         })
     }
 

@@ -14,7 +14,10 @@ pub(super) fn union(left: Plan, right: Plan) -> Plan {
     Plan::new(Kind::Union(all))
 }
 
-pub(super) fn join(left: Plan, right: Plan) -> Plan {
+pub(super) fn join(mut left: Plan, right: Plan) -> Plan {
+    if let Kind::Service(service) = &mut left.kind {
+        service.leads = service.endpoint.var().is_none();
+    }
     if commutes_with_join(&left, &right.vars) {
         return under(left, |inner| join(inner, right));
     }

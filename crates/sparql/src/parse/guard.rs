@@ -7,9 +7,10 @@
 use std::fmt::Write;
 
 use hexad_model::{Error, Result};
+use oxrdf::Literal;
 use rustc_hash::FxHashMap;
 use spargebra::SparqlSyntaxError;
-use spargebra::algebra::GraphPattern;
+use spargebra::algebra::{Expression, GraphPattern};
 
 use super::cost::{Allowance, Cost};
 use super::prologue::Prologue;
@@ -63,6 +64,18 @@ struct Writer<'a> {
     places: Vec<Place<'a>>,
     /// The last two tokens, newest first.
     previous: [Token<'a>; 2],
+    /// Between `SERVICE` and its brace.
+    expects_service: bool,
+    /// Inside the outermost `SERVICE`: how many places enclose it, and where its text starts.
+    service: Option<(usize, usize)>,
+}
+
+/// The inside of the braces of a parsed `SERVICE`, with every IRI written in full.
+pub fn service_text(inner: &GraphPattern) -> String {
+    match inner {
+        GraphPattern::Filter { expr: Expression::Literal(text), .. } => text.value().to_owned(),
+        _ => inner.to_string(),
+    }
 }
 
 impl PlainText {
@@ -70,7 +83,13 @@ impl PlainText {
     pub fn read(tokens: &mut Tokens<'_>, prologue: &Prologue, allowance: &mut Allowance<'_>) -> Result<Self> {
         let plain = Self { text: String::new(), sources: Vec::new() };
         let start = Token { kind: Kind::Symbol, text: "", at: 0 };
-        let mut writer = Writer { plain, places: vec![Place::default()], previous: [start; 2] };
+        let mut writer = Writer {
+            plain,
+            places: vec![Place::default()],
+            previous: [start; 2],
+            expects_service: false,
+            service: None,
+        };
         let mut cost = Cost::default();
         loop {
             let token = tokens.peek()?;
@@ -82,6 +101,7 @@ impl PlainText {
             }
             let start = writer.plain.text.len();
             writer.write(tokens.next()?, tokens, prologue)?;
+            writer.quote_service(token);
             // `HAVING (a) (b)` and `GROUP BY (a) (b)` are chains without operators.
             if token.is("(") && writer.place().clause.is_some() {
                 cost.add_link();
@@ -184,6 +204,26 @@ impl<'a> Writer<'a> {
             },
         };
         written.map_err(|error| Error::Internal(error.to_string()))
+    }
+
+    /// An endpoint should get the user's own pattern, which the algebra has lost. So `SERVICE <a> { pattern }` is
+    /// written as `SERVICE <a> { { pattern } FILTER("pattern") }`, for [`service_text`] to find.
+    fn quote_service(&mut self, token: Token<'_>) {
+        let text = &mut self.plain.text;
+        match self.service {
+            None if token.is("{") && std::mem::take(&mut self.expects_service) => {
+                text.insert(text.len() - 1, '{');
+                self.service = Some((self.places.len(), text.len()));
+            }
+            None => self.expects_service |= token.is("SERVICE"),
+            Some((depth, start)) if token.is("}") && self.places.len() == depth + 1 => {
+                text.pop();
+                let pattern = Literal::from(text[start..text.len() - 1].replace('\n', " "));
+                text.push_str(&format!(" FILTER({pattern}) }}\n"));
+                self.service = None;
+            }
+            Some(_) => {}
+        }
     }
 
     /// `COALESCE(?a)` is `?a`, but gets past two shortcuts in spargebra.

@@ -16,7 +16,7 @@ use crate::departures::Departure;
 
 const REMEMBERED_MAX: usize = 50_000;
 
-impl Reference {
+impl Reference<'_> {
     pub(super) fn passes(&self, expression: &E, row: &Solution, place: Place<'_>) -> Result<bool> {
         Ok(self.truth(expression, row, place)? == Some(true))
     }

@@ -34,7 +34,8 @@ pub enum Unusable {
 
 type Result<T> = std::result::Result<T, Unusable>;
 
-struct Reference {
+struct Reference<'a> {
+    store: &'a Dataset,
     default: Graph,
     named: HashMap<Term, Graph>,
     base: Option<NamedNode>,
@@ -49,10 +50,11 @@ struct Place<'a> {
     outer: &'a Solution,
 }
 
-impl Reference {
-    fn new(store: &Dataset, from: Option<&QueryDataset>, base: Option<&str>) -> Self {
+impl<'a> Reference<'a> {
+    fn new(store: &'a Dataset, from: Option<&QueryDataset>, base: Option<&str>) -> Self {
         let base = base.map(NamedNode::new_unchecked);
         let mut reference = Self {
+            store,
             default: Graph::new(),
             named: HashMap::new(),
             base,
@@ -192,7 +194,13 @@ impl Reference {
             | P::OrderBy { .. } => {
                 rows = self.select(pattern, place)?.exact()?;
             }
-            P::Service { .. } => unreachable!("the generator makes no SERVICE"),
+            // The endpoint is the cluster itself. Which of its blank nodes are the same depends on how it is asked.
+            P::Service { inner, .. } => {
+                rows = Self::new(self.store, None, self.base.as_ref().map(NamedNode::as_str)).solve(inner)?;
+                if rows.iter().flatten().any(|(_, term)| term.is_blank_node()) {
+                    return Err(Unusable::Open);
+                }
+            }
         }
         self.spend(rows.len())?;
         if rows.len() > ROWS_MAX { Err(Unusable::TooLarge) } else { Ok(rows) }

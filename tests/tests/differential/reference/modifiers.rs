@@ -117,7 +117,7 @@ impl Selection {
     }
 }
 
-impl Reference {
+impl Reference<'_> {
     pub(super) fn select(&self, mut pattern: &GraphPattern, place: Place<'_>) -> Result<Selection> {
         let (mut offset, mut limit, mut is_distinct, mut order) = (0, usize::MAX, false, &[][..]);
         if let GraphPattern::Slice { inner, start, length } = pattern {

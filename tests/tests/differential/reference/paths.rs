@@ -10,7 +10,7 @@ use crate::departures::Departure;
 
 type Pairs = Vec<(Term, Term)>;
 
-impl Reference {
+impl Reference<'_> {
     /// An end that is `None` is a variable.
     pub(super) fn path(
         &self,

@@ -1,0 +1,148 @@
+//! [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/): a join with another endpoint's solutions.
+//!
+//! The rows' values go along as a `VALUES` block, a few hundred to a request, so that the endpoint sends only
+//! solutions that join. Each row carries its number, which comes back with its solutions and says whose they
+//! are, even where a value was `UNDEF`. The shards that hold the rows make the requests.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts};
+use hexad_plan::{Remote, RemoteColumn, Var};
+use serde::{Deserialize, Serialize};
+
+use super::{Rows, once};
+use crate::rows::Batch;
+use crate::worker::{Context, Terms};
+
+const REQUEST_ROWS_MAX: usize = 256;
+const ROW_NUMBER: &str = "hexad_row_number";
+
+/// The way to other SPARQL endpoints.
+pub trait Federation: Send + Sync + 'static {
+    /// Runs a `SELECT`, and gives the named `columns` of its answer, with fresh blank nodes. `reserve` is told the
+    /// memory needed in all, as that grows. A failure that `SILENT` may hide is [`Error::Invalid`].
+    fn select<'a>(
+        &'a self,
+        endpoint: &'a str,
+        query: String,
+        columns: Vec<String>,
+        reserve: &'a mut (dyn FnMut(usize) -> Result<()> + Send),
+    ) -> BoxFuture<'a, Result<AnswerRows>>;
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub endpoint: Var,
+    pub remote: Remote,
+}
+
+pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let vars: Vec<Var> = call.remote.columns.iter().map(|column| column.var).chain([call.endpoint]).collect();
+        while let Some(batch) = input.try_next().await? {
+            for rows in batch.chunks(REQUEST_ROWS_MAX) {
+                let mut start = 0;
+                while start < rows.len {
+                    let terms = context.terms(&rows, &vars, start).await?;
+                    start = terms.rows.end;
+                    let (endpoints, mut by_endpoint) = (rows.column(call.endpoint), BTreeMap::<Id, Vec<u32>>::new());
+                    terms.rows.clone().for_each(|row| by_endpoint.entry(endpoints[row]).or_default().push(row as u32));
+                    for numbers in by_endpoint.into_values() {
+                        let mut grant = context.grant();
+                        let mut reserve = |bytes| grant.need(bytes, "the answer of a SERVICE");
+                        let joined = match request(context, call, &rows, &terms, &numbers, &mut reserve).await {
+                            Err(Error::Invalid(_)) if call.remote.is_silent => rows.take(&numbers),
+                            joined => joined?,
+                        };
+                        for await piece in once(context, joined) {
+                            yield piece?;
+                        }
+                    }
+                }
+            }
+        }
+    })
+}
+
+/// Joins the rows with these `numbers`, which share an endpoint, with its solutions.
+async fn request(
+    context: &Context,
+    Call { endpoint, remote }: &Call,
+    rows: &Batch,
+    terms: &Terms,
+    numbers: &[u32],
+    reserve: &mut (dyn FnMut(usize) -> Result<()> + Send),
+) -> Result<Batch> {
+    let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
+    else {
+        return Err(Error::Invalid("the variable after SERVICE must already be bound to an IRI".into()));
+    };
+    let federation =
+        context.engine.federation.get().ok_or_else(|| context.engine.cannot("it is still starting"))?;
+    let keys: Vec<&RemoteColumn> =
+        remote.columns.iter().filter(|column| rows.get(column.var).is_some()).collect();
+    let base =
+        context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
+    let query =
+        format!("{base}SELECT * {{ {}{{ {} }} }}", values_block(&keys, rows, terms, numbers), remote.pattern);
+    let names = remote.columns.iter().map(|column| column.name.clone()).chain([ROW_NUMBER.into()]);
+    let answer = federation.select(endpoint, query, names.collect(), reserve).await?;
+
+    let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+    let pairs = answer.rows * if keys.is_empty() { numbers.len() } else { 1 };
+    reserve(
+        3 * answer.terms.size_bytes()
+            + 32 * (answer.cells.len() + pairs * (answer.width + rows.columns.len())),
+    )?;
+    for solution in 0..answer.rows {
+        let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
+        for &row in owners
+            .ok_or_else(|| Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent")))?
+        {
+            ours.push(row);
+            theirs.push(solution);
+        }
+    }
+    let ids = context.intern(&answer.terms.iter().collect::<Vec<_>>()).await?;
+    let id = |solution: usize, position| {
+        ids.get(answer.cells[solution * answer.width + position] as usize)
+            .map_or(Id::UNBOUND, |found| found.0)
+    };
+    let columns = remote.columns.iter().enumerate();
+    Ok(rows.take(&ours).bind(columns.map(|(position, column)| {
+        (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
+    })))
+}
+
+/// The row that a solution is for, as a slice of one.
+fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option<&'a [u32]> {
+    let TermParts::Typed { value, .. } = answer.row(solution).last()??.parts() else { return None };
+    numbers.get(value.parse::<usize>().ok()?).map(std::slice::from_ref)
+}
+
+/// A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
+fn values_block(keys: &[&RemoteColumn], rows: &Batch, terms: &Terms, numbers: &[u32]) -> String {
+    if keys.is_empty() {
+        return String::new();
+    }
+    let mut block =
+        keys.iter().fold(format!("VALUES (?{ROW_NUMBER}"), |head, key| head + " ?" + &key.name) + ") {\n";
+    for (position, &row) in numbers.iter().enumerate() {
+        let id = |key: &RemoteColumn| rows.column(key.var)[row as usize];
+        if keys.iter().any(|key| key.is_certain && id(key).kind() == Some(TermKind::Blank)) {
+            continue;
+        }
+        let cell = |key: &&RemoteColumn| match (Inline::from_id(id(key)), terms.get(key.var, row as usize)) {
+            (Some(value), _) => value.to_term().as_ref().to_rdf().to_string(),
+            (_, Some(term)) if term.kind() != TermKind::Blank => term.to_rdf().to_string(),
+            _ => "UNDEF".to_owned(),
+        };
+        writeln!(block, "({position} {})", keys.iter().map(cell).collect::<Vec<_>>().join(" "))
+            .expect("a string takes any text");
+    }
+    block + "}\n"
+}

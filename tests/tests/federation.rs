@@ -1,0 +1,81 @@
+//! `SERVICE` passes bindings along, to allowed endpoints and no others.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::mpsc::{Receiver, channel};
+
+use hexad_tests::Cluster;
+
+const ONE_BLANK_NODE: &str = r#"200 OK
+Content-Type: application/sparql-results+json
+
+{"head":{"vars":["b"]},"results":{"bindings":[{"b":{"type":"bnode","value":"b0"}}]}}"#;
+
+/// Gives its URL, and the path of each request that it gets.
+fn web_server() -> (String, Receiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, (paths, received)) = (format!("http://{}", listener.local_addr().unwrap()), channel());
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let mut reader = BufReader::new(&socket);
+            let head: Vec<_> =
+                (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            reader.read_exact(&mut vec![0; length.unwrap_or(0)]).unwrap();
+            let path = head[0].split(' ').nth(1).unwrap();
+            paths.send(path.to_owned()).unwrap();
+            let reply = match path {
+                "/open/moved" => "307 Moved\nLocation: /private\n\n",
+                "/open/cut" => &ONE_BLANK_NODE[..ONE_BLANK_NODE.len() - 3],
+                _ => ONE_BLANK_NODE,
+            };
+            write!(&socket, "HTTP/1.0 {}", reply.replace('\n', "\r\n")).unwrap();
+            while path == "/open/endless" && (&socket).write_all(&[b' '; 1 << 16]).is_ok() {}
+        }
+    });
+    (url, received)
+}
+
+#[test]
+fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
+    let (web, paths) = web_server();
+    let ask = |cluster: &Cluster, silent: &str, path: &str| {
+        cluster
+            .query_request(1, &format!("SELECT * {{ SERVICE {silent} <{web}{path}> {{ ?b ?p ?o }} }}"))
+            .send()
+    };
+    assert_eq!(ask(&Cluster::start(1), "", "/open").status, 400);
+    assert!(paths.try_recv().is_err());
+
+    let cluster =
+        Cluster::builder().nodes(1).memory("128MiB").set("http.services", &format!("['{web}/open']")).start();
+    for path in ["/private", "/open/../private", "/open/moved", "/open/cut"] {
+        assert_eq!(ask(&cluster, "", path).status, 400, "{path}");
+        assert_eq!(ask(&cluster, "SILENT", path).ok().rows().len(), 1, "{path}");
+    }
+    assert_eq!(ask(&cluster, "SILENT", "/open/endless").status, 422);
+    assert!(paths.try_iter().all(|path| path.starts_with("/open/")));
+
+    // Each answer has blank nodes of its own.
+    let call = format!("{{ SERVICE <{web}/open> {{ ?b ?p ?o }} }}");
+    assert_eq!(cluster.select(1, &format!("SELECT DISTINCT ?b {{ {call} UNION {call} }}")).len(), 2);
+}
+
+#[test]
+fn bindings_are_passed_along() {
+    let remote = Cluster::start(1);
+    let triples =
+        |count: usize, rest: &str| (0..count).map(|n| format!("<urn:{n}> {rest} . ")).collect::<String>();
+    remote.update(1, &format!("INSERT DATA {{ {} }}", triples(3000, "<urn:size> 1"))).ok();
+    let endpoint = format!("{}/sparql", remote.url(1));
+    let builder = Cluster::builder().nodes(3).flag("--shards=3").memory("128MiB");
+    let cluster = builder.set("http.services", &format!("['{endpoint}']")).start();
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", triples(1000, "<urn:tag> 'a', 'b'"))).ok();
+
+    // On its own the pattern has nine million solutions, which this node has no room for.
+    let service = format!("SERVICE <{endpoint}> {{ ?s <urn:size> ?size . ?t <urn:size> ?size }}");
+    let pattern = format!("?s <urn:tag> ?tag BIND(?s AS ?t) {service}");
+    assert_eq!(cluster.select(2, &format!("SELECT (SUM(?size) AS ?all) {{ {pattern} }}")), [["2000"]]);
+    cluster.update(3, &format!("INSERT {{ ?s <urn:copy> ?size }} WHERE {{ {pattern} }}")).ok();
+    assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s <urn:copy> 1 }"), [["1000"]]);
+}
