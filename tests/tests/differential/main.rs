@@ -212,8 +212,9 @@ impl Fuzzer {
             }
         }
         let Some(endpoint) = self.endpoint() else { return Ok(()) };
+        let own_url = self.cluster.as_ref().map_or("", |cluster| cluster.url(1));
         Endpoint { parameters, ..endpoint }
-            .query(text)
+            .query(&text.replace(generate::SELF, &format!("<{own_url}/sparql>")))
             .and_then(|answer| expected.check(&answer))
             .context("hexad")
     }
