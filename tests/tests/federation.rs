@@ -40,9 +40,7 @@ fn web_server() -> (String, Receiver<String>) {
 fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
     let (web, paths) = web_server();
     let ask = |cluster: &Cluster, silent: &str, path: &str| {
-        cluster
-            .query_request(1, &format!("SELECT * {{ SERVICE {silent} <{web}{path}> {{ ?b ?p ?o }} }}"))
-            .send()
+        cluster.query(1, &format!("SELECT * {{ SERVICE {silent} <{web}{path}> {{ ?b ?p ?o }} }}"))
     };
     assert_eq!(ask(&Cluster::start(1), "", "/open").status, 400);
     assert!(paths.try_recv().is_err());
