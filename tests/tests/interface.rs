@@ -7,7 +7,8 @@ use hexad_tests::{Cluster, Port, hexad, wait_until};
 
 const COUNT: &str = "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }";
 /// Over `numbers(1000)`, this would run for many minutes and make one row.
-const ENDLESS: &str = "SELECT (MAX(SHA512(STR(?a * ?b + ?c))) AS ?n) { ?s ?p ?a . ?t ?q ?b . ?u ?r ?c }";
+const ENDLESS: &str =
+    "SELECT (SUM(STRLEN(SHA512(STR(?a * ?b + ?c)))) AS ?n) { ?s ?p ?a . ?t ?q ?b . ?u ?r ?c }";
 
 fn numbers(count: usize) -> String {
     let triples: String = (0..count).map(|number| format!("<urn:s:{number}> <urn:p> {number} .\n")).collect();
@@ -213,4 +214,42 @@ fn the_command_line_takes_text_from_anywhere_and_points_at_mistakes() {
     assert_eq!(mistake.status.code(), Some(1));
     let complaint = String::from_utf8(mistake.stderr).unwrap();
     assert!(complaint.ends_with("    2 | { ?s nope:p ?o }\n      |      ^\n"), "{complaint}");
+}
+
+#[test]
+fn resident_memory_keeps_to_the_budget_when_many_clients_write_and_read_at_once() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("threads", "8").start();
+    cluster.update(1, &numbers(300)).ok();
+    let client = |client: usize| {
+        for round in 0..4 {
+            let triple =
+                |n| format!("<urn:c:{client}:{round}:{n}> <urn:q> \"some text about number {n}\" .\n");
+            let write = cluster
+                .update(1, &format!("INSERT DATA {{ {} }}", (0..3000).map(triple).collect::<String>()));
+            let read = cluster.query_request(1, "SELECT * { ?s <urn:p> ?a . ?t <urn:p> ?b }").send();
+            for reply in [write, read] {
+                assert!(reply.is_ok() || reply.status == 429, "{}: {}", reply.status, reply.text());
+            }
+        }
+    };
+    std::thread::scope(|threads| (0..24).for_each(|index| drop(threads.spawn(move || client(index)))));
+    let peak_mib = cluster.metric(1, "hexad_memory_peak_bytes") / f64::from(1 << 20);
+    assert!((20.0..=128.0).contains(&peak_mib), "{peak_mib} MiB");
+}
+
+#[test]
+fn the_demo_shows_two_answers_and_stops_every_node_on_ctrl_c() {
+    use std::io::BufRead;
+
+    let port = Port::reserve();
+    let mut demo = hexad();
+    demo.args(["demo", "--port", &port.number.to_string()]).stdout(std::process::Stdio::piped());
+    let mut demo = demo.spawn().unwrap();
+    let lines = std::io::BufReader::new(demo.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    let shown: Vec<String> = lines.take_while(|line| !line.contains("Ctrl-C")).collect();
+    rustix::process::kill_process(rustix::process::Pid::from_child(&demo), rustix::process::Signal::INT)
+        .unwrap();
+    assert!(demo.wait().unwrap().success());
+    assert_eq!(shown.iter().filter(|line| line.starts_with("5 rows in")).count(), 2, "{shown:#?}");
+    assert!((1..=6).all(|node| TcpStream::connect((format!("127.0.0.{node}"), port.number)).is_err()));
 }

@@ -102,7 +102,14 @@ impl Rooms {
         let reserve = async {
             let kibibytes = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
             let turn = line.permits.clone().acquire_many_owned(kibibytes).await.ok();
-            let reservation = self.memory.reserve(line.pool, bytes).await?;
+            let mut reservation = self.memory.empty(line.pool);
+            if std::ptr::eq(line, &self.updates) {
+                // In the pool's own queue, a stream of small queries would overtake a large update for ever.
+                // Its share is its bound, and the queries and answers make way.
+                reservation.force_grow(bytes);
+            } else {
+                reservation = self.memory.reserve(line.pool, bytes).await?;
+            }
             Ok(Room { text_bytes, memory: self.memory.clone(), pool: line.pool, reservation, turn })
         };
         timeout_at(deadline, reserve).await.map_err(|_| full())?

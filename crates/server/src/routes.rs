@@ -29,17 +29,19 @@ pub fn router(server: &Arc<Server>) -> Router {
     // These take updates too, and ask for the write role once they know that a request is one.
     let protocols =
         protocol::routes().merge(graph_store::routes()).route("/.well-known/void", get(description::void));
+    // Set before the CORS layer too, or it would take the place of that layer's answer to a preflight.
+    let wrong_method = async |method: Method| method_not_allowed(&method);
     Router::new()
         .merge(probes::routes())
         .merge(workbench::routes())
-        .merge(needing(Role::Read, protocols).layer(cors))
+        .merge(needing(Role::Read, protocols).method_not_allowed_fallback(wrong_method).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
         .merge(needing(Role::Admin, overview::routes().merge(shards::routes()).merge(tokens::routes())))
         .merge(needing(Role::Admin, load::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })
-        .method_not_allowed_fallback(async |method: Method| method_not_allowed(&method))
+        .method_not_allowed_fallback(wrong_method)
         .layer(from_fn_with_state(server.clone(), guard::survive_and_count))
         .with_state(server.clone())
 }

@@ -1,6 +1,6 @@
 // An answer as a table, or as text if it is a graph.
 
-import { count, element, span, table } from "./page.js";
+import { count, element, several, span, table } from "./page.js";
 import { declaredIn, shorten } from "./vocabulary.js";
 
 const ROWS_SHOWN_MAX = 1000;
@@ -21,7 +21,7 @@ export async function drawAnswer(response, query, explore) {
 
 function size(number, unit) {
   const shown = number > ROWS_SHOWN_MAX ? ` (${count(ROWS_SHOWN_MAX)} shown)` : "";
-  return `${count(number)} ${unit}${number === 1 ? "" : "s"}${shown}`;
+  return several(number, unit) + shown;
 }
 
 function cell({ type, value, datatype, "xml:lang": language }, declared, explore) {

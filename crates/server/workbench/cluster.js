@@ -1,6 +1,6 @@
 // The nodes by zone, and the requests that are running on them.
 
-import { ask, bar, byId, bytes, count, element, span, table } from "./page.js";
+import { ask, bar, byId, bytes, count, element, several, span, table } from "./page.js";
 
 const REQUESTS_SHOWN_MAX = 100;
 
@@ -17,7 +17,7 @@ function draw({ cluster, shards, hubs, nodes }) {
   const commit = Math.max(0, ...reports.map((report) => report.status.commit));
   const ready = reports.filter((report) => report.status.state === "ready").length;
   byId("cluster-summary").textContent =
-    `${cluster}: ${ready} of ${nodes.length} nodes ready · ${shards} shards · ${hubs} hubs · commit ${count(commit)}`;
+    `${cluster}: ${ready} of ${nodes.length} nodes ready · ${several(shards, "shard")} · ${several(hubs, "hub")} · commit ${count(commit)}`;
   const zone = ([name, members]) =>
     element("section", { className: "zone" }, element("h2", {}, `Zone ${name}`), members.map((it) => drawNode(it, commit)));
   byId("zones").replaceChildren(...Object.entries(Object.groupBy(nodes, (node) => node.zone)).sort().map(zone));
@@ -36,8 +36,8 @@ function drawNode({ id, voter, retiring, report }, commit) {
   const memory = report.resident_bytes ?? report.reserved_bytes;
   return element("div", { className: "node" },
     title,
-    line(span("faint", `${replicas.length} replicas, ${bytes(disk)}`), span("faint", `${count(lag)} commits behind`)),
-    line(span("faint", `memory ${bytes(memory)} of ${bytes(report.budget_bytes)}`), span("faint", `${report.tasks_running} tasks`)),
+    line(span("faint", `${several(replicas.length, "replica")}, ${bytes(disk)}`), span("faint", `${several(lag, "commit")} behind`)),
+    line(span("faint", `memory ${bytes(memory)} of ${bytes(report.budget_bytes)}`), span("faint", several(report.tasks_running, "task"))),
     bar(memory, report.budget_bytes),
     replicas.filter((it) => it.problem).map((it) => line(span("problem", it.problem))));
 }

@@ -24,6 +24,8 @@ export function bar(part, whole) {
 
 export const count = (number) => Math.round(number).toLocaleString("en");
 
+export const several = (number, unit) => `${count(number)} ${unit}${number === 1 ? "" : "s"}`;
+
 export function bytes(number) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
   return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;

@@ -9,7 +9,9 @@ export function drawPlan(analysis, query) {
   const figure = (value, label) => element("div", {}, element("b", {}, value), span("faint", label));
   const measure = (stage, field, write) =>
     [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field])))];
-  const step = (text) => element("div", {}, element("code", {}, text.replace(/<([^<>\s]+)>/g, (_, iri) => shorten(iri, declared).short)));
+  const short = (text) => text.replace(/<([^<>\s]+)>/g, (_, iri) => shorten(iri, declared).short);
+  // A word joiner keeps a line from breaking after a variable's question mark.
+  const step = (text) => element("div", {}, element("code", {}, short(text).replaceAll("?", "?\u2060")));
   const row = (stage, index) => [
     [element("b", {}, index + 1), element("div", { className: "faint" }, `on ${stage.tasks}`)],
     stage.steps.map(step),

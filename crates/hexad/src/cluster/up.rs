@@ -77,6 +77,10 @@ pub async fn run(args: Args) -> Result<()> {
     let is_wanted = |member: &&Member| args.only.is_empty() || args.only.contains(&member.id);
     let wanted: Vec<&Member> = here.iter().map(|entry| &entry.member).filter(is_wanted).collect();
 
+    // If all the machines are this one, there is nobody to carry certificates to.
+    if let Some(certificates) = config.certificates.as_ref().filter(|_| host.is_none()) {
+        certificates::issue(certificates, certificates::names_in(&config))?;
+    }
     let prober = Prober::new(&config)?;
     let stuck = wait_for_the_dying(&folder, &prober, &wanted).await;
     let mut missing: Vec<&Member> =
@@ -89,9 +93,6 @@ pub async fn run(args: Args) -> Result<()> {
     if is_new {
         here.iter().try_for_each(|entry| check_ports(entry))?;
     }
-    if let Some(certificates) = config.certificates.as_ref().filter(|_| host.is_none()) {
-        certificates::issue(certificates, certificates::names_in(&config))?;
-    }
     folder.save(&config, host.as_deref())?;
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
@@ -99,6 +100,9 @@ pub async fn run(args: Args) -> Result<()> {
     let children: Result<BTreeMap<NodeId, Child>> = missing.iter().map(start).collect();
     drop(launcher);
 
+    if !stuck.is_empty() {
+        eprintln!("warning: nodes {stuck:?} are running but do not answer, and are left as they are.");
+    }
     let awaited = wanted.iter().copied().filter(|member| !stuck.contains(&member.id)).collect();
     let waited = async { wait(&args, &folder, &prober, awaited, children?).await }.await;
     if waited.is_err() && is_new {
@@ -199,6 +203,15 @@ async fn wait(
         for (&id, child) in &mut children {
             if let Some(status) = child.try_wait()? {
                 bail!("node {id} stopped ({status}). {}", folder.last_words(id));
+            }
+        }
+        // One that was still answering when we began may have been on its way out all the same.
+        for member in &awaited {
+            if !children.contains_key(&member.id) && folder.pid(member.id).is_none() {
+                let _launcher = folder.lock()?;
+                if folder.pid(member.id).is_none() {
+                    children.insert(member.id, folder.start(member.id, args.owner)?);
+                }
             }
         }
         let Some(first) = awaited.first() else { return Ok(()) };

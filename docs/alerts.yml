@@ -1,0 +1,79 @@
+# Example alerts for Prometheus. They expect every node to be scraped under the job `hexad`, one cluster to a job.
+groups:
+  - name: hexad
+    rules:
+      - alert: HexadNodeDown
+        expr: up{job="hexad"} == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its replicas will be rebuilt, if its zone has other nodes."
+
+      - alert: HexadNoLeader
+        expr: sum(hexad_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Nobody leads the commit log, so nothing can be read or written.
+
+      - alert: HexadNoVoterToSpare
+        expr: sum(hexad_voter * hexad_ready) < scalar(floor(max_over_time(sum(hexad_voter)[1d:5m]) / 2)) + 2
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: One more voter's failure would stop the cluster. Restart nothing.
+
+      - alert: HexadShardShortOfReplicas
+        expr: sum by (shard) (hexad_replica_current) < 2
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} has fewer than two current replicas.
+
+      - alert: HexadNodeNotReady
+        expr: hexad_ready == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up or cut off for a long time."
+
+      - alert: HexadReplicaFaulty
+        expr: hexad_replica_faulty == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot mend its replica of {{ $labels.shard }}. Look at its disk."
+
+      - alert: HexadDiskFilling
+        expr: predict_linear(hexad_disk_free_bytes[6h], 2 * 86400) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} will run out of disk within two days, and then refuse writes."
+
+      - alert: HexadOverMemoryBudget
+        expr: hexad_memory_resident_bytes > hexad_memory_budget_bytes
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds more than its budget, which is a bug in hexad."
+
+      - alert: HexadBug
+        expr: increase(hexad_panics_total[10m]) > 0 or increase(hexad_http_responses_total{status="500"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} met a bug in hexad. Its log has the place."
+
+      - alert: HexadRefusingRequests
+        expr: sum(rate(hexad_http_responses_total{status=~"429|503|504"}[5m])) / sum(rate(hexad_http_responses_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: More than 1% of requests are refused or time out.
+
+      - alert: HexadSlowQueries
+        expr: histogram_quantile(0.99, sum by (le) (rate(hexad_request_duration_seconds_bucket{kind="query"}[5m]))) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: One query in a hundred takes more than a second. The slow-query log has their texts.

@@ -1,0 +1,72 @@
+#!/usr/bin/env bash
+# Real clients, unchanged, against a real cluster: curl, SPARQLWrapper, rdflib, Comunica, Jena, a browser on
+# the workbench, and promtool on the metrics and the alerts.
+#
+#   tests/clients/run.sh target/release/hexad [FOLDER FOR SCREENSHOTS]
+#
+# It needs Python, Node.js, Java, and Debian's chromium, prometheus and libapache-jena-java. The Python and
+# Node.js packages are installed into $CLIENTS_DIR.
+set -euo pipefail
+hexad=$(realpath "$1")
+screenshots=${2:+$(realpath "$2")}
+cd "$(dirname "$0")"
+packages=${CLIENTS_DIR:-$PWD/../../target/clients}
+port=${CLIENTS_PORT:-17878}
+
+if [ ! -e "$packages/installed" ]; then
+  python3 -m pip install --quiet --target "$packages/python" 'SPARQLWrapper==2.*' 'rdflib==7.*'
+  npm install --silent --prefix "$packages" @comunica/query-sparql@5 playwright-core@1 node@22
+  touch "$packages/installed"
+fi
+export PYTHONPATH=$packages/python NODE_PATH=$packages/node_modules HEXAD_ENDPOINT=http://127.0.0.1:$port
+PATH=$packages/node_modules/.bin:$PATH # Comunica needs a newer Node.js than Debian's.
+sparql=$HEXAD_ENDPOINT/sparql
+
+cluster=$(mktemp -d)
+trap '"$hexad" cluster down --dir "$cluster"; rm -rf "$cluster"' EXIT
+"$hexad" cluster up --dir "$cluster" --port "$port" --memory 256MiB --owner $$
+"$hexad" generate --triples 300000 | "$hexad" load --quiet
+
+with_curl() {
+  local count='SELECT (COUNT(*) AS ?n) { GRAPH <urn:curl> { ?s ?p ?o } }' expected=$'?n\n2'
+  local ask=(curl --silent --fail --header 'Accept: text/tab-separated-values')
+  "${ask[@]}" --upload-file - --header 'Content-Type: text/turtle' "$HEXAD_ENDPOINT/store?graph=urn:curl" <<<'<s> <p> 1 .' &&
+    "${ask[@]}" --data-urlencode 'update=INSERT DATA { GRAPH <urn:curl> { <urn:s> <urn:p> "é" } }' "$sparql" &&
+    [ "$("${ask[@]}" --get --data-urlencode "query=$count" --data unknown=ignored "$sparql")" = "$expected" ] &&
+    [ "$("${ask[@]}" --data-urlencode "query=$count" "$sparql")" = "$expected" ] &&
+    [ "$("${ask[@]}" --header 'Content-Type: application/sparql-query' --data-binary "$count" "$sparql")" = "$expected" ] &&
+    [ "$("${ask[@]}" --compressed --data 'query=SELECT * { ?s ?p ?o } LIMIT 5000' "$sparql" | wc -l)" = 5001 ]
+}
+with_sparqlwrapper() { python3 python_clients.py sparqlwrapper "$sparql"; }
+with_rdflib() { python3 python_clients.py rdflib "$sparql"; }
+with_comunica() { node comunica.cjs "$sparql"; }
+with_jena() {
+  # Debian's Jena renames a package but not its resources, and cannot start until they are put beside it.
+  (cd "$cluster" && jar --extract --file /usr/share/java/jena-core.jar org/apache/jena/ext/xerces) &&
+    java --class-path "$cluster/org/apache/jena/ext:$(jena_class_path)" Jena.java "$HEXAD_ENDPOINT"
+}
+with_a_browser() { node workbench.cjs "$HEXAD_ENDPOINT" "$screenshots"; }
+with_promtool() {
+  curl --silent --fail "$HEXAD_ENDPOINT/metrics" | tee "$cluster/metrics" | promtool check metrics &&
+    promtool check rules ../../docs/alerts.yml &&
+    grep -o 'hexad_[a-z_]*' ../../docs/alerts.yml | sort -u | while read -r name; do
+      grep -q "^$name[{ ]" "$cluster/metrics" || { echo "the alerts use $name, which is not a metric"; exit 1; }
+    done
+}
+jena_class_path() {
+  local needed
+  needed=$(apt-cache depends --recurse --important --installed libapache-jena-java | grep '^lib.*-java$')
+  # shellcheck disable=SC2086
+  dpkg --listfiles $needed 2>/dev/null | grep '^/usr/share/java/.*\.jar$' | grep -v -e slf4j-[^an] -e log4j | paste -sd:
+}
+
+passed=0 failed=0
+for client in curl sparqlwrapper rdflib comunica jena a_browser promtool; do
+  if "with_$client"; then
+    echo "ok: with $client"; passed=$((passed + 1))
+  else
+    echo "FAILED: with $client"; failed=$((failed + 1))
+  fi
+done
+echo "$passed passed, $failed failed"
+[ "$failed" = 0 ]

@@ -1,0 +1,226 @@
+//! Each door is shut: no token, the wrong role, a revoked token, a page from another origin, a stranger on
+//! the peer port, and listening beyond loopback by mistake.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use hexad_tests::{Builder, Cluster, Port, Request, hexad, wait_until};
+
+const INSERT: &str = "INSERT DATA { <urn:s> <urn:p> <urn:o> }";
+const ANYTHING: &str = "ASK { ?s ?p ?o }";
+
+/// A cluster that asks for tokens, and its first administrator's.
+fn locked() -> (Builder, String) {
+    let output = hexad().args(["token", "first"]).output().unwrap();
+    let hash = String::from_utf8(output.stderr).unwrap().split('"').nth(1).unwrap().to_owned();
+    let token = String::from_utf8(output.stdout).unwrap().trim().to_owned();
+    (Cluster::builder().set("http.admin_token_sha256", &format!("'{hash}'")), token)
+}
+
+fn create(cluster: &Cluster, admin: &str, name: &str, role: &str) -> String {
+    let output = cluster.hexad(&["token", "create", name, "--role", role, "--token", admin]);
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+fn with(token: &str, request: Request) -> Request {
+    if token.is_empty() { request } else { request.header("Authorization", &format!("Bearer {token}")) }
+}
+
+#[test]
+fn each_role_opens_its_own_doors_and_no_others() {
+    let (builder, admin) = locked();
+    let cluster = builder.start();
+    let [reader, writer] = ["read", "write"].map(|role| create(&cluster, &admin, role, role));
+    let triple = || "<urn:s> <urn:p> <urn:o> .";
+    // The statuses for no token, an unknown one, a reader, a writer and an administrator.
+    let doors: [(&dyn Fn() -> Request, _); 10] = [
+        (&|| cluster.request(2, "GET", "/ready"), [200, 200, 200, 200, 200]),
+        (&|| cluster.query_request(2, ANYTHING), [401, 401, 200, 200, 200]),
+        (&|| cluster.request(2, "GET", "/metrics"), [401, 401, 200, 200, 200]),
+        (&|| cluster.request(2, "GET", "/store?default"), [401, 401, 200, 200, 200]),
+        (&|| cluster.update_request(2, INSERT), [401, 401, 403, 204, 204]),
+        (
+            &|| cluster.request(2, "PUT", "/store?default").body("text/turtle", triple()),
+            [401, 401, 403, 204, 204],
+        ),
+        (&|| cluster.request(2, "DELETE", "/store?default"), [401, 401, 403, 204, 204]),
+        (&|| cluster.request(2, "GET", "/admin/cluster"), [401, 401, 403, 403, 200]),
+        (&|| cluster.request(2, "POST", "/admin/tokens/mine?role=admin"), [401, 401, 403, 403, 201]),
+        (&|| cluster.request(2, "POST", "/load/layout").body("text/plain", [0]), [401, 401, 403, 403, 200]),
+    ];
+    for (index, (request, expected)) in doors.into_iter().enumerate() {
+        let statuses =
+            ["", "guess", &reader, &writer, &admin].map(|token| with(token, request()).send().status);
+        assert_eq!(statuses, expected, "door {index}");
+    }
+
+    let mut curl = Command::new("curl");
+    curl.args([
+        "--silent",
+        "--output",
+        "/dev/null",
+        "--fail",
+        "--anyauth",
+        "--user",
+        &format!("anybody:{reader}"),
+        "--data",
+        "query=ASK{}",
+    ]);
+    assert!(
+        curl.arg(format!("{}/sparql", cluster.url(3))).status().unwrap().success(),
+        "Basic, when challenged"
+    );
+
+    let mut grep = Command::new("grep");
+    let found = grep.args(["-rqF", "-e", &reader, "-e", &admin]).arg(cluster.dir()).status().unwrap();
+    assert_eq!(found.code(), Some(1), "no token is written to disk");
+}
+
+#[test]
+fn a_revoked_token_is_refused_everywhere_even_by_a_node_that_was_down() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(4).start();
+    let [kept, revoked] = ["kept", "revoked"].map(|name| create(&cluster, &admin, name, "read"));
+    let status = |token, id| with(token, cluster.request(id, "GET", "/metrics")).send().status;
+    assert_eq!(cluster.ids().iter().map(|&id| status(&revoked, id)).collect::<Vec<_>>(), [200; 4]);
+
+    cluster.kill(4);
+    assert!(cluster.hexad(&["token", "revoke", "revoked", "--token", &admin]).status.success());
+    assert_eq!([1, 2, 3].map(|id| status(&revoked, id)), [401; 3]);
+    cluster.restart(4);
+    assert_ne!(status(&revoked, 4), 200);
+
+    cluster.down();
+    cluster.up();
+    for id in cluster.ids() {
+        assert_eq!((status(&kept, id), status(&revoked, id)), (200, 401));
+    }
+}
+
+#[test]
+fn a_page_from_another_origin_may_read_but_not_write() {
+    let cluster = Cluster::start(1);
+    let from = |origin, request: Request| request.header("Origin", origin).send();
+    let form = || {
+        cluster
+            .request(1, "POST", "/sparql")
+            .body("application/x-www-form-urlencoded", format!("update={INSERT}"))
+    };
+    for origin in ["http://example.org", "null", "http://127.0.0.1:1"] {
+        assert_eq!(from(origin, form()).status, 403);
+        assert_eq!(
+            from(origin, cluster.request(1, "POST", "/store?default").body("text/plain", "")).status,
+            403
+        );
+        assert_eq!(from(origin, cluster.request(1, "DELETE", "/admin/nodes/1")).status, 403);
+    }
+    assert_eq!(from("http://example.org", form().header("Host", "example.org")).status, 403, "DNS rebinding");
+
+    let read = from("http://example.org", cluster.query_request(1, ANYTHING)).ok();
+    assert_eq!(
+        (read.header("Access-Control-Allow-Origin"), &read.json()["boolean"]),
+        (Some("*"), &false.into())
+    );
+    let preflight = cluster.request(1, "OPTIONS", "/sparql").header("Access-Control-Request-Method", "POST");
+    let preflight =
+        from("http://example.org", preflight.header("Access-Control-Request-Headers", "content-type"));
+    assert_eq!(preflight.ok().header("Access-Control-Allow-Headers"), Some("content-type"));
+    from(cluster.url(1), form()).ok();
+}
+
+#[test]
+fn one_clients_limit_does_not_touch_another() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).set("http.client_requests_per_second", "2").start();
+    let [greedy, modest] = ["greedy", "modest"].map(|name| create(&cluster, &admin, name, "read"));
+    wait_until("the greedy client is refused", || {
+        let reply = with(&greedy, cluster.query_request(1, ANYTHING)).send();
+        reply.status == 429 && reply.header("Retry-After").is_some()
+    });
+    with(&modest, cluster.query_request(1, ANYTHING)).send().ok();
+}
+
+#[test]
+fn a_node_will_not_listen_beyond_loopback_without_credentials() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), Port::reserve());
+    let [on_loopback, on_all] =
+        ["127.0.0.1", "0.0.0.0"].map(|host| format!("--peers=a={host}:{}", port.number));
+    for flags in [vec![on_loopback.as_str(), "--listen=0.0.0.0"], vec![&on_all, "--listen=127.0.0.1"]] {
+        let output =
+            hexad().args(["node", "--cluster=c", "--dir"]).arg(dir.path()).args(flags).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("refusing to listen on 0.0.0.0"),
+            "{output:?}"
+        );
+    }
+}
+
+/// Ends with its value.
+struct Joiner(Child);
+
+impl Joiner {
+    /// A fourth node that knows all that is in the cluster's file, but has these certificates.
+    fn start(cluster: &Cluster, certificates: Option<&Path>) -> Self {
+        let file = std::fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+        let file: String =
+            file.split_inclusive('\n').filter(|line| !line.starts_with("certificates")).collect();
+        let port = cluster.url(1).rsplit(':').next().unwrap();
+        let machine =
+            format!("zone = 'a'\nhost = '127.0.9.1'\nhttp_host = '127.0.9.2'\njoins = true\nport = {port}");
+        let path = cluster.dir().join("joiner.toml");
+        std::fs::write(&path, format!("{file}\n[[machines]]\n{machine}\npeer_port = {port}")).unwrap();
+        let mut node = hexad();
+        node.args(["node", "--id=4", "--config"]).arg(path).arg("--dir").arg(cluster.dir().join("joiner"));
+        node.args(certificates.map(|folder| format!("--certificates={}", folder.display())));
+        Self(node.stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Joiner {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn with_certificates_clients_use_tls_and_strangers_cannot_join() {
+    let folders = tempfile::tempdir().unwrap();
+    let [ours, theirs] = ["ours", "theirs"].map(|name| folders.path().join(name));
+    let cluster = Cluster::builder().flag(&format!("--certificates={}", ours.display())).start();
+    let ca = ours.join("ca.pem");
+    assert!(cluster.hexad(&["update", INSERT, "--ca", ca.to_str().unwrap()]).status.success());
+    assert!(!cluster.hexad(&["query", ANYTHING]).status.success(), "nobody else vouches for it");
+    assert_eq!(Request::new("GET", cluster.url(1).replace("https", "http") + "/health").send().status, 0);
+
+    let members = || {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--cacert"]).arg(&ca).arg(format!("{}/admin/cluster", cluster.url(1)));
+        let overview: serde_json::Value = serde_json::from_slice(&curl.output().unwrap().stdout).unwrap();
+        overview["nodes"].as_array().unwrap().len()
+    };
+    let refusals = || {
+        cluster.ids().iter().map(|&id| cluster.log(id).matches("refused a connection").count()).sum::<usize>()
+    };
+    for folder in [&ours, &theirs] {
+        assert!(
+            hexad()
+                .args(["certificates", "127.0.9.1", "--dir"])
+                .arg(folder)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+    // The stranger trusts us, so it is our side that has to refuse.
+    std::fs::copy(&ca, theirs.join("ca.pem")).unwrap();
+    for certificates in [None, Some(theirs.as_path())] {
+        let before = refusals();
+        let _stranger = Joiner::start(&cluster, certificates);
+        wait_until("the stranger has been refused a few times", || refusals() >= before + 3);
+        assert_eq!(members(), 3);
+    }
+    let _friend = Joiner::start(&cluster, Some(&ours));
+    wait_until("the same node has joined with our certificate", || members() == 4);
+}

@@ -1,0 +1,52 @@
+//! What the W3C's tests of `/store` leave out: bad documents, and descriptions of the store.
+
+use hexad_tests::Cluster;
+
+const XML_START: &str =
+    r#"<rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#" xmlns:e="urn:e:">"#;
+
+#[test]
+fn a_bad_document_leaves_the_graph_as_it_was() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let put = |content_type, text: &str| {
+        cluster.request(1, "PUT", "/store?graph=urn:g").body(content_type, text).send()
+    };
+    let get =
+        || cluster.request(1, "GET", "/store?graph=urn:g").header("Accept", "application/n-triples").send();
+    assert_eq!(get().status, 404);
+    let description = r#"<rdf:Description rdf:about="urn:s"><e:p>&a;</e:p></rdf:Description>"#;
+    let xml = |entities: &str, end| format!("<!DOCTYPE r [{entities}]>{XML_START}{description}{end}");
+    assert_eq!(put("application/rdf+xml", &xml(r#"<!ENTITY a "kept">"#, "</rdf:RDF>")).status, 201);
+
+    let tenfold = |level: usize| format!("<!ENTITY e{} \"{}\">", level + 1, format!("&e{level};").repeat(10));
+    let bomb = format!("<!ENTITY e0 \"x\">{}<!ENTITY a \"&e12;\">", (0..12).map(tenfold).collect::<String>());
+    let long_prefix = format!("@prefix a: <urn:{}> .", "x".repeat(100_000));
+    let cases = [
+        (400, "text/turtle", "<urn:s> <urn:p> 1 .\n<urn:s> <urn:p> .".to_owned()),
+        (400, "application/trig", "<urn:other> { <urn:s> <urn:p> 1 }".to_owned()),
+        (400, "application/rdf+xml", xml(r#"<!ENTITY a "cut off">"#, "")),
+        (422, "application/rdf+xml", xml(&bomb, "</rdf:RDF>")),
+        (422, "text/turtle", format!("{long_prefix} a:s a:p 0{} .", ",1".repeat(100_000))),
+        (422, "text/turtle", format!("{long_prefix} a:s a:p {}", "[a:p ".repeat(100_000))),
+        (415, "application/pdf", String::new()),
+    ];
+    for (index, (status, content_type, text)) in cases.into_iter().enumerate() {
+        let reply = put(content_type, &text);
+        assert_eq!(reply.status, status, "case {index}: {}", reply.text());
+        assert!(index > 0 || reply.json()["line"] == 2);
+    }
+    assert_eq!(get().text(), "<urn:s> <urn:e:p> \"kept\" .\n");
+}
+
+#[test]
+fn void_counts_triples_classes_and_properties() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, "INSERT DATA { <urn:a> a <urn:C> ; <urn:p> 1, 2, 3 . <urn:b> a <urn:C> }").ok();
+    let void = cluster.request(1, "GET", "/.well-known/void").send().ok();
+    cluster.request(1, "PUT", "/store?graph=urn:void").body("text/turtle", void.body).send().ok();
+    let described = "PREFIX : <http://rdfs.org/ns/void#> SELECT ?all ?things ?ps FROM <urn:void> {
+        [] a :Dataset ; :sparqlEndpoint [] ; :triples ?all ;
+           :classPartition [ :class <urn:C> ; :entities ?things ] ;
+           :propertyPartition [ :property <urn:p> ; :triples ?ps ] }";
+    assert_eq!(cluster.select(1, described), [["5", "2", "3"]]);
+}
