@@ -8,6 +8,7 @@ use hyper::Uri;
 
 use crate::generate::parse_count;
 use crate::graph::Graph;
+use crate::scenario::Scenario;
 use crate::session::Session;
 use crate::traffic::{ClientArgs, Pace};
 use crate::workload::{Class, sample_query};
@@ -43,6 +44,12 @@ pub struct BenchArgs {
     pub record: Option<PathBuf>,
     #[arg(long, value_enum, default_value_t = Mode::Open)]
     pub mode: Mode,
+    /// Provokes one failure of scale, in place of the mode. A missed target makes the exit status 1.
+    #[arg(long, value_enum, conflicts_with = "mode")]
+    pub scenario: Option<Scenario>,
+    /// The processes on this machine that the scenario slow-shards stops and starts.
+    #[arg(long, value_name = "PID", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(2..))]
+    pub victims: Vec<i32>,
     /// Queries a second.
     #[arg(long, value_name = "N", default_value_t = 200.0)]
     pub rate: f64,
@@ -113,6 +120,14 @@ impl BenchArgs {
         check_in_the_background();
 
         let runtime = tokio::runtime::Runtime::new()?;
+        if let Some(scenario) = self.scenario {
+            let findings =
+                runtime.block_on(async { scenario.run(&Session::start(self, graph).await?).await })?;
+            std::fs::write(&json, serde_json::to_string_pretty(&findings)? + "\n")
+                .with_context(|| format!("cannot write {}", json.display()))?;
+            ensure!(findings.missed() == 0, "{} targets were missed", findings.missed());
+            return Ok(());
+        }
         let report = runtime.block_on(async { Session::start(self, graph).await?.run().await })?;
         print!("{report}");
         for (path, text) in [(json, serde_json::to_string_pretty(&report)? + "\n"), (plot, report.plot())] {

@@ -7,7 +7,7 @@
 //! - [`workload`] draws queries and transactions, and keeps the record of writes;
 //! - [`oracle`] works out the right answer to a query at any commit;
 //! - `traffic` sends them on schedule, `verdict` judges the replies, and `report` sums up the waits;
-//! - `session` joins those into a run (`hexad bench`).
+//! - `session` joins those into a run (`hexad bench`), and `scenario` provokes the failures of scale.
 
 mod command;
 pub mod dice;
@@ -15,6 +15,7 @@ mod generate;
 pub mod graph;
 pub mod oracle;
 mod report;
+mod scenario;
 mod session;
 mod shuffle;
 mod traffic;

@@ -28,12 +28,12 @@ const SEARCH_STEPS: u64 = 16;
 const COOL_DOWN_PROBES: usize = 120;
 
 pub struct Session {
-    args: BenchArgs,
-    graph: Arc<Graph>,
-    client: Arc<Client>,
+    pub args: BenchArgs,
+    pub graph: Arc<Graph>,
+    pub client: Arc<Client>,
     readers: Readers,
     writers: Writers,
-    dice: Dice,
+    pub dice: Dice,
     names_commits: bool,
 }
 
@@ -80,7 +80,7 @@ impl Session {
     }
 
     /// Doubles the rate until a step fails, and then bisects.
-    async fn search(&self) -> Result<Vec<Run>> {
+    pub async fn search(&self) -> Result<Vec<Run>> {
         let (mut passed, mut failed) = (0.0, f64::INFINITY);
         let (mut rate, mut runs) = (self.args.rate, Vec::new());
         for step in 0..SEARCH_STEPS {
@@ -109,7 +109,7 @@ impl Session {
         }
     }
 
-    async fn measure(
+    pub async fn measure(
         &self,
         rate: Option<f64>,
         pace: Option<Pace>,

@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hexad_tests::{Builder, Cluster, NodeId, wait_until};
+use hexad_tests::{Builder, Cluster, NodeId, Reply, wait_until};
 use serde_json::Value;
 
 use crate::ledger::under_load;
@@ -97,6 +97,29 @@ fn a_node_says_that_its_files_are_corrupt_and_repairs_them_unseen_by_clients() {
         ledger.entries(20);
     });
     assert_eq!(failures, NO_FAILURES);
+}
+
+#[test]
+fn without_a_shard_only_the_requests_that_need_it_fail_and_they_name_it() {
+    let cluster = Cluster::start(6);
+    let triples: String = (0..40).map(|number| format!("<urn:{number}> <urn:{number}> {number} .")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    cluster.kill_all(&[4, 5, 6]);
+
+    let is_refusal = |reply: &Reply| reply.status == 503 && reply.text().contains("2048-4096");
+    let everything = "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }";
+    assert!(is_refusal(&cluster.query(2, everything)));
+    assert!(is_refusal(&cluster.update(2, &format!("DELETE DATA {{ {triples} }}"))));
+    // Each of these needs one shard, and about half of them the one that is left.
+    let is_answered = |number: &u32| {
+        let reply = cluster.query(2, &format!("SELECT ?o {{ <urn:{number}> <urn:{number}> ?o }}"));
+        assert!(is_refusal(&reply) || reply.rows() == [[number.to_string()]], "{}", reply.text());
+        reply.is_ok()
+    };
+    assert_eq!((0..40).filter(is_answered).take(2).count(), 2);
+
+    cluster.up();
+    assert_eq!(cluster.select(2, everything), [["40"]]);
 }
 
 #[test]

@@ -154,13 +154,13 @@ impl Client {
         self.post(&self.writers, "update", key, text, false).await
     }
 
-    /// Connections for [`Client::metrics`].
+    /// Connections for [`Client::get`].
     pub fn connect_to(&self, url: &Uri) -> Result<Connections> {
         Connections::new(url, 1, self.args.ca.as_deref())
     }
 
-    pub async fn metrics(&self, node: &Connections) -> Result<String> {
-        let mut request = Request::get("/metrics").body(Full::default())?;
+    pub async fn get(&self, node: &Connections, path: &str) -> Result<String> {
+        let mut request = Request::get(path).body(Full::default())?;
         *request.headers_mut() = self.headers.clone();
         let reply = node.send(request, true).await?;
         ensure!(reply.status.is_success(), "{}", reply.complaint());

@@ -11,7 +11,7 @@ mod writers;
 use std::time::{Duration, Instant};
 
 pub use client::{Client, ClientArgs};
-pub use nodes::{NodeUse, watch_nodes};
+pub use nodes::{NodeUse, sum_of, watch_nodes};
 pub use readers::{Answer, Asked, Readers, Reading, Sampling};
 pub use writers::{Pace, Writers, Written};
 

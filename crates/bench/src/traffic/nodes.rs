@@ -61,7 +61,7 @@ async fn watch_node(
             _ = stop.changed() => true,
         };
         next = window.end.min(Instant::now() + READ_EVERY);
-        let Ok(Ok(text)) = timeout(PATIENCE, client.metrics(&connections)).await else { continue };
+        let Ok(Ok(text)) = timeout(PATIENCE, client.get(&connections, "/metrics")).await else { continue };
         for (index, name) in COUNTERS.into_iter().enumerate() {
             let Some(now) = sum_of(&text, name) else { continue };
             if let Some(before) = latest[index].replace(now) {
@@ -77,7 +77,7 @@ async fn watch_node(
 }
 
 /// Of a metric, over all its labels.
-fn sum_of(text: &str, name: &str) -> Option<f64> {
+pub fn sum_of(text: &str, name: &str) -> Option<f64> {
     let samples =
         text.lines().filter_map(|line| line.strip_prefix(name)).filter(|rest| rest.starts_with([' ', '{']));
     samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, value| sum + value)
