@@ -96,7 +96,8 @@ impl ColumnEncoder {
     fn guess_shift(&mut self, values: &[u64], bits_to_beat: usize) -> Option<u32> {
         self.sample.clear();
         // An odd step, so that it does not fall in with a short period in the data.
-        self.sample.extend(values.iter().step_by((values.len() / SAMPLE_VALUES) | 1));
+        let step = (values.len() / SAMPLE_VALUES) | 1;
+        self.sample.extend(values.iter().step_by(step));
         self.sample.sort_unstable();
         // Two neighbours are in different clusters when they differ above the shift, and a value is alone
         // when both of its neighbours do. So two histograms price every shift.
@@ -108,8 +109,8 @@ impl ColumnEncoder {
             alone_until[after.min(before)] += 1;
             before = after;
         }
-        // Each cluster that the sample met only once stands for others that it missed.
-        let missed_per_alone = if self.sample.len() < values.len() { 2 } else { 0 };
+        // Each cluster that the sample met only once stands for others that it missed (Good and Turing).
+        let missed_per_alone = step - 1;
         let (mut clusters, mut alone) = (self.sample.len(), self.sample.len() - 1);
         let prices = (0..=PACKED_BITS_MAX).filter_map(|shift| {
             clusters -= splits_until[shift as usize];
