@@ -30,6 +30,9 @@ pub(crate) trait Volume: Send + Sync {
 
 pub(crate) trait OpenFile: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.read_at(offset, buffer).is_ok()
+    }
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn len(&self) -> io::Result<u64>;
@@ -154,6 +157,13 @@ impl File {
         })
     }
 
+    /// Fills `buffer` if that takes no wait for the device. Otherwise the device starts on it, so that several
+    /// reads can be under way before [`File::read_at`] waits for the first. Errors are left for that to report.
+    #[must_use]
+    pub fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.open.try_read_at(offset, buffer)
+    }
+
     /// If it fails, a part of `bytes` may have been appended.
     pub fn append(&self, bytes: &[u8]) -> Result<()> {
         self.open.append(bytes).map_err(failed("write", &self.path))
@@ -255,6 +265,12 @@ impl Volume for Folder {
 impl OpenFile for std::fs::File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(len)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

@@ -3,7 +3,8 @@
 //! A seek is a chain of dependent reads: directory, cache slot, block header, columns. When keys are sparse
 //! each is a miss in the processor's caches, and waiting for them one by one is most of the cost. So a sweep
 //! takes one step for a whole group of blocks, asking for what the next step will read, before it takes the
-//! next. Its callers carry on in the same way inside the blocks.
+//! next. Its callers carry on in the same way inside the blocks. The same goes for a cold disk, which is given
+//! the whole group before the first block is waited for.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -74,12 +75,16 @@ impl<B: Block> Sweep<B> {
             self.is_continuing =
                 prefix_len.is_some_and(|len| share_prefix(&key_of(&keys[end - 1]), last, len));
             self.next_key = end - usize::from(self.is_continuing);
-            located.push((chapter.clone(), index, start..end));
+            located.push((chapter.clone(), index, start..end, None));
         }
-        located.iter().for_each(|(chapter, index, _)| chapter.shelf.prefetch_page(*index));
+        located.iter().for_each(|(chapter, index, ..)| chapter.shelf.prefetch_page(*index));
+        for (chapter, index, _, block) in &mut located {
+            *block = table.try_block(chapter, *index)?;
+        }
         visits.reserve(located.len());
-        for (chapter, index, keys) in located {
-            visits.push(Visit { keys, block: table.block(&chapter, index, true)?, chapter });
+        for (chapter, index, keys, block) in located {
+            let block = block.map_or_else(|| table.block(&chapter, index, true), Ok)?;
+            visits.push(Visit { keys, block, chapter });
         }
         Ok(!visits.is_empty())
     }

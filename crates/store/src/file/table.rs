@@ -125,6 +125,18 @@ impl<B: Block> Table<B> {
         })
     }
 
+    /// The block, if the cache or the operating system has it at hand.
+    #[inline]
+    pub(super) fn try_block(&self, chapter: &Chapter<B>, index: usize) -> Result<Option<Arc<Page<B>>>> {
+        if let Some(block) = chapter.shelf.get(index) {
+            return Ok(Some(block));
+        }
+        let extent = chapter.blocks.pages[index].0;
+        let load =
+            |bytes| self.cache.load(&chapter.shelf, index, || Ok((B::decode(bytes)?, extent.len as usize)));
+        extent.try_read(&self.file)?.map(load).transpose()
+    }
+
     #[inline]
     fn page<T: Send + Sync + 'static>(
         &self,
