@@ -36,6 +36,10 @@ impl Clears {
         }
     }
 
+    pub fn latest(&self) -> Commit {
+        self.latest
+    }
+
     /// A commit's inserts come after its own clears, so those do not hide them.
     #[inline]
     pub fn hide(&self, entry: &Entry) -> bool {

@@ -21,6 +21,9 @@ use super::{Block, PADDING, Reader, put_varint};
 use crate::entry::{Entry, Key, gallop};
 
 pub(crate) const BLOCK_ENTRIES_MAX: usize = 1024;
+/// Flags in a block's last byte, which spare readers a look at the stamps.
+const DISTINCT_QUADS: u8 = 1;
+const ONLY_INSERTS: u8 = 2;
 const SEARCH_LANES: usize = 4;
 const HITS_PER_ROUND: usize = 32;
 
@@ -29,6 +32,7 @@ pub(crate) struct IndexBlock {
     first_count: u16,
     second_count: u16,
     entry_count: u16,
+    flags: u8,
     firsts: Column,
     first_starts: Column,
     seconds: Column,
@@ -70,6 +74,7 @@ impl Block for IndexBlock {
             first_count: firsts as u16,
             second_count: seconds as u16,
             entry_count: entries as u16,
+            flags: bytes.last().copied().unwrap_or(0),
             firsts: Column::decode(reader, firsts)?,
             first_starts: Column::decode(reader, firsts + 1)?,
             seconds: Column::decode(reader, seconds)?,
@@ -95,6 +100,28 @@ impl IndexBlock {
     #[inline]
     pub fn uniform(&self) -> Option<(u64, u64)> {
         self.graphs.constant().zip(self.stamps.constant())
+    }
+
+    /// Whether no quad has two versions here.
+    #[inline]
+    pub fn has_distinct_quads(&self) -> bool {
+        self.flags & DISTINCT_QUADS != 0
+    }
+
+    /// Clears the insert bit of the tombstones among the last entries, which [`IndexBlock::read`] appended for
+    /// `span`. Says whether there were any.
+    #[inline(always)]
+    pub fn mark_tombstones(&self, span: Span, entries: &mut [Entry]) -> bool {
+        if self.flags & ONLY_INSERTS != 0 {
+            return false;
+        }
+        let mut all = 1;
+        for (entry, index) in entries.iter_mut().rev().zip(span.entries().rev()) {
+            let bit = self.stamps.get(&self.bytes, index) & 1;
+            entry.stamp &= !1 | bit;
+            all &= bit;
+        }
+        all == 0
     }
 
     #[inline(always)]
@@ -151,7 +178,9 @@ impl IndexBlock {
             if prefix_len < 3 {
                 self.thirds.prefetch(bytes, span.entries());
             }
-            self.stamps.prefetch(bytes, span.entries());
+            if self.flags != DISTINCT_QUADS | ONLY_INSERTS {
+                self.stamps.prefetch(bytes, span.entries());
+            }
             found(position, span);
         };
         if prefix_len == 1 {
@@ -181,7 +210,8 @@ impl IndexBlock {
                 let (second, true) = self.seconds.lower_bound(bytes, seconds.clone(), keys[0][1].0) else {
                     continue;
                 };
-                let (entries, may_repeat) = (self.entries_of(second), self.uniform().is_none());
+                let entries = self.entries_of(second);
+                let may_repeat = !self.has_distinct_quads() || self.graphs.constant().is_none();
                 intersect(&self.thirds, bytes, entries.clone(), keys, 2, |position, entry| {
                     // One triple has several entries only if they differ in graph or in stamp.
                     let mut end = entry + 1;
@@ -361,7 +391,10 @@ impl IndexEncoder {
         for column in &self.columns {
             self.encoder.encode(column, out);
         }
+        let is_distinct = entries.windows(2).all(|pair| pair[0].quad() != pair[1].quad());
+        let only_inserts = entries.iter().all(Entry::is_insert);
         out.extend(PADDING);
+        out.push(if is_distinct { DISTINCT_QUADS } else { 0 } | if only_inserts { ONLY_INSERTS } else { 0 });
         pairs
     }
 }

@@ -18,8 +18,8 @@ pub(super) fn key_position(row: &Row) -> u32 {
 }
 
 #[inline]
-fn row_stamp(key_position: u32, entry: &Entry) -> u64 {
-    u64::from(key_position) << 1 | u64::from(entry.is_insert())
+fn row_stamp(key_position: u32, is_insert: bool) -> u64 {
+    u64::from(key_position) << 1 | u64::from(is_insert)
 }
 
 pub(super) struct Join<'a> {
@@ -117,35 +117,39 @@ impl Batch {
         min_rows: usize,
     ) -> Result<()> {
         let (at, clears) = (join.view.at, &join.view.clears);
+        let is_all_visible = run.summary.last_commit <= at && clears.latest() <= run.summary.first_commit;
         while self.rows.len() < min_rows {
             let Some((block, hits)) = seeker.next(join, run)? else {
                 self.key = join.keys.len();
                 break;
             };
             let key = |position: u32| key_of(&join.keys[position as usize]);
-            let Some((graph, stamp)) = block.uniform() else {
+            let is_visible = |(graph, stamp)| {
+                let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
+                sample.commit() <= at && !clears.hide(&sample)
+            };
+            if hits.is_empty() || block.uniform().is_some_and(|all| !is_visible(all)) {
+                continue;
+            }
+            if block.uniform().is_none() && !(is_all_visible && block.has_distinct_quads()) {
                 for &(position, span) in hits {
                     let start = self.rows.len();
                     block.read(join.prefix_len, &key(position), span, run.adopted_stamp(), &mut self.rows);
                     self.keep_visible(start, position, at, clears);
                 }
                 continue;
-            };
-            // One decision for the whole block, and no quad is in it twice.
-            let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
-            if hits.is_empty() || sample.commit() > at || clears.hide(&sample) {
-                continue;
             }
-            self.has_tombstones |= !sample.is_insert();
+            // The usual case: every entry is a row, and no commit needs to be looked at.
             let start = self.rows.len();
             for &(position, span) in hits {
                 block.read(
                     join.prefix_len,
                     &key(position),
                     span,
-                    Some(row_stamp(position, &sample)),
+                    Some(row_stamp(position, true)),
                     &mut self.rows,
                 );
+                self.has_tombstones |= block.mark_tombstones(span, &mut self.rows);
             }
             let previous = self.previous;
             self.previous = self.rows.last().map(|row| row.columns);
@@ -209,7 +213,8 @@ impl Batch {
             let entry = self.rows[index];
             if entry.commit() <= at && self.previous != Some(entry.columns) && !clears.hide(&entry) {
                 self.previous = Some(entry.columns);
-                self.rows[kept] = Row { columns: entry.columns, stamp: row_stamp(key_position, &entry) };
+                self.rows[kept] =
+                    Row { columns: entry.columns, stamp: row_stamp(key_position, entry.is_insert()) };
                 self.has_tombstones |= !entry.is_insert();
                 kept += 1;
             }
