@@ -38,7 +38,14 @@ TCP keep-alive with `TCP_USER_TIMEOUT` needs no code, but it probes idle connect
 thousands), cannot see a frozen process, whose kernel still answers, and cannot be simulated. So we ping, only
 while a reply is due, and give up after three silent seconds. Linux retransmits after 0.2, 0.6, 1.4 and 3.0 s,
 so a shorter cut costs at most 1.6 s more than it lasted; after a longer one we are dialling afresh, once a
-second. Those are computed figures. Failing over sooner than that is the business of hedging, not of sockets.
+second. Failing over sooner than that is the business of hedging, not of sockets.
+
+Measured once each on the shared machine, by dropping one node's packets with nftables in a local cluster of six,
+and polling it with `ASK` from the moment that the rule was removed:
+
+| cut | 0.7 s | 1.8 s | 2.7 s | 4.2 s | 15 s | 30 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| it answers again after | 0.14 s | 1.58 s | 0.78 s | 0.28 s | 0.34 s | 0.63 s |
 
 Two details came from asking what a false alarm would look like. Silence is counted in ticks, because a node
 that wakes from a pause would otherwise drop every connection before reading any. And a receiver answers

@@ -1,0 +1,67 @@
+# The seeded simulation, and what it found
+
+**Problem.** The faults that lose data need three or four things to happen within a second of each other. A test
+of real processes tries a few such coincidences a minute and cannot repeat the one that failed.
+
+## Decisions
+
+**Our own seams, not turmoil or madsim.** We needed a disk that knows what was synced, folders whose names can be
+lost, and a process that can be frozen. Neither library was tried. Tokio's paused clock already does the hard
+part; the rest is about 1,000 lines. The price is `--cfg tokio_unstable`, without which `select!` cannot be seeded.
+
+**Cut at bytes and files, not at messages.** Delivering typed messages would be faster, but then the pings, the
+reconnections and the checksums would never run. A seed (20 simulated seconds of faults, about 500 requests)
+costs 0.3 to 0.6 s of one core in the test profile, which is cheap enough.
+
+**The disk is crueller than ext4.** A failed sync leaves its bytes readable but never writes them, even when a
+later sync succeeds. A process can be stopped between any two writes of one synchronous function. The first of
+these found a bug that no kill of a real process would have.
+
+**Replay in commit order, not a search for a linearization.** Every answer names its commit, and a write in
+doubt is sent again under its key until it tells its own. So the checker runs the updates in that order on
+spareval and compares every answer exactly. It is linear, and covers `DELETE/INSERT WHERE` with no model of its
+own.
+
+**Each seed draws 2 to 10 of the 18 kinds of fault** (swarm testing), so that some runs are nothing but disks
+and votes.
+
+## Bugs
+
+Seeds are those of the code at the time; any change in timing reshuffles them. The log's own tests pin its fixes.
+
+| how often | symptom | why it was there |
+| --- | --- | --- |
+| 1 in 1,000 | **Acknowledged writes lost, silently, with one disk lost.** | Voter 2 lagged. Voters 1 and 3 committed ten writes and then 1's own removal; 1 deleted its log; 3 was wiped. Each step kept Raft's rules, but Raft never deletes a log: a majority of the old voters is not two *surviving* copies. And voter 2, which had heard of the newer layout, did not take that as proof of commits that it lacked. |
+| 1 in 1,000 | Acknowledged writes on one disk, not two. | A sync failed, and the process was killed before its retry. The next process read the tail from the page cache, synced it "successfully", and vouched for it. The retry handled a failed sync; start-up did not know that there had been one. It now rewrites the last segment. |
+| 1 in 300 | No leader, for ever, with every node up. | Voters that had promised a restarted peer not to vote in the next term dropped pre-votes for it in silence, and were abstaining themselves, so nobody moved on to the term after. Two safety rules, each live by itself. |
+| 1 in 800 | Panic inside raft-rs. | A follower stood for election while the snapshot that it had taken was stuck behind failing syncs. |
+| 1 in 800 | Failed assertion in the leader. | A new leader applied its own removal, and then proposed the next change of voters. |
+| 4 in 1,500 | A new cluster that demanded `hexad recover`. | Its founder was wiped in the first second. A new rule, "a commit that somebody has seen and no voter has is lost", also counted the founding commit, which anybody can make again. |
+| 3 in 24 | 422 for a query, because one replica's disk failed. | Failing to spill was classed as the query's fault. It is the node's, and another replica is now tried. |
+
+Two early failures were the simulator's own: a crash point, armed on a node that was down, stayed armed after
+the faults were over. `World::kill` now always disarms it; the log's author checked that this excuses nothing.
+
+My guess had been wrong answers from shard moves and query retries. There were none of those: nearly everything
+was in the additions to Raft for disks that forget, and in changing voters.
+
+## Can it fail?
+
+`tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds:
+
+| planted bug | seeds that catch it | how |
+| --- | --- | --- |
+| acknowledge before the sync | 51 | mostly a cluster that finds commits lost, and stays down |
+| no attempt check | 8 | missing and surplus rows |
+| vote on restart | 21 | ids without terms, once commits have been issued twice |
+| read before catching up | 158 | stale rows |
+
+## The wire decoder
+
+`cargo +nightly fuzz run wire -- -max_total_time=600` in `crates/node` reads bytes as a connection, and as the
+request and the reply of every message that a node handles: 3,613,484 inputs with the address sanitizer, and no
+panic. It does not run the handlers. A peer that gets past the handshake is trusted to mean what it says.
+
+## Not covered
+
+Data races (there is one thread), clocks that differ, HTTP, bulk loads, `hexad recover`, and updates without a key.
