@@ -47,14 +47,16 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
     ] {
         let update = format!("INSERT DATA {{ <urn:s> <urn:from> 'refused' }} ; LOAD <{source}>");
         assert_eq!(cluster.update_request(1, &update).send().status, status, "{source}");
-        cluster.update(1, &format!("LOAD SILENT <{source}>"));
+        cluster.update(1, &format!("LOAD SILENT <{source}>")).ok();
     }
-    cluster.update(
-        1,
-        &format!(
-            "LOAD <{data}/good.ttl> ; LOAD <{data}/good.ttl> ; LOAD <{web}/data/moved> INTO GRAPH <urn:g>"
-        ),
-    );
+    cluster
+        .update(
+            1,
+            &format!(
+                "LOAD <{data}/good.ttl> ; LOAD <{data}/good.ttl> ; LOAD <{web}/data/moved> INTO GRAPH <urn:g>"
+            ),
+        )
+        .ok();
     let rows =
         cluster.select(1, "SELECT ?o { { ?s ?p ?o } UNION { GRAPH <urn:g> { ?s ?p ?o } } } ORDER BY ?o");
     assert_eq!(rows.concat(), ["\"file\"", "\"file\"", "\"web\""]);

@@ -1,0 +1,92 @@
+//! Updates on a large graph and in heavy traffic. These print figures, and need a release build:
+//!
+//! `cargo test --release -p hexad-tests --test large_updates -- --ignored --nocapture --test-threads 1`
+
+use std::process::Stdio;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::{Duration, Instant};
+
+use hexad_tests::{Cluster, hexad};
+
+const WRITERS: u32 = 16;
+const TRIPLES_PER_WRITE: u32 = 500;
+const TRIPLES_PER_SECOND: u32 = 50_000;
+
+#[test]
+#[ignore = "loads 10 million triples"]
+fn a_graph_far_larger_than_memory_is_dropped_within_the_budget() {
+    let cluster = Cluster::builder().memory("128MiB").start();
+    let mut generator =
+        hexad().args(["generate", "--triples", "10M"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut load = hexad();
+    load.args(["load", "--endpoint", cluster.url(1), "--graph", "urn:big"])
+        .stdin(generator.stdout.take().unwrap());
+    assert!(load.status().unwrap().success() && generator.wait().unwrap().success());
+    let count = || cluster.select(2, "SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }").concat().concat();
+    println!("{} triples", count());
+
+    assert_eq!(cluster.update(1, "COPY <urn:big> TO <urn:copy>").status, 422);
+    let began = Instant::now();
+    cluster.update(1, "DROP GRAPH <urn:big> ; INSERT DATA { GRAPH <urn:big> { <urn:s> <urn:p> 1 } }").ok();
+    println!("dropped in {:?}", began.elapsed());
+    assert_eq!(count(), "1");
+    for id in cluster.ids() {
+        let peak_mib = cluster.metric(id, "hexad_memory_peak_bytes") / f64::from(1 << 20);
+        println!("node {id} peaked at {peak_mib:.0} MiB");
+        assert!(peak_mib <= 128.0);
+    }
+}
+
+#[test]
+#[ignore = "needs a few cores to itself"]
+fn updates_of_a_few_entities_get_through_a_stream_of_writes_to_the_same_predicates() {
+    let cluster = Cluster::builder().memory("1GiB").start();
+    cluster.update(1, "INSERT DATA { <urn:paper> <urn:author> <urn:a> . <urn:a> <urn:count> 0 }").ok();
+    let (is_done, writes, began) = (AtomicBool::new(false), AtomicU32::new(0), Instant::now());
+    let write = || {
+        while !is_done.load(Relaxed) {
+            let number = writes.fetch_add(1, Relaxed);
+            let due = began + Duration::from_secs(1) * TRIPLES_PER_WRITE * number / TRIPLES_PER_SECOND;
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let pair = |n| {
+                format!(
+                    "<urn:paper:{number}> <urn:author> <urn:{number}:{n}> . <urn:{number}:{n}> <urn:count> 0 ."
+                )
+            };
+            let triples: String = (0..TRIPLES_PER_WRITE / 2).map(pair).collect();
+            cluster.update(1 + number % 3, &format!("INSERT DATA {{ {triples} }}")).ok();
+        }
+    };
+    let measure = |(pattern, times): (&str, usize)| {
+        let update = format!(
+            "DELETE {{ ?a <urn:count> ?n }} INSERT {{ ?a <urn:count> ?m }}
+             WHERE {{ {pattern} ?a <urn:count> ?n BIND(?n + 1 AS ?m) }}"
+        );
+        let timed = |_| {
+            let began = Instant::now();
+            let reply = cluster.update(2, &update);
+            let took = began.elapsed();
+            std::thread::sleep(Duration::from_millis(20));
+            reply.is_ok().then_some(took)
+        };
+        let mut waits: Vec<Duration> = (0..times).filter_map(timed).collect();
+        waits.sort();
+        println!(
+            "{pattern}: {} of {times}, median {:?}, longest {:?}",
+            waits.len(),
+            waits.get(waits.len() / 2),
+            waits.last()
+        );
+    };
+    std::thread::scope(|scope| {
+        (0..WRITERS).for_each(|_| drop(scope.spawn(write)));
+        [("VALUES ?a { <urn:a> }", 200), ("<urn:paper> <urn:author> ?a .", 200)]
+            .into_iter()
+            .for_each(measure);
+        is_done.store(true, Relaxed);
+    });
+    let rate = f64::from(writes.into_inner() * TRIPLES_PER_WRITE) / began.elapsed().as_secs_f64();
+    println!("beside {rate:.0} triples/s");
+    assert_eq!(cluster.select(3, "SELECT ?n { <urn:a> <urn:count> ?n }").concat(), ["400"]);
+}
