@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hexad_model::{Commit, Error, Order, Result};
 use hexad_runtime::{Pool, Reservation};
 
-use crate::compaction::{MERGE_MEMORY_BYTES, merge_into};
+use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
 use crate::delta::Delta;
 use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
@@ -98,8 +98,10 @@ impl ShardStore {
                 deltas.iter().map(|delta| &*delta.indexes[order as usize]).collect();
             if inputs.iter().any(|entries| !entries.is_empty()) {
                 let (number, sink) = self.create_run()?;
-                let mut writer = RunWriter::new(sink, order);
-                merge_into(&mut inputs, usize::MAX, |entry| writer.push_entry(entry))?;
+                let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
+                while merge_next(&mut inputs, &mut merged)? {
+                    merged.iter().try_for_each(|entry| writer.push_entry(*entry))?;
+                }
                 writer.finish()?.finish()?;
                 added.push(number);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hexad_model::{Commit, Result};
 
 use crate::clears::Clears;
-use crate::codec::IndexBlock;
+use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
 use crate::entry::Entry;
 use crate::file::{RunWriter, Sink, Stream, Table};
 use crate::run::IndexRun;
@@ -27,42 +27,37 @@ impl Sorted for &[Entry] {
     }
 }
 
-/// Gives `emit` the next `limit` entries of `inputs` in index order. True when none are left.
-pub(crate) fn merge_into(
-    inputs: &mut [impl Sorted],
-    mut limit: usize,
-    mut emit: impl FnMut(Entry) -> Result<()>,
-) -> Result<bool> {
-    // The inputs that have entries left, by their first one. There are few, and the oldest gives most.
-    let mut heads: Vec<(Entry, usize)> = Vec::new();
+/// Replaces `merged` with the next few entries of `inputs` in index order. False when none were left.
+pub(crate) fn merge_next(inputs: &mut [impl Sorted], merged: &mut Vec<Entry>) -> Result<bool> {
+    merged.clear();
+    let mut pieces = Vec::with_capacity(inputs.len());
     for (index, input) in inputs.iter_mut().enumerate() {
-        heads.extend(input.peek()?.first().map(|head| (*head, index)));
+        pieces.extend(Some((input.peek()?, index)).filter(|(piece, _)| !piece.is_empty()));
     }
-    heads.sort_by(|a, b| a.0.order(&b.0));
-    while limit > 0 && !heads.is_empty() {
-        let (input, bound) = (&mut inputs[heads[0].1], heads.get(1).map(|(head, _)| *head));
-        let mut taken = 0;
-        for entry in input.peek()?.iter().take(limit) {
-            if bound.is_some_and(|bound| entry.order(&bound).is_gt()) {
-                break;
-            }
-            emit(*entry)?;
-            taken += 1;
-        }
-        input.take(taken);
-        limit -= taken;
-        let Some(&head) = input.peek()?.first() else {
-            heads.remove(0);
-            continue;
+    // By their first entries. There are few, and the oldest gives most, so a heap would be slower.
+    pieces.sort_by(|(a, _), (b, _)| a[0].order(&b[0]));
+    let mut taken = vec![0; pieces.iter().map(|(_, index)| index + 1).max().unwrap_or(0)];
+    while let Some(&(piece, index)) = pieces.first()
+        && merged.len() < BLOCK_ENTRIES_MAX
+    {
+        let fitting = piece[1..].iter().take(BLOCK_ENTRIES_MAX);
+        let len = 1 + match pieces.get(1) {
+            Some((runner_up, _)) => fitting.take_while(|entry| entry.order(&runner_up[0]).is_le()).count(),
+            None => fitting.len(),
         };
-        heads[0].0 = head;
+        merged.extend_from_slice(&piece[..len]);
+        taken[index] += len;
+        // The input's next piece may start before anything else.
+        let Some(head) = piece.get(len) else { break };
+        pieces[0].0 = &piece[len..];
         let mut place = 0;
-        while heads.get(place + 1).is_some_and(|(other, _)| other.order(&head).is_lt()) {
-            heads.swap(place, place + 1);
+        while pieces.get(place + 1).is_some_and(|(other, _)| other[0].order(head).is_lt()) {
+            pieces.swap(place, place + 1);
             place += 1;
         }
     }
-    Ok(heads.is_empty())
+    inputs.iter_mut().zip(taken).for_each(|(input, taken)| input.take(taken));
+    Ok(!merged.is_empty())
 }
 
 /// Reads a table from end to end.
@@ -139,17 +134,26 @@ impl IndexMerge {
 
     /// True when done.
     pub fn step(&mut self, entries: usize) -> Result<bool> {
-        merge_into(&mut self.inputs, entries, |stored| {
-            let entry = Entry::new(stored.columns, stored.commit().max(self.settled), stored.is_insert());
-            let previous = self.previous.replace(entry);
-            let is_superseded =
-                previous.is_some_and(|p| p.commit() == entry.commit() && p.columns == entry.columns);
-            let is_spent = !entry.is_insert() && entry.commit() == self.settled && self.has_oldest_run;
-            if is_superseded || is_spent || self.clears.hide(&stored) {
-                return Ok(());
+        let (mut merged, mut done) = (Vec::new(), 0);
+        while done < entries {
+            if !merge_next(&mut self.inputs, &mut merged)? {
+                return Ok(true);
             }
-            self.writer.push_entry(entry)
-        })
+            let last = merged.last().copied();
+            let mut previous = self.previous.as_ref();
+            for entry in &merged {
+                let commit = entry.commit().max(self.settled);
+                let is_superseded = previous.replace(entry).is_some_and(|newer| {
+                    newer.quad() == entry.quad() && newer.commit().max(self.settled) == commit
+                });
+                let is_spent = !entry.is_insert() && commit == self.settled && self.has_oldest_run;
+                if !is_superseded && !is_spent && !self.clears.hide(entry) {
+                    self.writer.push_entry(Entry::new(entry.columns, commit, entry.is_insert()))?;
+                }
+            }
+            (self.previous, done) = (last, done + merged.len());
+        }
+        Ok(false)
     }
 
     pub fn finish(self) -> Result<()> {

@@ -14,7 +14,7 @@ use hexad_model::{Commit, GraphTarget, Order, Result};
 use hexad_runtime::Reservation;
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
-pub(crate) use index_merge::{IndexMerge, merge_into};
+pub(crate) use index_merge::{IndexMerge, merge_next};
 
 use crate::clears::Clears;
 use crate::file::Sink;

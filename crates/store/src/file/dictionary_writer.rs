@@ -63,7 +63,8 @@ impl<W: Write> DictionaryWriter<W> {
     }
 
     pub(crate) fn push_hash(&mut self, [hash, zero, id]: Key) -> Result<()> {
-        self.hashes.push(&mut self.output, Entry::new([hash, zero, id, 0], 0, true))
+        self.hashes.pending.push(Entry::new([hash, zero, id, 0], 0, true));
+        if self.hashes.is_block_full() { self.hashes.end_block(&mut self.output) } else { Ok(()) }
     }
 
     fn end_bucket(&mut self) -> Result<()> {

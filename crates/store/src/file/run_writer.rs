@@ -18,9 +18,9 @@ pub struct RunWriter<W> {
     output: Output<W>,
     entries: EntryWriter,
     summary: Summary,
+    /// The end of the last block.
     previous: Option<Entry>,
-    /// Of the stretch of entries that share `previous`'s graph, and its first column.
-    graph_entries: u64,
+    /// The inserts so far that share its first column.
     first_entries: u64,
     graphs: BTreeMap<Id, u64>,
     /// An object with no more entries than this cannot be among the heaviest.
@@ -35,47 +35,63 @@ impl<W: Write> RunWriter<W> {
             entries: EntryWriter::default(),
             summary: Summary { first_commit: u64::MAX, ..Summary::default() },
             previous: None,
-            graph_entries: 0,
+
             first_entries: 0,
             graphs: BTreeMap::new(),
             heavy_floor: 1,
         }
     }
 
-    /// Adds a quad, as [`Order::key`] gives it. Each must be greater than the one before.
+    /// Adds a quad, as [`Order::key`] gives it. Each must be greater than the one before; if one is not, this
+    /// call or a later one fails.
     #[inline]
     pub fn push(&mut self, columns: [Id; 4]) -> Result<()> {
         self.push_entry(Entry::new(columns.map(|id| id.0), 0, true))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push_entry(&mut self, entry: Entry) -> Result<()> {
-        if let Some(previous) = self.previous {
-            if previous.order(&entry).is_ge() {
-                return Err(Error::Internal("the entries of a run are not sorted and distinct".into()));
-            }
-            if previous.columns[0] != entry.columns[0] {
-                self.end_first(&previous);
-            }
-            if previous.columns[3] != entry.columns[3] {
-                self.end_graph(&previous);
-            }
-        }
-        self.previous = Some(entry);
-        self.graph_entries += 1;
-        self.first_entries += u64::from(entry.is_insert());
-        self.summary.entries += 1;
-        self.summary.tombstones += u64::from(!entry.is_insert());
-        self.summary.first_commit = self.summary.first_commit.min(entry.commit());
-        self.summary.last_commit = self.summary.last_commit.max(entry.commit());
-        self.entries.push(&mut self.output, entry)
+        self.entries.pending.push(entry);
+        if self.entries.is_block_full() { self.end_block() } else { Ok(()) }
     }
 
-    fn end_first(&mut self, last: &Entry) {
+    fn end_block(&mut self) -> Result<()> {
+        let entries = std::mem::take(&mut self.entries.pending);
+        let follows =
+            self.previous.zip(entries.first()).is_none_or(|(previous, first)| previous.order(first).is_lt());
+        if !follows || !entries.is_sorted_by(|a, b| a.order(b).is_lt()) {
+            return Err(Error::Internal("the entries of a run are not sorted and distinct".into()));
+        }
+        let (mut first, mut first_entries) =
+            (self.previous.map(|previous| previous.columns[0]), self.first_entries);
+        let (mut least_stamp, mut greatest_stamp, mut inserts) = (u64::MAX, 0, 0);
+        for entry in &entries {
+            if let Some(ended) = first.replace(entry.columns[0]).filter(|first| *first != entry.columns[0]) {
+                self.end_first(Id(ended), std::mem::take(&mut first_entries));
+            }
+            first_entries += u64::from(entry.is_insert());
+            inserts += u64::from(entry.is_insert());
+            (least_stamp, greatest_stamp) = (least_stamp.min(entry.stamp), greatest_stamp.max(entry.stamp));
+        }
+        for same_graph in entries.chunk_by(|a, b| a.graph() == b.graph()) {
+            if self.graphs.len() <= LISTED_GRAPHS_MAX {
+                *self.graphs.entry(same_graph[0].graph()).or_default() += same_graph.len() as u64;
+            }
+        }
+        self.summary.entries += entries.len() as u64;
+        self.summary.tombstones += entries.len() as u64 - inserts;
+        self.summary.first_commit = self.summary.first_commit.min(least_stamp >> 1);
+        self.summary.last_commit = self.summary.last_commit.max(greatest_stamp >> 1);
+        (self.previous, self.first_entries) = (entries.last().copied().or(self.previous), first_entries);
+        self.entries.pending = entries;
+        self.entries.end_block(&mut self.output)
+    }
+
+    #[inline]
+    fn end_first(&mut self, first: Id, entries: u64) {
         self.summary.distinct_firsts += 1;
-        let entries = std::mem::take(&mut self.first_entries);
         if self.order == Order::Ops && entries > self.heavy_floor {
-            self.summary.heavy_objects.push((Id(last.columns[0]), entries));
+            self.summary.heavy_objects.push((first, entries));
             if self.summary.heavy_objects.len() == 2 * HEAVY_OBJECTS_MAX {
                 self.keep_heaviest();
             }
@@ -89,17 +105,11 @@ impl<W: Write> RunWriter<W> {
         heavy.truncate(HEAVY_OBJECTS_MAX);
     }
 
-    fn end_graph(&mut self, last: &Entry) {
-        if self.graphs.len() <= LISTED_GRAPHS_MAX {
-            *self.graphs.entry(last.graph()).or_default() += std::mem::take(&mut self.graph_entries);
-        }
-    }
-
     /// Writes the root and flushes. Syncing the sink is left to the caller.
     pub fn finish(mut self) -> Result<W> {
+        self.end_block()?;
         if let Some(last) = self.previous {
-            self.end_first(&last);
-            self.end_graph(&last);
+            self.end_first(Id(last.columns[0]), self.first_entries);
         }
         self.keep_heaviest();
         self.summary.graphs =

@@ -70,19 +70,18 @@ impl TableWriter {
 #[derive(Default)]
 pub(super) struct EntryWriter {
     table: TableWriter,
-    pending: Vec<Entry>,
+    pub pending: Vec<Entry>,
     encoder: IndexEncoder,
     bytes: Vec<u8>,
 }
 
 impl EntryWriter {
     #[inline]
-    pub fn push(&mut self, output: &mut Output<impl Write>, entry: Entry) -> Result<()> {
-        self.pending.push(entry);
-        if self.pending.len() == BLOCK_ENTRIES_MAX { self.end_block(output) } else { Ok(()) }
+    pub fn is_block_full(&self) -> bool {
+        self.pending.len() == BLOCK_ENTRIES_MAX
     }
 
-    fn end_block(&mut self, output: &mut Output<impl Write>) -> Result<()> {
+    pub fn end_block(&mut self, output: &mut Output<impl Write>) -> Result<()> {
         let Some(last) = self.pending.last() else { return Ok(()) };
         self.bytes.clear();
         let pairs = self.encoder.encode(&self.pending, &mut self.bytes);

@@ -161,9 +161,12 @@ fn misuse_is_an_error() {
         let unknown = numbered_commit(2, 10).term_ids;
         assert!(store.snapshot(5).unwrap().terms_of(&unknown, &mut TermList::default()).is_err());
     });
-    let mut writer = RunWriter::new(Vec::new(), Order::Spo);
-    writer.push([Id(2); 4]).unwrap();
-    assert!(writer.push([Id(2); 4]).is_err() && writer.push([Id(1); 4]).is_err());
+    // A repeat or a step back, within a block or at its start.
+    for (good, bad) in [(2, 2), (2, 1), (1024, 1024), (1024, 1)] {
+        let mut writer = RunWriter::new(Vec::new(), Order::Spo);
+        (1..=good).for_each(|id| writer.push([Id(id); 4]).unwrap());
+        assert!(writer.push([Id(bad); 4]).and_then(|()| writer.finish()).is_err());
+    }
 }
 
 #[test]
