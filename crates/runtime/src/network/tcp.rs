@@ -74,6 +74,10 @@ impl Dialer for Tcp {
             let socket = socket_for(peer)?;
             // From our own address, so that a firewall rule can name this node.
             if !self.own_address.is_unspecified() && peer.is_ipv4() == self.own_address.is_ipv4() {
+                // The port is left to `connect`, which may share it between peers. Otherwise every connection
+                // takes one for itself, and a hundred nodes on one address run out.
+                #[cfg(target_os = "linux")]
+                nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
                 socket.bind(SocketAddr::new(self.own_address, 0))?;
             }
             let socket = socket.connect(peer).await?;
