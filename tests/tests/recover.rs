@@ -79,7 +79,7 @@ fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
     let wait_synced = |node: NodeId, commit: u64| {
         wait_until("it has synced", || cluster.metric(node, "hexad_replica_durable_commit") >= commit as f64);
     };
-    let commit = (0..5).map(|number| write(&cluster, voter.id, number)).last().unwrap();
+    let commit = (0..5).map(|number| write(&cluster, voter.id, number)).max().unwrap();
     wait_synced(other.id, commit);
     cluster.kill(other.id);
     wait_synced(voter.id, write(&cluster, voter.id, 5));

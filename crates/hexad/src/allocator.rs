@@ -14,6 +14,7 @@ use std::time::Duration;
 const PURGE_ABOVE_PERCENT: u64 = 70;
 /// About the fastest that a node touches new pages. It tells how long the guard may look away.
 const GROWTH_BYTES_PER_SECOND: f64 = 1e9;
+const IDLE_BELOW_PARTS: u64 = 8;
 const LOOK_INTERVAL_SECONDS: (f64, f64) = (0.005, 1.0);
 
 #[global_allocator]
@@ -32,7 +33,10 @@ pub fn guard(budget_bytes: usize) -> std::io::Result<()> {
             command(if resident_bytes > mark_bytes { c"arena.4096.purge" } else { c"arena.4096.decay" });
             let safe_seconds = mark_bytes.saturating_sub(resident_bytes) as f64 / GROWTH_BYTES_PER_SECOND;
             let (shortest, longest) = LOOK_INTERVAL_SECONDS;
-            std::thread::sleep(Duration::from_secs_f64(safe_seconds.clamp(shortest, longest)));
+            // A thousand idle nodes may share a machine, and one that holds so little has freed little.
+            let is_idle = resident_bytes < mark_bytes / IDLE_BELOW_PARTS;
+            let seconds = if is_idle { longest } else { safe_seconds.clamp(shortest, longest) };
+            std::thread::sleep(Duration::from_secs_f64(seconds));
         }
     };
     std::thread::Builder::new().name("hexad-memory".into()).spawn(watch).map(drop)
