@@ -37,7 +37,7 @@ pub(super) async fn run(
     // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
     let pool = if operations.iter().all(is_small) { Pool::Client } else { Pool::Query };
     let mut changes = Changes::new(Allowance::new(&node.env().memory, pool), node.env().random.u128());
-    let mut seen = Seen::default();
+    let (mut seen, deadline) = (Seen::default(), request.deadline);
 
     for (index, operation) in operations.iter().enumerate() {
         match operation {
@@ -83,9 +83,10 @@ pub(super) async fn run(
                 )?;
                 seen.snapshot.get_or_insert(view.commit());
                 seen.patterns.extend(patterns);
-                changes =
-                    off_thread(node, changes, move |changes| templates.apply(changes, solutions.batches()))
-                        .await?;
+                changes = off_thread(node, changes, move |changes| {
+                    templates.apply(changes, solutions.batches(), deadline)
+                })
+                .await?;
             }
         }
         tokio::task::consume_budget().await;
@@ -99,7 +100,7 @@ pub(super) async fn run(
         deletes: deletes.into_iter().collect(),
         inserts: inserts.into_iter().collect(),
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
-        deadline: request.deadline,
+        deadline,
     };
     node.write(write).await
 }

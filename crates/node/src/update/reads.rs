@@ -20,6 +20,8 @@ use spargebra::term::{GroundTerm, NamedNode, NamedNodePattern, TermPattern, Trip
 
 /// Beyond this many hops from a constant, a variable gets no domain.
 const HOPS_MAX: usize = 6;
+/// Only this many triples of a join are compared at each step, so that a huge one takes linear time.
+const RANKED_TRIPLES_MAX: usize = 32;
 
 /// The quads with these terms; `None` matches anything.
 #[derive(Debug, Clone)]
@@ -235,7 +237,8 @@ impl Walk {
         known.extend(bound.clone());
         let mut others = others.into_iter();
         loop {
-            let nearest = triples.iter().map(|(triple, _)| distance(triple, &known)).zip(0..).min();
+            let nearest =
+                triples.iter().map(|(triple, _)| distance(triple, &known)).zip(0..RANKED_TRIPLES_MAX).min();
             // A triple that is tied to nothing waits, in case another part gives it a domain.
             let found = match nearest {
                 Some((distance, index)) if distance < Distance::Class || others.len() == 0 => {

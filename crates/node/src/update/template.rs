@@ -1,12 +1,13 @@
 //! From the quads and quad templates of an operation to changes.
 
-use hexad_model::{AnswerRows, GraphTarget, Id, Quad, Result, TermKind};
+use hexad_model::{AnswerRows, Error, GraphTarget, Id, Quad, Result, TermKind};
 use rustc_hash::FxHashMap;
 use spargebra::algebra;
 use spargebra::term::{
     self, BlankNode, GraphName, GraphNamePattern, GroundQuad, GroundQuadPattern, GroundTermPattern,
     NamedNodePattern, NamedOrBlankNode, QuadPattern, TermPattern, Variable,
 };
+use tokio::time::Instant;
 
 use super::changes::Changes;
 
@@ -105,9 +106,9 @@ impl Templates {
     }
 
     /// Deletes for every solution, and only then inserts.
-    pub fn apply(&self, changes: &mut Changes, solutions: &[AnswerRows]) -> Result<()> {
-        instantiate(changes, &self.deletes, 0, solutions, Changes::delete)?;
-        instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, Changes::insert)
+    pub fn apply(&self, changes: &mut Changes, solutions: &[AnswerRows], deadline: Instant) -> Result<()> {
+        instantiate(changes, &self.deletes, 0, solutions, deadline, Changes::delete)?;
+        instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, deadline, Changes::insert)
     }
 
     fn slots(
@@ -153,10 +154,15 @@ fn instantiate(
     template: &[[Slot; 4]],
     blank_nodes: usize,
     solutions: &[AnswerRows],
+    deadline: Instant,
     change: fn(&mut Changes, Quad) -> Result<()>,
 ) -> Result<()> {
     for batch in solutions {
         for row in 0..batch.rows {
+            // A long template over many solutions can take for ever without taking any more memory.
+            if Instant::now() > deadline {
+                return Err(Error::Timeout("the update ran out of time".into()));
+            }
             let cells = &batch.cells[row * batch.width..][..batch.width];
             let first_blank = changes.new_blank_nodes(blank_nodes).start;
             for slots in template {

@@ -177,7 +177,11 @@ async fn overlay(
     for id in placeholders_in(&mut overlay) {
         *id = used.id(changes.terms.terms().get(id.counter() as usize));
     }
-    let ids = node.intern(used.terms(), request.deadline).await?;
+    let ids = if used.terms().is_empty() {
+        Vec::new()
+    } else {
+        node.intern(used.terms(), request.deadline).await?
+    };
     for id in placeholders_in(&mut overlay) {
         *id = ids[id.counter() as usize];
     }
