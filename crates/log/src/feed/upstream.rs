@@ -18,6 +18,8 @@ use crate::record::Trimmed;
 
 /// How long a source may take over a commit that is known to exist.
 const LATE_AFTER: Duration = Duration::from_millis(150);
+/// The same for a source that was late before, so that trying it again costs little if it still is.
+const TRIAL_LATE_AFTER: Duration = Duration::from_millis(30);
 /// How long a source that stood in for a better one is kept, before that one gets another chance.
 const STAND_IN_FOR: Duration = Duration::from_secs(3);
 
@@ -64,33 +66,27 @@ impl Upstream {
     async fn race(&mut self, shared: &Shared, after: Commit) -> Result<Option<Batch>, Trimmed> {
         let mut sources = self.sources(shared);
         let best = sources.first().copied();
-        let mut starters = 1;
+        let mut on_trial = false;
         if let Some((stand_in, since)) = self.stand_in.filter(|(stand_in, _)| sources.contains(stand_in)) {
             sources.retain(|&source| source != stand_in);
-            // The best gets its chance beside the stand-in, so that it costs nothing if it is still down.
-            let is_due = since.elapsed() >= STAND_IN_FOR && !sources.is_empty();
-            sources.insert(usize::from(is_due), stand_in);
-            starters += usize::from(is_due);
+            on_trial = since.elapsed() >= STAND_IN_FOR && !sources.is_empty();
+            sources.insert(usize::from(on_trial), stand_in);
         }
 
-        let (range, wait, on_trial) = (self.range, self.is_current, starters > 1);
+        let (range, wait) = (self.range, self.is_current);
         let ask = |source: Source| async move {
-            if on_trial && Some(source) != best {
-                sleep(LATE_AFTER / 10).await;
-            }
-            (
-                source,
-                shared.env.net.call(source.node, Fetch { range, after, wait, group: source.group }).await,
-            )
+            let fetch = Fetch { range, after, wait, group: source.group };
+            (source, shared.env.net.call(source.node, fetch).await)
         };
         let mut sources = sources.into_iter();
-        let mut calls: FuturesUnordered<_> = sources.by_ref().take(starters).map(ask).collect();
+        let mut calls: FuturesUnordered<_> = sources.next().map(ask).into_iter().collect();
+        let mut patience = if on_trial { TRIAL_LATE_AFTER } else { LATE_AFTER };
         let mut is_gone = false;
         while !calls.is_empty() {
             let reply = tokio::select! {
                 biased;
                 reply = calls.next() => reply,
-                () = lateness(shared, after, wait), if sources.len() > 0 => None,
+                () = lateness(shared, after, wait, patience), if sources.len() > 0 => None,
             };
             match reply {
                 Some((source, Ok(FetchReply::Batch(batch)))) => {
@@ -104,6 +100,7 @@ impl Upstream {
                 Some((_, Err(_))) | None => {}
             }
             calls.extend(sources.next().map(ask));
+            patience = LATE_AFTER;
         }
         if is_gone { Err(Trimmed) } else { Ok(None) }
     }
@@ -156,7 +153,7 @@ impl Upstream {
 }
 
 /// Completes when the sources that have been asked should have answered.
-async fn lateness(shared: &Shared, after: Commit, may_wait: bool) {
+async fn lateness(shared: &Shared, after: Commit, may_wait: bool, patience: Duration) {
     if may_wait {
         let silent_until = Instant::now() + HOLD + LATE_AFTER;
         let mut known = shared.known_commit.subscribe();
@@ -166,5 +163,5 @@ async fn lateness(shared: &Shared, after: Commit, may_wait: bool) {
             () = sleep_until(silent_until) => {}
         }
     }
-    sleep(LATE_AFTER).await;
+    sleep(patience).await;
 }

@@ -180,5 +180,16 @@ fn a_wanted_commit_gets_past_a_frozen_relay() {
         cluster.log(18).expect(commit);
         replicas[18].wait_for(|&through| through >= commit).await.unwrap();
         assert!(started.elapsed() < SECOND / 4);
+
+        // The replicas go back to the relay, although a voter is always a hop quicker.
+        cluster.world.resume(15);
+        let mut relayed = 0;
+        for number in 2..30 {
+            let before = cluster.nodes[&15].0.net.traffic().messages_sent;
+            cluster.write(0, insert(number)).await;
+            sleep(SECOND / 2).await;
+            relayed = cluster.nodes[&15].0.net.traffic().messages_sent - before;
+        }
+        assert!(relayed >= 5, "it asks once, and answers four others: {relayed}");
     });
 }

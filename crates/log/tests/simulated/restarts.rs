@@ -313,22 +313,26 @@ fn every_voter_can_be_replaced_dead_or_alive() {
 
 #[test]
 fn a_voter_does_not_leave_with_the_second_copy_of_a_write() {
-    for lead_ms in [0, 1000] {
+    for is_known_to_be_stuck in [false, true] {
         sim::run(1, async |world| {
             let mut cluster = Cluster::start(world, 6, 3).await;
+            sleep(SECOND).await;
             let (leader, [leaving, stuck]) = (cluster.leader(), followers(&cluster));
             cluster.world.disk(stuck).fail_syncs(true);
-            if lead_ms == 0 {
-                cluster.world.pause(stuck);
-            }
             cluster.write(leader, insert(1)).await;
-            sleep(SECOND / 1000 * lead_ms).await;
-            let _ = cluster.set_votes(leader, &[(leaving, false), (leaving + 3, true)]).await;
+            if is_known_to_be_stuck {
+                sleep(SECOND).await;
+            }
+            match cluster.set_votes(leader, &[(leaving, false), (leaving + 3, true)]).await {
+                Ok(Outcome::Refused(_)) => assert!(is_known_to_be_stuck),
+                outcome => assert!(matches!(outcome, Err(Error::Timeout(_))), "{outcome:?}"),
+            }
+            sleep(SECOND).await;
 
             cluster.world.kill(leader);
             cluster.world.disk(leader).wipe();
             cluster.restart(leader).await;
-            cluster.world.resume(stuck);
+
             cluster.world.disk(stuck).fail_syncs(false);
             cluster.settle().await;
             assert_eq!(cluster.inserted(stuck).await, [quad(1)]);
