@@ -4,7 +4,7 @@ use hexad_model::Side;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Access, Atom, Site};
+use super::{Access, Atom, Column, Site};
 use crate::Var;
 
 // Costs, in nanoseconds of CPU time. Only their ratios matter.
@@ -41,8 +41,8 @@ pub(super) struct Model<'a> {
     shards: f64,
     /// For each atom, those that share a variable with it.
     neighbours: Vec<Atoms>,
-    /// For each variable, the atoms that have it and the domain in each, smallest first.
-    domains: FxHashMap<Var, SmallVec<[(Atoms, f64); 4]>>,
+    /// For each variable, the atoms that have it.
+    columns: FxHashMap<Var, SmallVec<[(Atoms, Column); 4]>>,
 }
 
 pub(super) fn each(atoms: Atoms) -> impl Iterator<Item = usize> {
@@ -52,17 +52,16 @@ pub(super) fn each(atoms: Atoms) -> impl Iterator<Item = usize> {
 
 impl<'a> Model<'a> {
     pub fn new(atoms: Vec<&'a Atom>, shards: usize) -> Self {
-        let mut domains: FxHashMap<Var, SmallVec<[(Atoms, f64); 4]>> = FxHashMap::default();
+        let mut columns: FxHashMap<Var, SmallVec<[(Atoms, Column); 4]>> = FxHashMap::default();
         for (index, atom) in atoms.iter().enumerate() {
             atom.columns
                 .iter()
-                .for_each(|column| domains.entry(column.var).or_default().push((1 << index, column.domain)));
+                .for_each(|column| columns.entry(column.var).or_default().push((1 << index, *column)));
         }
-        domains.values_mut().for_each(|list| list.sort_by(|a, b| a.1.total_cmp(&b.1)));
         let around = |atom: &&Atom| {
-            atom.columns.iter().flat_map(|column| &domains[&column.var]).fold(0, |all, (one, _)| all | one)
+            atom.columns.iter().flat_map(|column| &columns[&column.var]).fold(0, |all, (one, _)| all | one)
         };
-        Self { neighbours: atoms.iter().map(around).collect(), atoms, shards: shards as f64, domains }
+        Self { neighbours: atoms.iter().map(around).collect(), atoms, shards: shards as f64, columns }
     }
 
     /// The other atoms that share a variable with one of these.
@@ -70,9 +69,10 @@ impl<'a> Model<'a> {
         each(atoms).fold(0, |all, atom| all | self.neighbours[atom]) & !atoms
     }
 
-    /// The population that a variable's values come from, if one of the atoms binds it.
-    fn domain(&self, atoms: Atoms, var: Var) -> Option<f64> {
-        self.domains.get(&var)?.iter().find(|(one, _)| one & atoms != 0).map(|(_, domain)| *domain)
+    /// What is known of a variable in the join of the atoms, if one of them binds it.
+    fn column(&self, atoms: Atoms, var: Var) -> Option<Column> {
+        let binding = self.columns.get(&var)?.iter().filter(|(one, _)| one & atoms != 0);
+        binding.map(|(_, column)| *column).reduce(Column::meet)
     }
 
     fn stage_ns(&self, tasks: f64) -> f64 {
@@ -82,7 +82,7 @@ impl<'a> Model<'a> {
     /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
     fn passing(&self, atoms: Atoms, atom: &Atom) -> f64 {
         let is_filtered =
-            atom.columns.iter().any(|column| column.filtered && self.domain(atoms, column.var).is_none());
+            atom.columns.iter().any(|column| column.filtered && self.column(atoms, column.var).is_none());
         if is_filtered { FILTER_SELECTIVITY } else { 1.0 }
     }
 
@@ -128,7 +128,7 @@ impl<'a> Model<'a> {
             _ => return None,
         };
         let known = |site| match site {
-            Site::Home(var) => self.domain(from.atoms, var).is_some(),
+            Site::Home(var) => self.column(from.atoms, var).is_some(),
             _ => matches!(site, Site::Shard(_)),
         };
         let by_object = from.site != subject && known(object) && (from.site == object || !known(subject));
@@ -151,11 +151,11 @@ impl<'a> Model<'a> {
         let mut combinations = 1.0;
         for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.atoms[atom].columns) {
             if let (Some(ours), Some(theirs)) =
-                (self.domain(a.atoms, column.var), self.domain(b.atoms, column.var))
+                (self.column(a.atoms, column.var), self.column(b.atoms, column.var))
                 && !shared.contains(&column.var)
             {
                 shared.push(column.var);
-                combinations *= ours.min(theirs).max(1.0);
+                combinations *= values(ours, theirs);
             }
         }
         let rows = (a.rows * b.rows / combinations).min(ROWS_MAX);
@@ -176,14 +176,19 @@ impl<'a> Model<'a> {
     }
 
     /// The matches that one row of `from` is expected to find in `atom`.
-    ///
-    /// Values are assumed to come from the smaller of the two populations. So `?c a :Compound` is expected to
-    /// keep every `?c` that was reached as a compound, although only a tenth of all typed things are compounds.
-    /// Where this errs it errs high, which costs less than a plan that counts on a reduction that never comes.
     fn fan_out(&self, from: Atoms, atom: &Atom) -> f64 {
-        atom.columns.iter().fold(atom.rows, |matches, column| match self.domain(from, column.var) {
-            Some(domain) => matches / domain.min(column.domain).max(column.distinct).max(1.0),
-            None => matches,
-        })
+        let shared =
+            atom.columns.iter().filter_map(|column| Some(values(self.column(from, column.var)?, *column)));
+        atom.rows / shared.product::<f64>()
     }
+}
+
+/// A row of one side and a row of the other agree on a variable once in this many times.
+///
+/// The textbook answer is the larger number of distinct values, which takes the smaller set to lie within the
+/// larger. That is wrong for two sets that constants have cut from one population, such as a year's papers
+/// and a journal's. Those are taken to be independent within the smaller population: so `?c a :Compound`
+/// keeps every `?c` that was reached as a compound, although few of all typed things are compounds.
+fn values(a: Column, b: Column) -> f64 {
+    a.domain.min(b.domain).max(a.distinct).max(b.distinct).max(1.0)
 }

@@ -83,12 +83,19 @@ pub struct Step {
     pub rows: f64,
 }
 
+impl Column {
+    /// The same variable, once two atoms that have it are joined.
+    fn meet(self, other: Self) -> Self {
+        Self { distinct: self.distinct.min(other.distinct), domain: self.domain.min(other.domain), ..self }
+    }
+}
+
 impl Atom {
     /// Adds the variables of an atom that has been joined with this one.
     pub fn absorb(&mut self, other: &Self) {
         for column in &other.columns {
             match self.columns.iter_mut().find(|own| own.var == column.var) {
-                Some(own) => own.domain = own.domain.min(column.domain),
+                Some(own) => *own = own.meet(*column),
                 None => self.columns.push(*column),
             }
         }
