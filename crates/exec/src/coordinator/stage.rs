@@ -107,8 +107,15 @@ impl Coordinator<'_> {
         let (context, mut tally, mut usages) = (&self.context, Tally::default(), Vec::new());
         // Other nodes are told first, so that they work while this one does.
         tasks.sort_by_key(|task| context.header.node(task.shard) == context.engine.env.node);
+        let is_alone = tasks.len() == 1;
         let run = |task: RunTask| async move {
-            Ok::<_, Error>((task.task, task.shard, context.call(task.shard, task).await?))
+            let (number, shard) = (task.task, task.shard);
+            let report = if is_alone {
+                context.call_alone(shard, task).await
+            } else {
+                context.call(shard, task).await
+            };
+            Ok::<_, Error>((number, shard, report?))
         };
         let mut running: FuturesUnordered<_> = tasks.into_iter().map(run).collect();
         while let Some(finished) = running.next().await {

@@ -192,6 +192,14 @@ impl Context {
         Ok(reply)
     }
 
+    /// As [`Context::call`], for a caller that has nothing else to wait for.
+    pub async fn call_alone<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
+        if self.header.node(shard) == self.engine.env.node {
+            return self.engine.env.net.call_in_place(message).await;
+        }
+        self.call(shard, message).await
+    }
+
     pub fn send<M: Message>(&self, node: NodeId, message: M) {
         self.measure(node, &message);
         self.engine.env.net.send(node, message);

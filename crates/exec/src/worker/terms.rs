@@ -161,6 +161,10 @@ impl Context {
         &self,
         mut calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>> {
+        if calls.len() == 1 {
+            let (shard, message) = calls.remove(0);
+            return Ok(vec![(shard, self.call_alone(shard, message).await?)]);
+        }
         calls.sort_by_key(|(shard, _)| self.header.node(*shard) == self.engine.env.node);
         try_join_all(
             calls

@@ -118,6 +118,10 @@ impl Handlers {
         reply.await.unwrap_or_else(|_| Err(Error::Unreachable { node, reason: "it is stopping".to_owned() }))
     }
 
+    pub async fn call_in_place<M: Message>(&self, node: NodeId, message: M) -> Result<M::Reply> {
+        self.typed::<M>(node)?.begin(node, message).await
+    }
+
     pub fn send_locally<M: Message>(&self, tasks: &Tasks, node: NodeId, message: M) {
         if let Ok(handler) = self.typed::<M>(node) {
             tasks.spawn(async move { drop(handler.begin(node, message).await) }).detach();

@@ -163,6 +163,12 @@ impl Network {
         decode::<Result<M::Reply>>(&call.reply().await?)?
     }
 
+    /// Calls this node itself, within the caller's task. That saves waking another thread, but the handler
+    /// stops if the caller does, and nothing else of the caller's runs while it computes.
+    pub async fn call_in_place<M: Message>(&self, message: M) -> Result<M::Reply> {
+        self.0.handlers.call_in_place(self.0.node, message).await
+    }
+
     /// Sends `message` one way. It is lost if the connection fails, or is far behind.
     pub fn send<M: Message>(&self, to: NodeId, message: M) {
         if to == self.0.node {
