@@ -44,6 +44,12 @@ fn main() {
         println!("{name}, spargebra: {:?}", fastest(|| SparqlParser::new().parse_query(&query).unwrap()));
         println!("{name}, guarded: {:?}", fastest(|| hexad_sparql::parse_query(&query, None).unwrap()));
     }
+
+    for depth in [8, 12, 16] {
+        let query = format!("ASK {{ FILTER({}1{}) }}", "!(".repeat(depth), ")".repeat(depth));
+        println!("{depth} negations, spargebra: {:?}", fastest(|| SparqlParser::new().parse_query(&query)));
+        println!("{depth} negations, guarded: {:?}", fastest(|| hexad_sparql::parse_query(&query, None)));
+    }
 }
 
 fn fastest<T>(work: impl Fn() -> T) -> Duration {

@@ -24,7 +24,7 @@ pub enum Departure {
     ZeroStepsFromAbsentTerm,
     /// §17.4: `STR`, `sameTerm`, `IF` and `MAX` work on terms, not values.
     SpellingThroughExpression,
-    /// §17.2.2: a string with a language is true unless empty, a misspelt number false, a blank node an error.
+    /// §17.2.2: a string with a language is true unless empty, a misspelt number false, any other term an error.
     TruthOfUnusualTerm,
     /// §17.3: `false < true`, and every comparison with NaN is false.
     BooleanOrderOrNaN,
@@ -42,8 +42,6 @@ pub enum Departure {
     StringOfBlankNode,
     /// §15.1: neither of `1` and `01` is less, so the next key decides.
     TieOfEqualNumbers,
-    /// §17.3.1: an error, unless the store knows both datatypes and says false.
-    EqualityAcrossDatatypes,
     /// §18.5.1.7: the empty string.
     ConcatOfNothing,
     /// §17.4.5: an error, unless the store extends it.
@@ -86,11 +84,6 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Jena, SpellingOfComputedNumber, "SELECT (4 / 2 AS ?n) {} ON "),
         (Jena, StringOfBlankNode, "ASK { ?s :p ?o FILTER(STR(?s)) } ON [] :p 1"),
         (Jena, TieOfEqualNumbers, "SELECT ?s { ?s :p ?o } ORDER BY ?o STR(?s) ON :a :p 1 . :b :p 01"),
-        (
-            Jena,
-            EqualityAcrossDatatypes,
-            "ASK { FILTER('2020-02-29'^^xsd:date != 'a' || 'a'^^:type != 1) } ON ",
-        ),
         (Jena, ConcatOfNothing, "SELECT (GROUP_CONCAT(DISTINCT ?o) AS ?all) { ?s :p ?o } ON "),
         (Jena, TimeOfDate, "SELECT (TZ('2020-02-29'^^xsd:date) AS ?zone) {} ON "),
         (

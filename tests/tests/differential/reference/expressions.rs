@@ -24,18 +24,20 @@ impl Reference<'_> {
     fn truth(&self, expression: &E, row: &Solution, place: Place<'_>) -> Result<Option<bool>> {
         let literal = match self.value(expression, row, place)? {
             Some(Term::Literal(literal)) => literal,
-            Some(Term::BlankNode(_)) => {
+            Some(_) => {
                 self.note(Departure::TruthOfUnusualTerm);
                 return Ok(None);
             }
-            _ => return Ok(None),
+            None => return Ok(None),
         };
         let term = self.operand(literal.clone().into())?;
         let truth = evaluate(E::Not(term.into())).map(|negation| negation == Literal::from(false).into());
+        if truth.is_none() {
+            self.note(Departure::TruthOfUnusualTerm);
+        }
         if truth.is_none()
             && (literal.language().is_some() || [xsd::INTEGER, xsd::DECIMAL].contains(&literal.datatype()))
         {
-            self.note(Departure::TruthOfUnusualTerm);
             return Ok(Some(literal.language().is_some() && !literal.value().is_empty()));
         }
         Ok(truth)
@@ -141,12 +143,6 @@ impl Reference<'_> {
             self.note(Departure::BooleanOrderOrNaN);
             return Ok(Some(Literal::from(false).into()));
         }
-        if let (E::Equal(..), Term::Literal(a), Term::Literal(b)) = (&expression, &a, &b)
-            && a.datatype() != b.datatype()
-            && x.zip(y).is_none()
-        {
-            self.note(Departure::EqualityAcrossDatatypes);
-        }
         let is_division_by_zero = matches!(expression, E::Divide(..)) && y == Some(0.0);
         let result = self.library(expression.clone());
         // How many digits a number may have is up to the implementation.
@@ -174,6 +170,11 @@ impl Reference<'_> {
         {
             self.note(Departure::TimeOfDate);
             return Ok(None);
+        }
+        if matches!(function, Function::Abs | Function::Ceil | Function::Floor | Function::Round)
+            && matches!(&arguments[..], [Term::Literal(literal)] if !is_canonical(literal))
+        {
+            self.note(Departure::SpellingOfComputedNumber);
         }
         Ok(match (function, &arguments[..]) {
             (Function::Year, [date]) if has_type(date, xsd::DATE) => {
