@@ -106,7 +106,7 @@ pub(crate) struct IndexMerge {
     inputs: Vec<Input>,
     writer: RunWriter<Sink>,
     /// No snapshot can tell the commits up to here apart, so they all become this one, which takes no space.
-    /// It is never past the inputs' last commit, so that runs stay in order of age.
+    /// It is before the next run's first commit, so that runs stay in order of age.
     settled: Commit,
     clears: Clears,
     has_oldest_run: bool,
@@ -114,18 +114,18 @@ pub(crate) struct IndexMerge {
 }
 
 impl IndexMerge {
-    /// `clears` are those up to `horizon`.
+    /// `clears` are those up to the horizon.
     pub fn new(
         runs: &[Arc<IndexRun>],
         has_oldest_run: bool,
-        horizon: Commit,
+        settled: Commit,
         clears: Clears,
         sink: Sink,
     ) -> Self {
         Self {
             inputs: runs.iter().map(|run| Input { run: run.clone(), reader: EntryReader::new() }).collect(),
             writer: RunWriter::new(sink, runs[0].order),
-            settled: runs.iter().map(|run| run.summary.last_commit).max().unwrap_or(0).min(horizon),
+            settled,
             clears,
             has_oldest_run,
             previous: None,

@@ -29,6 +29,9 @@ pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 const STEP_ENTRIES: usize = 256 << 10;
 /// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
 const DEAD_SHARE: u64 = 4;
+const CLEARS_ALLOWED: u64 = 1000;
+/// A larger run is allowed more clears, so that each pays for rewriting no more than this.
+const ENTRIES_PER_CLEAR: u64 = 10_000;
 
 /// Neighbours in one list that should be merged.
 pub(crate) struct Plan {
@@ -61,9 +64,11 @@ pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Pla
             let runs = layers.runs.index(order?);
             let cleared =
                 (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, horizon));
-            cleared
-                .map(|index| index..index + 1)
-                .or_else(|| much_deleted(runs, horizon).filter(|_| free == 0))
+            cleared.map(|index| index..index + 1).or_else(|| {
+                much_deleted(runs, horizon)
+                    .or_else(|| often_cleared(runs, &layers.clears, horizon))
+                    .filter(|_| free == 0)
+            })
         })?;
         let inputs = files[range.clone()].iter().map(|file| file.name.number).collect();
         Some(Plan { order, bytes: files[range.clone()].iter().map(|file| file.bytes).sum(), range, inputs })
@@ -93,6 +98,19 @@ fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>>
     let tombstones: u64 = settled.iter().map(|run| run.summary.tombstones).sum();
     let entries: u64 = settled.iter().map(|run| run.summary.entries).sum();
     (tombstones > 0 && tombstones * DEAD_SHARE >= entries).then_some(0..settled.len().min(MERGE_WIDTH_MAX))
+}
+
+/// The whole list, if its oldest run keeps many clears alive. Every snapshot and every manifest pays for those.
+fn often_cleared(
+    runs: &[Arc<IndexRun>],
+    clears: &[(Commit, GraphTarget)],
+    horizon: Commit,
+) -> Option<Range<usize>> {
+    let oldest = runs.first()?;
+    let settled =
+        clears.iter().filter(|(commit, _)| (oldest.summary.first_commit + 1..=horizon).contains(commit));
+    let allowed = CLEARS_ALLOWED.max(oldest.summary.entries / ENTRIES_PER_CLEAR);
+    (settled.count() as u64 > allowed).then_some(0..runs.len().min(MERGE_WIDTH_MAX))
 }
 
 fn is_much_cleared(run: &IndexRun, clears: &[(Commit, GraphTarget)], horizon: Commit) -> bool {
@@ -148,9 +166,13 @@ impl ShardStore {
         let (output, sink): (u64, Sink) = self.create_run()?;
         let merge = match plan.order {
             Some(order) => {
-                let runs = &layers.runs.index(order)[plan.range.clone()];
+                let runs = layers.runs.index(order);
+                let settled = runs
+                    .get(plan.range.end)
+                    .map_or(horizon, |next| horizon.min(next.summary.first_commit.saturating_sub(1)));
+                let runs = &runs[plan.range.clone()];
                 let clears = Clears::up_to(&layers.clears, horizon);
-                Merge::Index(Box::new(IndexMerge::new(runs, plan.range.start == 0, horizon, clears, sink)))
+                Merge::Index(Box::new(IndexMerge::new(runs, plan.range.start == 0, settled, clears, sink)))
             }
             None => {
                 let runs = &layers.runs.dictionaries[plan.range];

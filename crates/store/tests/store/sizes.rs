@@ -67,6 +67,30 @@ fn deleted_and_cleared_quads_give_their_space_back() {
 }
 
 #[test]
+fn clears_of_many_small_graphs_do_not_pile_up() {
+    sim::run(0, async |world| {
+        let store = open(&world.start(1));
+        let mut changes = numbered_commit(1, 10_000);
+        changes.inserts.iter_mut().for_each(|(_, quad)| quad.graph = quad.subject);
+        store.apply(1, &changes).unwrap();
+        settle(&store);
+        let manifest_bytes = || store.checkpoint().files().last().unwrap().1;
+        let before = manifest_bytes();
+        for (commit, graph) in (2..).zip(&changes.term_ids[..3000]) {
+            store
+                .apply(
+                    commit,
+                    &ShardChanges { clears: vec![GraphTarget::One(*graph)], ..ShardChanges::default() },
+                )
+                .unwrap();
+        }
+        settle(&store);
+        assert!(manifest_bytes() < 2 * before);
+        assert_eq!(store.snapshot(store.applied()).unwrap().graphs().unwrap().len(), 7000);
+    });
+}
+
+#[test]
 fn versions_on_either_side_of_a_block_boundary_show_once() {
     // Each quad count puts the boundary somewhere else; one of them falls between two uniform blocks.
     for count in 1020..1028 {
