@@ -1,0 +1,108 @@
+//! What was served, and what was not, while each fault was in force.
+//!
+//! Every node has a reader and a writer that ask it alone, without pause. An outage is the longest time for
+//! which one of the nodes that were spared answered none of them, nor anybody else.
+
+use std::collections::BTreeSet;
+
+use super::{History, Verdict};
+use crate::history::{Call, Due, Failure, NodeId, Promise, Window};
+use crate::question::{Question, Scope};
+
+const OUTAGE_MAX_US: u64 = 2_000_000;
+
+pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
+    // A point query may be answered while most of the graph is out of reach, so it does not end an outage.
+    let joins = history.answers().filter(|(read, _)| read.question.scope() != Scope::Base);
+    let reads: Vec<Call> = joins.map(|(read, _)| read.call).collect();
+    let writes: Vec<Call> = history.acknowledgements().map(|(write, _)| write.call).collect();
+
+    for window in &history.windows {
+        let asked = history.reads.iter().map(|read| read.call).filter(|call| overlaps(window, call));
+        let spared: BTreeSet<NodeId> =
+            asked.map(|call| call.node).filter(|id| !window.struck.contains(id)).collect();
+        let outage_us =
+            |served| spared.iter().map(|&node| outage_us(window, node, served)).max().unwrap_or(0);
+        let (reads_us, writes_us) = (outage_us(&reads), outage_us(&writes));
+        let note = format!(
+            "{:7.1} s {} {:?} for {:.1} s: reads stopped {:.2} s, writes {:.2} s",
+            seconds(window.start_us),
+            window.fault,
+            window.struck,
+            seconds(window.end_us - window.start_us),
+            seconds(reads_us),
+            seconds(writes_us)
+        );
+        match &window.due {
+            Due::Service if timed && reads_us.max(writes_us) > OUTAGE_MAX_US => {
+                verdict.broken(Promise::Available, note.clone());
+            }
+            Due::Reads if timed && reads_us > OUTAGE_MAX_US => {
+                verdict.broken(Promise::Available, note.clone())
+            }
+            Due::OnlyErrors => {
+                let answered = history.answers().map(|(read, _)| &read.call);
+                for call in answered.chain(&writes).filter(|call| is_within(window, call)) {
+                    verdict.broken(
+                        Promise::CatchesUpFirst,
+                        format!("{call:?} succeeded during {}", window.fault),
+                    );
+                }
+            }
+            Due::Without(shards) => check_without(history, window, shards, timed, verdict),
+            _ => {}
+        }
+        verdict.notes.push(note);
+    }
+}
+
+fn check_without(history: &History, window: &Window, shards: &[String], timed: bool, verdict: &mut Verdict) {
+    let (mut was_named, mut was_served) = (false, false);
+    for read in history.reads.iter().filter(|read| is_within(window, &read.call)) {
+        match (read.question, &read.reply) {
+            (Question::Everything, Ok(_)) => {
+                verdict.broken(Promise::ExplicitFailure, format!("everything was read without {shards:?}"));
+            }
+            (Question::Everything, Err(Failure::Status { code: 503, body }))
+                if shards.iter().any(|shard| body.contains(shard)) =>
+            {
+                was_named = true;
+            }
+            (Question::Everything, Err(Failure::Status { .. })) if timed => {
+                verdict.broken(Promise::ExplicitFailure, format!("{shards:?} was not named: {read:?}"));
+            }
+            (Question::Point(_), Ok(_)) => was_served = true,
+            _ => {}
+        }
+    }
+    if !was_named {
+        verdict.broken(Promise::ExplicitFailure, format!("no 503 named {shards:?}"));
+    }
+    if !was_served {
+        verdict
+            .broken(Promise::Available, format!("without {shards:?}, no query of other shards was answered"));
+    }
+}
+
+fn outage_us(window: &Window, node: NodeId, served: &[Call]) -> u64 {
+    let mut times: Vec<u64> = served
+        .iter()
+        .filter(|call| call.node == node && is_within(window, call))
+        .map(|call| call.end_us)
+        .collect();
+    times.extend([window.start_us, window.end_us]);
+    times.sort_unstable();
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+}
+
+fn is_within(window: &Window, call: &Call) -> bool {
+    window.start_us <= call.start_us && call.end_us <= window.end_us
+}
+
+fn overlaps(window: &Window, call: &Call) -> bool {
+    window.start_us <= call.end_us && call.start_us <= window.end_us
+}
+
+fn seconds(time_us: u64) -> f64 {
+    time_us as f64 / 1e6
+}

@@ -1,0 +1,199 @@
+//! What happened, as one JSON event on each line. Times are microseconds on the recorder's monotonic clock,
+//! so the nodes' clocks play no part.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write as _};
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::lane::Lane;
+use crate::question::Question;
+
+/// From 1.
+pub type NodeId = u32;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Event {
+    Write(Write),
+    Read(Read),
+    Window(Window),
+    /// Something that the recorder looked at or waited for, outside any request.
+    Observed {
+        promise: Promise,
+        what: String,
+        held: bool,
+    },
+    /// A new peak of `RssAnon` + `RssShmem` for one process.
+    Memory {
+        node: NodeId,
+        bytes: u64,
+        budget_bytes: u64,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    Durable,
+    Snapshot,
+    Exact,
+    ExplicitFailure,
+    Memory,
+    Serializable,
+    AppliedOnce,
+    RefusedChangesNothing,
+    CatchesUpFirst,
+    Available,
+    Repairs,
+    /// Not the system's: the run did enough for its silence to mean something.
+    Evidence,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Change {
+    Step { lane: Lane, version: u64 },
+    Draw { ticket: u64 },
+}
+
+/// When a request was made, and to whom.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Call {
+    pub node: NodeId,
+    pub start_us: u64,
+    pub end_us: u64,
+}
+
+/// One attempt at a change. It is sent again only with its idempotency key, or after a definite refusal.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Write {
+    pub call: Call,
+    pub change: Change,
+    /// The commit's number.
+    pub reply: Result<u64, Failure>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Read {
+    pub call: Call,
+    pub question: Question,
+    pub reply: Result<Answer, Failure>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Answer {
+    pub commit: u64,
+    /// The rows that bind `?key` and `?number`, such as lanes and their versions.
+    pub numbers: Vec<(u64, u64)>,
+    /// All the other rows.
+    pub rows: Digest,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Failure {
+    /// The connection was refused.
+    NotSent,
+    /// No whole reply came, or a bulk load was killed or did not know its outcome.
+    Lost(String),
+    Status {
+        code: u16,
+        body: String,
+    },
+    /// A bulk load said that nothing changed.
+    LoadRefused(String),
+    /// A reply that the interface does not allow.
+    Malformed(String),
+}
+
+impl Failure {
+    pub fn promises_no_change(&self) -> bool {
+        matches!(self, Self::NotSent | Self::LoadRefused(_) | Self::Status { code: 400..=499 | 503, .. })
+    }
+}
+
+/// A time during which a fault was wholly in force.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Window {
+    pub fault: String,
+    pub struck: Vec<NodeId>,
+    pub start_us: u64,
+    pub end_us: u64,
+    pub due: Due,
+}
+
+/// What clients are owed during a window, beyond never getting a wrong answer.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Due {
+    Nothing,
+    /// At most one zone is lost: the other nodes stop for 2 s at most.
+    Service,
+    Reads,
+    OnlyErrors,
+    /// A 503 that names one of these shards, or else an answer that did not need them.
+    Without(Vec<String>),
+}
+
+/// A multiset of rows, in a form that does not depend on their order and can be added to and taken from.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub count: u64,
+    pub sum: u64,
+}
+
+impl Digest {
+    pub fn add(&mut self, row: &str) {
+        self.merge(Self { count: 1, sum: xxh3_64(row.as_bytes()) });
+    }
+
+    pub fn remove(&mut self, row: &str) {
+        self.count -= 1;
+        self.sum = self.sum.wrapping_sub(xxh3_64(row.as_bytes()));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.sum = self.sum.wrapping_add(other.sum);
+    }
+}
+
+impl FromIterator<String> for Digest {
+    fn from_iter<I: IntoIterator<Item = String>>(rows: I) -> Self {
+        let mut digest = Self::default();
+        rows.into_iter().for_each(|row| digest.add(&row));
+        digest
+    }
+}
+
+/// Appends events to a file. Nothing is buffered, so a recorder that is killed leaves what it saw.
+pub struct Recorder {
+    file: Mutex<File>,
+    began: Instant,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file = File::create_new(path).with_context(|| format!("creating {}", path.display()))?;
+        Ok(Self { file: Mutex::new(file), began: Instant::now() })
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.began.elapsed().as_micros() as u64
+    }
+
+    pub fn add(&self, event: &Event) {
+        let line = serde_json::to_string(event).expect("events are plain data") + "\n";
+        self.file.lock().write_all(line.as_bytes()).expect("the history can be written");
+    }
+
+    pub fn observe(&self, promise: Promise, what: impl Into<String>, held: bool) {
+        self.add(&Event::Observed { promise, what: what.into(), held });
+    }
+}
+
+pub fn read(path: &Path) -> Result<Vec<Event>> {
+    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+    BufReader::new(file).lines().map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+}

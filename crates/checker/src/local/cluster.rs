@@ -1,0 +1,189 @@
+//! A local cluster, driven by `hexad cluster` and by signals.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+
+use super::{disk, run};
+use crate::history::{NodeId, Promise, Recorder};
+use crate::record::client::Endpoint;
+use crate::record::{PATIENCE, eventually, memory};
+
+/// What would take minutes or gigabytes to come about does so within a run.
+pub const SETTINGS: [&str; 7] = [
+    "--set=dead_after=25s",
+    "--set=flush_interval=3s",
+    "--set=hub_entries_min=2000",
+    "--set=load_timeout=15s",
+    "--set=log_retained_bytes=2000000",
+    "--set=review_interval=1s",
+    "--set=scrub_bytes_per_second=10000000",
+];
+
+#[derive(Debug, Clone, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub zone: String,
+    pub pid: Option<u32>,
+    pub address: String,
+    pub http: String,
+    pub data_dir: PathBuf,
+    pub voter: bool,
+    pub leader: bool,
+    pub state: String,
+}
+
+impl Node {
+    pub fn endpoint(&self) -> Endpoint {
+        Endpoint { node: self.id, url: self.http.clone() }
+    }
+}
+
+pub struct Cluster {
+    binary: PathBuf,
+    dir: PathBuf,
+    budget_bytes: u64,
+    recorder: Arc<Recorder>,
+    /// Counting those that were retired.
+    nodes_ever: usize,
+    /// The processes that have no leave to end.
+    living: Arc<Mutex<BTreeMap<NodeId, u32>>>,
+}
+
+impl Cluster {
+    pub fn create(
+        binary: &Path,
+        dir: PathBuf,
+        nodes: usize,
+        budget_mib: u64,
+        recorder: Arc<Recorder>,
+    ) -> Result<Self> {
+        let budget_bytes = budget_mib << 20;
+        let mut cluster = Self {
+            binary: binary.into(),
+            dir,
+            budget_bytes,
+            recorder,
+            nodes_ever: 0,
+            living: Arc::default(),
+        };
+        cluster.grow(nodes, &[&SETTINGS[..], &[&format!("--memory={budget_mib}MiB")]].concat())?;
+        Ok(cluster)
+    }
+
+    pub fn grow(&mut self, more: usize, flags: &[&str]) -> Result<()> {
+        for _ in 0..more {
+            self.nodes_ever += 1;
+            disk::mount(&self.dir.join(format!("node-{}", self.nodes_ever)))?;
+        }
+        self.manage("up", &[flags, &[&format!("--nodes={}", self.nodes_ever)]].concat())?;
+        self.watch_new_processes()
+    }
+
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        let mut status: serde_json::Value = serde_json::from_str(&self.manage("status", &["--json"])?)?;
+        Ok(serde_json::from_value(status["nodes"].take())?)
+    }
+
+    /// Each shard's name and holders.
+    pub fn shards(&self, ask: &Node) -> Result<Vec<(String, Vec<NodeId>)>> {
+        let listing = run(self.hexad().args(["cluster", "shards", "--endpoint", &ask.http]))?;
+        let shard = |line: &str| {
+            let (name, holders) = line.split_once(" on nodes ")?;
+            Some((name.into(), serde_json::from_str(holders.split_inclusive(']').next()?).ok()?))
+        };
+        listing.lines().map(|line| shard(line).with_context(|| format!("reading {line:?}"))).collect()
+    }
+
+    /// Starts those that are down, without waiting for them to catch up.
+    pub fn start(&self, nodes: &[Node]) -> Result<()> {
+        self.launch(nodes)?;
+        self.watch_new_processes()
+    }
+
+    /// As `start`, for nodes that may refuse to run.
+    pub fn launch(&self, nodes: &[Node]) -> Result<()> {
+        let ids: Vec<String> = nodes.iter().map(|node| node.id.to_string()).collect();
+        self.manage("up", &["--only", &ids.join(",")]).map(drop)
+    }
+
+    pub fn kill(&self, nodes: &[Node]) -> Result<()> {
+        self.end(nodes, Signal::KILL)
+    }
+
+    pub fn end(&self, nodes: &[Node], signal: Signal) -> Result<()> {
+        let pids = self.release(nodes);
+        pids.iter().for_each(|&pid| send(pid, signal));
+        let is_gone = |pid: &u32| !Path::new(&format!("/proc/{pid}")).exists();
+        ensure!(eventually(PATIENCE, || pids.iter().all(is_gone)), "nodes end on {signal:?}");
+        Ok(())
+    }
+
+    /// From now on it is no crash if these end.
+    pub fn release(&self, nodes: &[Node]) -> Vec<u32> {
+        let mut living = self.living.lock();
+        nodes.iter().filter_map(|node| living.remove(&node.id)).collect()
+    }
+
+    pub fn signal(&self, nodes: &[Node], signal: Signal) {
+        let living = self.living.lock();
+        nodes.iter().filter_map(|node| living.get(&node.id)).for_each(|&pid| send(pid, signal));
+    }
+
+    pub fn wait_until_ready(&self) -> Result<Vec<Node>> {
+        let mut nodes = Vec::new();
+        let is_ready = eventually(PATIENCE, || {
+            nodes = self.nodes().unwrap_or_default();
+            nodes.iter().any(|node| node.leader) && nodes.iter().all(|node| node.state == "ready")
+        });
+        let states: Vec<_> = nodes.iter().map(|node| (node.id, &node.state)).collect();
+        ensure!(is_ready, "every node becomes ready by itself: {states:?}");
+        Ok(nodes)
+    }
+
+    pub fn hexad(&self) -> Command {
+        let mut command = Command::new("timeout");
+        command.arg("--foreground").arg(PATIENCE.as_secs().to_string()).arg(&self.binary);
+        command
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn manage(&self, verb: &str, flags: &[&str]) -> Result<String> {
+        run(self.hexad().args(["cluster", verb, "--dir"]).arg(&self.dir).args(flags))
+    }
+
+    fn watch_new_processes(&self) -> Result<()> {
+        for node in self.nodes()? {
+            let Some(pid) = node.pid else { continue };
+            if self.living.lock().insert(node.id, pid) == Some(pid) {
+                continue;
+            }
+            let (recorder, living, budget_bytes) =
+                (self.recorder.clone(), self.living.clone(), self.budget_bytes);
+            std::thread::spawn(move || {
+                memory::watch(&recorder, node.id, pid, budget_bytes);
+                if living.lock().get(&node.id) == Some(&pid) {
+                    let what = format!("node {} still runs at {} us", node.id, recorder.now_us());
+                    recorder.observe(Promise::Memory, what, false);
+                }
+            });
+        }
+        Ok(())
+    }
+}
+
+/// A process that has ended by itself is reported by its watcher.
+fn send(pid: u32, signal: Signal) {
+    if let Some(pid) = Pid::from_raw(pid as i32) {
+        kill_process(pid, signal).ok();
+    }
+}

@@ -1,0 +1,84 @@
+//! Each node's folder is a file system of its own, in memory, so that it can be filled without harm to others.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use rand::prelude::*;
+
+use super::run;
+
+const ROOM: &str = "size=4g";
+const DAMAGE_BYTES: usize = 8;
+
+pub fn mount(dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir)?;
+    run(Command::new("mount").args(["-t", "tmpfs", "-o", ROOM, "checker"]).arg(dir)).map(drop)
+}
+
+pub fn unmount(dir: &Path) -> Result<()> {
+    run(Command::new("umount").arg(dir)).map(drop)
+}
+
+pub fn wipe(dir: &Path) -> Result<()> {
+    unmount(dir)?;
+    mount(dir)
+}
+
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    run(Command::new("cp").arg("-aT").arg(from).arg(to)).map(drop)
+}
+
+/// Shrinks the file system to what is in use, which changes meanwhile.
+pub fn fill(dir: &Path) -> Result<()> {
+    let shrink = || {
+        let used = run(Command::new("df").args(["--output=used", "-k"]).arg(dir))?;
+        resize(dir, &format!("size={}k", used.split_whitespace().last().context("df says nothing")?))
+    };
+    (0..100).find_map(|_| shrink().ok()).map_or_else(shrink, Ok)
+}
+
+pub fn make_room(dir: &Path) -> Result<()> {
+    resize(dir, ROOM)
+}
+
+fn resize(dir: &Path, size: &str) -> Result<()> {
+    run(Command::new("mount").args(["-o", &format!("remount,{size}")]).arg(dir)).map(drop)
+}
+
+/// Files come and go while we look, and those that have gone are left out.
+pub fn files(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut found: Vec<_> =
+        entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    found.sort();
+    found
+}
+
+#[derive(Debug)]
+pub struct Damage {
+    path: PathBuf,
+    offset: u64,
+    bytes: [u8; DAMAGE_BYTES],
+}
+
+impl Damage {
+    /// Inverts a few bytes, anywhere. None if the file has gone or is too short.
+    pub fn inflict(path: &Path, random: &mut StdRng) -> Option<Self> {
+        let file = fs::File::options().read(true).write(true).open(path).ok()?;
+        let last = file.metadata().ok()?.len().checked_sub(DAMAGE_BYTES as u64)?;
+        let (offset, mut bytes) = (random.random_range(0..=last), [0; DAMAGE_BYTES]);
+        file.read_exact_at(&mut bytes, offset).ok()?;
+        bytes = bytes.map(|byte| !byte);
+        file.write_all_at(&bytes, offset).ok()?;
+        Some(Self { path: path.into(), offset, bytes })
+    }
+
+    pub fn remains(&self) -> bool {
+        let mut bytes = [0; DAMAGE_BYTES];
+        fs::File::open(&self.path).and_then(|file| file.read_exact_at(&mut bytes, self.offset)).is_ok()
+            && bytes == self.bytes
+    }
+}

@@ -1,0 +1,117 @@
+//! A whole run on one Linux machine, as root: start a cluster, load it, break it, and record.
+//!
+//! It happens in network, mount and process namespaces of its own. So its firewall rules and file systems
+//! touch nobody else, any number of runs can share a machine, and no node outlives its run.
+
+mod cluster;
+mod disk;
+mod faults;
+mod network;
+mod plan;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+
+use self::cluster::{Cluster, Node};
+use self::faults::Nemesis;
+use crate::history::{Promise, Recorder};
+use crate::record::{self, Clients, PATIENCE, eventually};
+
+const INSIDE: &str = "HEXAD_CHECKER_INSIDE";
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub clients: record::Options,
+    /// A new folder, for the history and the nodes' logs
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Sets (short, outages, disks, changes, all) or single faults (kill:leader, hard-case …), with commas
+    #[arg(long, default_value = "all")]
+    pub faults: String,
+    #[arg(long, default_value_t = 6)]
+    pub nodes: usize,
+    /// Each node's budget
+    #[arg(long, default_value_t = 256)]
+    pub memory_mib: u64,
+}
+
+impl Options {
+    pub fn history(&self) -> PathBuf {
+        self.dir.join("history.jsonl")
+    }
+}
+
+pub fn is_inside_namespaces() -> bool {
+    std::env::var_os(INSIDE).is_some()
+}
+
+/// Runs this program again with the same arguments. The shell is there to reap the nodes.
+pub fn run_again_inside_namespaces() -> Result<()> {
+    let status = Command::new("unshare")
+        .args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"])
+        .args(["sh", "-c", r#"ip link set lo up && "$@"; exit $?"#, "sh"])
+        .arg(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1))
+        .env(INSIDE, "")
+        .status()
+        .context("running unshare")?;
+    ensure!(status.success(), "nothing was checked: the recording failed");
+    Ok(())
+}
+
+pub fn record(options: &Options) -> Result<()> {
+    let mut random = StdRng::seed_from_u64(options.clients.seed);
+    let plan = plan::plan(&options.faults, &mut random)?;
+    network::heal().context("nftables is needed")?;
+    let (dir, images) = (options.dir.join("cluster"), options.dir.join("images"));
+    disk::mount(&images)?;
+    let recorder = Arc::new(Recorder::create(&options.history())?);
+    let cluster = Cluster::create(
+        &options.clients.binary,
+        dir.clone(),
+        options.nodes,
+        options.memory_mib,
+        recorder.clone(),
+    )?;
+    let clients =
+        Clients::new(&recorder, &options.clients, cluster.nodes()?.iter().map(Node::endpoint).collect());
+
+    let mut nemesis = Nemesis { cluster, clients: &clients, recorder: &recorder, random, images };
+    if let Err(error) = clients.run(|| nemesis.run(&plan)) {
+        recorder.observe(Promise::Repairs, format!("{error:#}"), false);
+    } else {
+        let nodes = nemesis.cluster.nodes()?;
+        let staged =
+            || nodes.iter().flat_map(|node| disk::files(&node.data_dir.join("loads"))).collect::<Vec<_>>();
+        let is_tidy = eventually(PATIENCE, || staged().is_empty());
+        recorder.observe(Promise::Repairs, format!("loads leave no files: {:?}", staged()), is_tidy);
+    }
+    look_for_panics(&recorder, &dir.join("logs"));
+    Ok(())
+}
+
+fn look_for_panics(recorder: &Recorder, logs: &Path) {
+    for path in disk::files(logs) {
+        let log = std::fs::read_to_string(&path).unwrap_or_default();
+        if let Some(line) = log.lines().find(|line| line.contains("panicked")) {
+            recorder.observe(
+                Promise::ExplicitFailure,
+                format!("no panic in {}: {line}", path.display()),
+                false,
+            );
+        }
+    }
+}
+
+/// Gives what the command printed.
+fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("running {command:?}"))?;
+    let errors = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} succeeds ({}): {}", output.status, errors.trim());
+    Ok(String::from_utf8(output.stdout)?)
+}

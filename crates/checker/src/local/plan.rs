@@ -1,0 +1,111 @@
+//! Which faults a run has, by name: `kill:leader`, `pause:zone`, `recover` …
+
+use std::fmt;
+
+use anyhow::{Result, anyhow};
+use clap::ValueEnum;
+use rand::prelude::*;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Kind {
+    Kill,
+    /// SIGTERM.
+    Stop,
+    Pause,
+    Cut,
+    /// The struck nodes' packets are lost.
+    Mute,
+    /// Packets to the struck nodes are lost.
+    Deafen,
+    NoCallsOut,
+    NoCallsIn,
+    Lossy,
+    /// Cut off from one other zone, while the third hears both.
+    Bridge,
+    Wipe,
+    RollBack,
+    /// Back to the folder as it was when the run began.
+    RollFarBack,
+    /// Some of the files of a running node.
+    Corrupt,
+    /// Some of the files of a node that is down.
+    CorruptAtRest,
+    /// The log's files, of a node that is down.
+    CorruptLog,
+    FullDisk,
+    /// Dead until its replicas have been rebuilt elsewhere.
+    StayDead,
+    Retire,
+    /// A folder from another cluster, and then one in an unknown format.
+    Foreign,
+    HardCase,
+    /// The hard case with an empty disk in place of an old one.
+    HardCaseEmpty,
+    LoseShard,
+    /// Kills, pauses and cuts that overlap.
+    Storm,
+    Grow,
+    Split,
+    /// A split in the middle of a storm.
+    StormySplit,
+    /// Many queries at once that each want more than the memory budget.
+    Hogs,
+    /// Two zones are lost for good.
+    Recover,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Target {
+    Node,
+    Leader,
+    Zone,
+    LeaderZone,
+    All,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Fault {
+    pub kind: Kind,
+    pub target: Target,
+}
+
+const SHORT: &str = "kill:leader,pause:leader-zone,cut:leader,mute:zone,wipe:zone,kill:all,hard-case,lose-shard,\
+    corrupt-log:leader,split,hogs";
+const OUTAGES: &str = "kill:node,kill:leader,kill:zone,kill:leader-zone,pause:node,pause:leader,pause:zone,\
+    pause:leader-zone,cut:node,cut:leader,cut:zone,cut:leader-zone,stop:leader,mute:leader,mute:zone,deafen:leader,\
+    deafen:zone,no-calls-out:leader,no-calls-out:zone,no-calls-in:leader,no-calls-in:zone,bridge:leader-zone,\
+    kill:all,pause:all,cut:all,lossy:all,lose-shard,storm,storm";
+const DISKS: &str = "wipe:node,wipe:leader,wipe:zone,roll-back:node,roll-back:leader,roll-back:leader-zone,\
+    roll-far-back:zone,corrupt:node,corrupt:leader,corrupt-at-rest:zone,corrupt-log:leader,full-disk:leader,\
+    full-disk:zone,full-disk:all,hard-case:zone,hard-case:leader-zone,hard-case-empty,foreign";
+const CHANGES: &str =
+    "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,storm";
+
+/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes` and `all`. The seed shuffles them.
+pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
+    let sets = names.split(',').flat_map(|name| match name {
+        "short" => vec![SHORT],
+        "outages" => vec![OUTAGES],
+        "disks" => vec![DISKS],
+        "changes" => vec![CHANGES],
+        "all" => vec![OUTAGES, DISKS, CHANGES],
+        _ => vec![name],
+    });
+    let mut faults = sets.flat_map(|set| set.split(',')).map(parse).collect::<Result<Vec<_>>>()?;
+    faults.shuffle(random);
+    Ok(faults)
+}
+
+fn parse(name: &str) -> Result<Fault> {
+    let (kind, target) = name.split_once(':').unwrap_or((name, "node"));
+    let fault = || Ok(Fault { kind: Kind::from_str(kind, false)?, target: Target::from_str(target, false)? });
+    fault().map_err(|error: String| anyhow!("no fault is called {name}: {error}"))
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let (kind, target) =
+            self.kind.to_possible_value().zip(self.target.to_possible_value()).ok_or(fmt::Error)?;
+        write!(out, "{}:{}", kind.get_name(), target.get_name())
+    }
+}

@@ -1,0 +1,59 @@
+//! Bulk loads, by `hexad load`. Each is the one step of a lane of its own.
+
+use std::io::Write as _;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::client::Endpoint;
+use crate::history::{Call, Change, Event, Failure, Recorder, Write};
+use crate::lane::{Lane, turtle};
+
+/// The command is killed if it has not ended after `allowed`. Says whether it committed.
+pub fn load(
+    recorder: &Recorder,
+    binary: &Path,
+    to: &Endpoint,
+    lane: Lane,
+    allowed: Duration,
+) -> Result<bool> {
+    let text = turtle(&lane.step(1).inserts);
+    let start_us = recorder.now_us();
+    let mut child = Command::new(binary)
+        .args(["load", "--format=ttl", "--threads=2", "--memory=128MiB", "--endpoint", &to.url])
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    let mut input = child.stdin.take().expect("it is piped");
+    let deadline = Instant::now() + allowed;
+    std::thread::scope(|scope| {
+        // A command that gives up early closes its input, and its exit status says so.
+        scope.spawn(move || input.write_all(text.as_bytes()).ok());
+        while child.try_wait()?.is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        child.kill()
+    })?;
+    let reply = outcome(&child.wait_with_output()?);
+    let committed = reply.is_ok();
+    let call = Call { node: to.node, start_us, end_us: recorder.now_us() };
+    recorder.add(&Event::Write(Write { call, change: Change::Step { lane, version: 1 }, reply }));
+    Ok(committed)
+}
+
+fn outcome(output: &Output) -> Result<u64, Failure> {
+    let said = String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
+    match output.status.code() {
+        Some(0) => {
+            let commit =
+                said.split_once("as commit ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+            commit.ok_or(Failure::Malformed(said))
+        }
+        Some(1) => Err(Failure::LoadRefused(said)),
+        Some(3) | None => Err(Failure::Lost(said)),
+        Some(code) => Err(Failure::Malformed(format!("exit status {code}: {said}"))),
+    }
+}

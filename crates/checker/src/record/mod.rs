@@ -1,0 +1,332 @@
+//! The clients. They know nothing of the faults, and judge nothing.
+//!
+//! Most of them roam: each request goes to any node, so that a write on one is followed at once by a read on
+//! another. Each first node also has a reader and a writer that stay with it, whatever happens to it.
+
+pub mod client;
+mod load;
+pub mod memory;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rand::prelude::*;
+
+use self::client::{Client, Endpoint};
+use crate::history::{Change, Failure, NodeId, Promise, Recorder};
+use crate::lane::{BULK_RECORDS, KINDS, Lane, Style};
+use crate::question::Question;
+
+/// For what must happen in the end. It is long enough for any machine: it tells "never" from "slowly".
+pub const PATIENCE: Duration = Duration::from_secs(180);
+/// Well inside the ten minutes for which a key is remembered.
+const RESEND_FOR: Duration = Duration::from_secs(300);
+const PAUSE: Duration = Duration::from_millis(40);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
+const DRAWERS: usize = 3;
+const BUSY_LANES_READ: usize = 32;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// Decides the faults and the clients' choices; the timing of real processes is never the same twice
+    #[arg(long)]
+    pub seed: u64,
+    /// The hexad under test
+    #[arg(long, default_value = "target/release/hexad")]
+    pub binary: PathBuf,
+    /// Clients that write transactions of about 150 triples, up to 25 a second each
+    #[arg(long, default_value_t = 4)]
+    pub writers: usize,
+    /// Clients that ask joins, up to 25 a second each
+    #[arg(long, default_value_t = 6)]
+    pub readers: usize,
+}
+
+pub struct Clients<'a> {
+    recorder: &'a Recorder,
+    options: &'a Options,
+    pub endpoints: Mutex<Vec<Endpoint>>,
+    /// Roaming clients mostly keep away from a node that has just failed them, or the load would collapse.
+    failed_at: Mutex<BTreeMap<NodeId, Instant>>,
+    busy_lanes: Mutex<Vec<Lane>>,
+    serial: AtomicU64,
+    /// Writes that were first sent, and acknowledged, in one attempt.
+    acknowledged: AtomicU64,
+    stopped: AtomicBool,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(recorder: &'a Recorder, options: &'a Options, endpoints: Vec<Endpoint>) -> Self {
+        Self {
+            recorder,
+            options,
+            endpoints: Mutex::new(endpoints),
+            failed_at: Mutex::default(),
+            busy_lanes: Mutex::new(vec![Lane::BASE]),
+            serial: AtomicU64::new(1),
+            acknowledged: AtomicU64::new(0),
+            stopped: AtomicBool::new(false),
+        }
+    }
+
+    /// Keeps the load on an empty cluster for as long as `meanwhile` runs, and then reads everything back.
+    pub fn run(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        let first = self.endpoints.lock().clone();
+        let loaded = load::load(self.recorder, &self.options.binary, &first[0], Lane::BASE, PATIENCE)?;
+        ensure!(loaded, "the first bulk load failed");
+        let mut seeds = StdRng::seed_from_u64(self.options.seed);
+        let outcome = thread::scope(|scope| {
+            let mut start = |count: usize, role: fn(&mut User), home: Option<&Endpoint>| {
+                for _ in 0..count {
+                    let mut user = self.user(seeds.random(), home.cloned());
+                    scope.spawn(move || role(&mut user));
+                }
+            };
+            start(self.options.writers, |user| user.step_lanes(), None);
+            start(self.options.readers, |user| user.ask_questions(), None);
+            start(DRAWERS, |user| user.draw_tickets(), None);
+            start(1, |user| user.load_lanes(), None);
+            for home in &first {
+                start(1, |user| user.step_lanes(), Some(home));
+                start(1, |user| user.ask_questions(), Some(home));
+            }
+            let outcome = meanwhile();
+            self.stopped.store(true, Relaxed);
+            outcome
+        });
+        self.audit(if outcome.is_ok() { PATIENCE } else { PROBE_TIMEOUT });
+        outcome
+    }
+
+    /// Waits until writes that began after this call have been acknowledged, and says whether they were.
+    pub fn wait_for_writes(&self) -> bool {
+        let in_flight_max = self.options.writers + DRAWERS + 2 * self.endpoints.lock().len();
+        let enough = self.acknowledged.load(Relaxed) + in_flight_max as u64 + 10;
+        eventually(PATIENCE, || self.acknowledged.load(Relaxed) >= enough)
+    }
+
+    /// Asks all at once, each question of a node in turn. Says how many were answered.
+    pub fn ask_at_once(&self, nodes: &[Endpoint], questions: &[Question], timeout: Duration) -> usize {
+        thread::scope(|scope| {
+            let asked: Vec<_> = (nodes.iter().cycle().zip(questions))
+                .map(|(to, &question)| {
+                    scope.spawn(move || Client::new(self.recorder).read(to, question, false, timeout).is_ok())
+                })
+                .collect();
+            asked.into_iter().map(|asked| usize::from(asked.join().expect("clients do not panic"))).sum()
+        })
+    }
+
+    /// Every node must give the whole graph. Each prefers its own zone, so this compares the replicas too.
+    fn audit(&self, patience: Duration) {
+        let endpoints = self.endpoints.lock().clone();
+        thread::scope(|scope| {
+            for to in &endpoints {
+                scope.spawn(move || {
+                    let client = Client::new(self.recorder);
+                    let whole = [Question::Everything, Question::Tickets, Question::Receipts];
+                    for question in whole.into_iter().chain((0..KINDS).map(Question::Kind)) {
+                        if !eventually(patience, || client.read(to, question, true, patience).is_ok()) {
+                            let what = format!("node {} answers {question:?} in the end", to.node);
+                            return self.recorder.observe(Promise::Available, what, false);
+                        }
+                    }
+                });
+            }
+        });
+    }
+
+    fn user(&self, seed: u64, home: Option<Endpoint>) -> User<'_> {
+        User { all: self, client: Client::new(self.recorder), random: StdRng::seed_from_u64(seed), home }
+    }
+}
+
+pub fn eventually(patience: Duration, mut holds: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + patience;
+    while !holds() {
+        if Instant::now() > deadline {
+            return false;
+        }
+        sleep(Duration::from_millis(100));
+    }
+    true
+}
+
+/// One client, on a thread of its own.
+struct User<'a> {
+    all: &'a Clients<'a>,
+    client: Client<'a>,
+    random: StdRng,
+    home: Option<Endpoint>,
+}
+
+impl User<'_> {
+    fn step_lanes(&mut self) {
+        while self.goes_on() {
+            let style = if self.home.is_some() { Style::Probe } else { Style::Busy };
+            let lane = Lane::new(self.all.serial.fetch_add(1, Relaxed), style);
+            if style == Style::Busy {
+                self.all.busy_lanes.lock().push(lane);
+            }
+            let mut resendable = Vec::new();
+            for version in 1.. {
+                let change = Change::Step { lane, version };
+                let keyed = self.home.is_some() || self.random.random_bool(0.8);
+                let sent_at = Instant::now();
+                // A step whose outcome stays unknown may yet happen, so its lane is left as it is for good.
+                if !self.settle(change, keyed) || !self.goes_on() {
+                    break;
+                }
+                resendable.extend((keyed && self.home.is_none()).then_some((change, sent_at)));
+                self.perhaps_resend(&mut resendable);
+            }
+        }
+    }
+
+    fn draw_tickets(&mut self) {
+        let mut resendable = Vec::new();
+        while self.goes_on() {
+            let change = Change::Draw { ticket: self.all.serial.fetch_add(1, Relaxed) };
+            if self.random.random_bool(0.3) {
+                self.send(change, false).ok();
+            } else {
+                resendable.push((change, Instant::now()));
+                self.settle(change, true);
+                self.perhaps_resend(&mut resendable);
+            }
+        }
+    }
+
+    /// Half of the loads are killed, at any time up to when the last whole one ended.
+    fn load_lanes(&mut self) {
+        let mut usual = Duration::from_secs(1);
+        while self.goes_on() {
+            let lane = Lane::new(self.all.serial.fetch_add(1, Relaxed), Style::Bulk);
+            let is_cut = self.random.random_bool(0.5);
+            let allowed =
+                if is_cut { usual.mul_f64(self.random.random_range(0.3..1.0)) } else { 3 * PROBE_TIMEOUT };
+            let (to, began) = (self.choose_node(), Instant::now());
+            let loaded = load::load(self.all.recorder, &self.all.options.binary, &to, lane, allowed);
+            if loaded.expect("the binary ran before") {
+                usual = began.elapsed();
+                eventually(Duration::from_secs(4), || self.all.stopped.load(Relaxed));
+            } else {
+                sleep(10 * PAUSE);
+            }
+        }
+    }
+
+    fn ask_questions(&mut self) {
+        while self.goes_on() {
+            let question = if self.home.is_some() { self.small_question() } else { self.any_question() };
+            let (to, timeout) = (self.choose_node(), self.choose_timeout());
+            let stream = self.home.is_none() && self.random.random_bool(0.15);
+            let outcome = self.client.read(&to, question, stream, timeout);
+            self.note(&to, outcome.err().as_ref());
+        }
+    }
+
+    fn small_question(&mut self) -> Question {
+        let lanes = self.all.busy_lanes.lock();
+        let lane =
+            *lanes[lanes.len().saturating_sub(BUSY_LANES_READ)..].choose(&mut self.random).expect("the base");
+        let shapes = [Question::Chains, Question::Arrivals, Question::Triangles, Question::Reach];
+        shapes[self.random.random_range(0..shapes.len())](lane)
+    }
+
+    fn any_question(&mut self) -> Question {
+        match self.random.random_range(0..1000) {
+            0..600 => self.small_question(),
+            600..700 => {
+                Question::Fan(*self.all.busy_lanes.lock().choose(&mut self.random).expect("the base"))
+            }
+            700..750 => Question::Kind(self.random.random_range(0..KINDS)),
+            750..830 => Question::Receipts,
+            830..900 => Question::Point(self.random.random_range(0..BULK_RECORDS)),
+            900..997 => Question::Tally,
+            997 => Question::Tickets,
+            998 => Question::Sorted,
+            _ => Question::Everything,
+        }
+    }
+
+    /// Sends a change until it is acknowledged, if that can safely be done. Says whether it was.
+    fn settle(&mut self, change: Change, keyed: bool) -> bool {
+        let began = Instant::now();
+        let mut reply = if keyed && self.home.is_none() && self.random.random_bool(0.05) {
+            self.send_twice_at_once(change)
+        } else {
+            self.send(change, keyed)
+        };
+        self.all.acknowledged.fetch_add(u64::from(reply.is_ok()), Relaxed);
+        while let Err(failure) = &reply {
+            if !(keyed || failure.promises_no_change()) || began.elapsed() > RESEND_FOR || !self.goes_on() {
+                return false;
+            }
+            reply = self.send(change, keyed);
+        }
+        true
+    }
+
+    fn send(&mut self, change: Change, keyed: bool) -> Result<u64, Failure> {
+        let (to, timeout) = (self.choose_node(), self.choose_timeout());
+        let reply = self.client.write(&to, change, keyed, timeout);
+        self.note(&to, reply.as_ref().err());
+        reply
+    }
+
+    fn send_twice_at_once(&mut self, change: Change) -> Result<u64, Failure> {
+        let mut twin = self.all.user(self.random.random(), None);
+        thread::scope(|scope| {
+            let other = scope.spawn(move || twin.send(change, true));
+            self.send(change, true).or(other.join().expect("clients do not panic"))
+        })
+    }
+
+    /// Sends an old change again, which may be from before several restarts.
+    fn perhaps_resend(&mut self, sent: &mut Vec<(Change, Instant)>) {
+        if self.random.random_bool(0.1) {
+            sent.retain(|(_, sent_at)| sent_at.elapsed() < RESEND_FOR);
+            if let Some(&(change, _)) = sent.choose(&mut self.random) {
+                self.send(change, true).ok();
+            }
+        }
+    }
+
+    fn choose_node(&mut self) -> Endpoint {
+        if let Some(home) = &self.home {
+            return home.clone();
+        }
+        let (endpoints, failed_at) = (self.all.endpoints.lock(), self.all.failed_at.lock());
+        let is_shunned = |to: &Endpoint| failed_at.get(&to.node).is_some_and(|at| at.elapsed() < SHUNNED_FOR);
+        let weight = |to: &Endpoint| if is_shunned(to) { 1 } else { 50 };
+        endpoints.choose_weighted(&mut self.random, weight).expect("there are nodes").clone()
+    }
+
+    /// A few are so short that the request is given up halfway even when all is well.
+    fn choose_timeout(&mut self) -> Duration {
+        match self.random.random_range(0..100) {
+            _ if self.home.is_some() => PROBE_TIMEOUT,
+            0..2 => Duration::from_millis(self.random.random_range(1..20)),
+            2..80 => Duration::from_secs(1),
+            _ => Duration::from_secs(5),
+        }
+    }
+
+    fn note(&self, to: &Endpoint, failure: Option<&Failure>) {
+        if failure.is_some() {
+            self.all.failed_at.lock().insert(to.node, Instant::now());
+        }
+    }
+
+    fn goes_on(&self) -> bool {
+        sleep(PAUSE);
+        !self.all.stopped.load(Relaxed)
+    }
+}

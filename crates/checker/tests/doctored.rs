@@ -1,0 +1,345 @@
+//! The checker can fail: an honest history passes, and each way of doctoring it is caught, under the promise
+//! that it breaks.
+
+use std::collections::BTreeMap;
+
+use hexad_checker::check::check;
+use hexad_checker::check::model::Model;
+use hexad_checker::history::{Answer, Call, Change, Due, Event, Failure, Promise, Read, Window, Write};
+use hexad_checker::lane::Lane;
+use hexad_checker::question::{Question, Scope};
+
+const LANE: Lane = Lane(1);
+const OTHER: Lane = Lane(4);
+const STEP_US: u64 = 100_000;
+
+/// An honest store that serves one request at a time. Tests tamper with its state, or with its record.
+#[derive(Default)]
+struct Store {
+    events: Vec<Event>,
+    now_us: u64,
+    commit: u64,
+    versions: BTreeMap<Lane, u64>,
+    tickets: Vec<(u64, u64)>,
+}
+
+impl Store {
+    fn new() -> Self {
+        let mut store = Self::default();
+        store.events.push(Event::Memory { node: 1, bytes: 100, budget_bytes: 100 });
+        for ticket in 1..=4 {
+            store.step(LANE);
+            store.step(OTHER);
+            store.draw(ticket);
+            store.read(Question::Chains(LANE));
+            store.read(Question::Tally);
+        }
+        store
+    }
+
+    fn call(&mut self) -> Call {
+        self.now_us += STEP_US;
+        Call { node: 1, start_us: self.now_us - STEP_US + 1, end_us: self.now_us }
+    }
+
+    fn reply(&mut self, change: Change, reply: Result<u64, Failure>) {
+        let call = self.call();
+        self.events.push(Event::Write(Write { call, change, reply }));
+    }
+
+    fn apply(&mut self, lane: Lane) -> Change {
+        self.commit += 1;
+        let version = self.versions.entry(lane).or_default();
+        *version += 1;
+        Change::Step { lane, version: *version }
+    }
+
+    fn step(&mut self, lane: Lane) {
+        let change = self.apply(lane);
+        self.reply(change, Ok(self.commit));
+    }
+
+    fn draw(&mut self, ticket: u64) {
+        self.commit += 1;
+        self.tickets.push((ticket, self.tickets.len() as u64 + 1));
+        self.reply(Change::Draw { ticket }, Ok(self.commit));
+    }
+
+    fn answer(&self, question: Question) -> Answer {
+        let count = self.tickets.len() as u64;
+        let versions = self.versions.iter().map(|(lane, &version)| (lane.0, version));
+        let numbers = match question.scope() {
+            Scope::One(lane) => versions.filter(|&(key, _)| key == lane.0).collect(),
+            Scope::All => versions.collect(),
+            Scope::Base => Vec::new(),
+            Scope::Draws if question == Question::Tally => vec![(0, count), (1, count)],
+            Scope::Draws => self.tickets.clone(),
+        };
+        Answer { commit: self.commit, numbers, rows: Model::default().rows(question, &self.versions) }
+    }
+
+    fn tell(&mut self, question: Question, reply: Result<Answer, Failure>) {
+        let call = self.call();
+        self.events.push(Event::Read(Read { call, question, reply }));
+    }
+
+    fn read(&mut self, question: Question) {
+        self.read_doctored(question, |_| {});
+    }
+
+    fn read_doctored(&mut self, question: Question, doctor: impl FnOnce(&mut Answer)) {
+        let mut answer = self.answer(question);
+        doctor(&mut answer);
+        self.tell(question, Ok(answer));
+    }
+
+    fn during(&mut self, due: Due, act: impl FnOnce(&mut Self)) {
+        let start_us = self.now_us;
+        act(self);
+        let window = Window { fault: "test".into(), struck: vec![2], start_us, end_us: self.now_us, due };
+        self.events.push(Event::Window(window));
+    }
+}
+
+/// The promises that are broken, if the run ends with its usual audit.
+fn broken(act: impl FnOnce(&mut Store)) -> Vec<Promise> {
+    let mut store = Store::new();
+    act(&mut store);
+    store.read(Question::Everything);
+    store.read(Question::Tickets);
+    check(&store.events, true).violations.into_keys().collect()
+}
+
+fn status(code: u16, body: &str) -> Failure {
+    Failure::Status { code, body: body.into() }
+}
+
+#[test]
+fn an_honest_history_passes() {
+    assert_eq!(broken(|_| {}), []);
+}
+
+#[test]
+fn a_write_that_timed_out_may_happen_late_or_never() {
+    let late = |store: &mut Store| {
+        store.reply(Change::Step { lane: LANE, version: 5 }, Err(status(504, "")));
+        store.reply(Change::Step { lane: OTHER, version: 5 }, Err(Failure::Lost(String::new())));
+        store.read(Question::Receipts);
+        store.apply(LANE);
+    };
+    assert_eq!(broken(late), []);
+}
+
+#[test]
+fn a_lost_step_is_caught() {
+    assert_eq!(broken(|store| *store.versions.get_mut(&LANE).unwrap() -= 1), [Promise::Durable]);
+}
+
+#[test]
+fn a_lost_lane_is_caught() {
+    assert_eq!(broken(|store| store.versions.retain(|&lane, _| lane != LANE)), [Promise::Durable]);
+}
+
+#[test]
+fn a_lost_draw_is_caught() {
+    assert!(broken(|store| store.tickets.truncate(3)).contains(&Promise::Durable));
+}
+
+#[test]
+fn a_stale_snapshot_is_caught() {
+    let stale = |store: &mut Store| {
+        let old = store.answer(Question::Chains(LANE));
+        store.step(LANE);
+        store.tell(Question::Chains(LANE), Ok(old));
+    };
+    assert_eq!(broken(stale), [Promise::Snapshot]);
+}
+
+#[test]
+fn a_snapshot_older_than_one_that_was_read_is_caught() {
+    let backwards = |store: &mut Store| {
+        store.read_doctored(Question::Tally, |answer| answer.commit += 1);
+        store.read(Question::Tally);
+        store.commit += 1;
+    };
+    assert_eq!(broken(backwards), [Promise::Snapshot]);
+}
+
+#[test]
+fn a_read_of_a_later_commit_is_caught() {
+    let early = |store: &mut Store| {
+        let change = store.apply(LANE);
+        store.read_doctored(Question::Reach(LANE), |answer| answer.commit -= 1);
+        store.reply(change, Ok(store.commit));
+    };
+    assert_eq!(broken(early), [Promise::Snapshot]);
+}
+
+#[test]
+fn a_write_that_comes_and_goes_is_caught() {
+    let flicker = |store: &mut Store| {
+        let change = store.apply(LANE);
+        store.reply(change, Err(status(504, "")));
+        store.read(Question::Chains(LANE));
+        store.versions.insert(LANE, 4);
+        store.commit += 1;
+    };
+    assert_eq!(broken(flicker), [Promise::Snapshot]);
+}
+
+#[test]
+fn rows_of_another_version_are_caught() {
+    let shapes =
+        [Question::Chains, Question::Arrivals, Question::Triangles, Question::Fan].map(|of| of(LANE));
+    for question in shapes.into_iter().chain([Question::Kind(0), Question::Receipts, Question::Everything]) {
+        let torn = |store: &mut Store| {
+            let old = store.answer(question);
+            store.step(LANE);
+            store.read_doctored(question, |answer| answer.rows = old.rows);
+        };
+        assert_eq!(broken(torn), [Promise::Exact], "{question:?}");
+    }
+}
+
+#[test]
+fn a_missing_row_and_a_duplicate_are_caught_even_together() {
+    let rows: Vec<String> = LANE.step(4).inserts.iter().map(|triple| triple.join(",")).collect();
+    for (missing, doubled) in [(&rows[..1], &rows[..0]), (&rows[..0], &rows[..1]), (&rows[..1], &rows[1..2])]
+    {
+        let doctor = |answer: &mut Answer| {
+            missing.iter().for_each(|row| answer.rows.remove(row));
+            doubled.iter().for_each(|row| answer.rows.add(row));
+        };
+        assert_eq!(broken(|store| store.read_doctored(Question::Everything, doctor)), [Promise::Exact]);
+    }
+}
+
+#[test]
+fn a_delete_that_did_not_happen_is_caught() {
+    let doctor = |answer: &mut Answer| answer.numbers.insert(0, (LANE.0, 3));
+    assert_eq!(broken(|store| store.read_doctored(Question::Chains(LANE), doctor)), [Promise::Exact]);
+}
+
+#[test]
+fn half_a_draw_is_caught() {
+    let doctor = |answer: &mut Answer| answer.numbers[1].1 -= 1;
+    assert_eq!(broken(|store| store.read_doctored(Question::Tally, doctor)), [Promise::Exact]);
+}
+
+#[test]
+fn a_count_from_another_commit_is_caught() {
+    let doctor = |answer: &mut Answer| answer.numbers = vec![(0, 3), (1, 3)];
+    assert_eq!(broken(|store| store.read_doctored(Question::Tally, doctor)), [Promise::Snapshot]);
+}
+
+#[test]
+fn write_skew_is_caught() {
+    let skew = |store: &mut Store| {
+        store.draw(5);
+        store.tickets[4].1 = 4;
+    };
+    assert!(broken(skew).contains(&Promise::Serializable));
+}
+
+#[test]
+fn a_commit_in_the_past_is_caught() {
+    let past = |store: &mut Store| {
+        let change = store.apply(LANE);
+        store.reply(change, Ok(store.commit - 1));
+        store.commit += 1;
+    };
+    assert!(broken(past).contains(&Promise::Serializable));
+}
+
+#[test]
+fn a_key_with_two_commits_is_caught() {
+    let again = |store: &mut Store| store.reply(Change::Draw { ticket: 1 }, Ok(store.commit));
+    assert_eq!(broken(again), [Promise::AppliedOnce]);
+}
+
+#[test]
+fn a_draw_applied_twice_is_caught() {
+    let twice = |store: &mut Store| {
+        store.commit += 1;
+        store.tickets.push((4, 5));
+    };
+    assert!(broken(twice).contains(&Promise::AppliedOnce));
+}
+
+#[test]
+fn a_refused_write_that_happened_is_caught() {
+    for refusal in [status(503, ""), status(409, ""), Failure::LoadRefused(String::new())] {
+        let step = |store: &mut Store| {
+            let change = store.apply(LANE);
+            store.reply(change, Err(refusal.clone()));
+        };
+        assert_eq!(broken(step), [Promise::RefusedChangesNothing]);
+        let draw = |store: &mut Store| {
+            store.commit += 1;
+            store.tickets.push((5, 5));
+            store.reply(Change::Draw { ticket: 5 }, Err(refusal.clone()));
+        };
+        assert_eq!(broken(draw), [Promise::RefusedChangesNothing]);
+    }
+}
+
+#[test]
+fn a_500_and_a_malformed_answer_are_caught() {
+    for failure in [status(500, ""), status(400, ""), Failure::Malformed(String::new())] {
+        assert_eq!(broken(|store| store.tell(Question::Tally, Err(failure))), [Promise::ExplicitFailure]);
+    }
+}
+
+#[test]
+fn any_success_in_the_hard_case_is_caught() {
+    let read = |store: &mut Store| store.during(Due::OnlyErrors, |store| store.read(Question::Tally));
+    assert_eq!(broken(read), [Promise::CatchesUpFirst]);
+    let write = |store: &mut Store| store.during(Due::OnlyErrors, |store| store.step(LANE));
+    assert_eq!(broken(write), [Promise::CatchesUpFirst]);
+}
+
+#[test]
+fn a_lost_shard_must_be_named_and_the_others_served() {
+    let without = |body: &str, is_served: bool| {
+        broken(|store| {
+            store.during(Due::Without(vec!["0000-2048".into()]), |store| {
+                store.tell(Question::Everything, Err(status(503, body)));
+                let point = is_served.then(|| store.answer(Question::Point(0)));
+                store.tell(Question::Point(0), point.ok_or(status(503, body)));
+            })
+        })
+    };
+    assert_eq!(without("shard 0000-2048", true), []);
+    assert_eq!(without("sorry", true), [Promise::ExplicitFailure]);
+    assert_eq!(without("shard 0000-2048", false), [Promise::Available]);
+}
+
+#[test]
+fn an_outage_over_two_seconds_is_caught() {
+    let outage = |steps: u64| {
+        broken(|store| {
+            store.during(Due::Service, |store| {
+                (0..steps).for_each(|_| store.read(Question::Tally));
+                store.step(LANE);
+            })
+        })
+    };
+    assert_eq!(outage(19), []);
+    assert_eq!(outage(20), [Promise::Available]);
+}
+
+#[test]
+fn one_byte_over_the_budget_and_a_crash_are_caught() {
+    let over = Event::Memory { node: 2, bytes: 101, budget_bytes: 100 };
+    let crash = Event::Observed { promise: Promise::Memory, what: "node 2 runs".into(), held: false };
+    for event in [over, crash] {
+        assert_eq!(broken(|store| store.events.push(event)), [Promise::Memory]);
+    }
+}
+
+#[test]
+fn a_run_that_proves_nothing_fails() {
+    for events in [Vec::new(), Store::new().events] {
+        assert_eq!(check(&events, false).violations.into_keys().collect::<Vec<_>>(), [Promise::Evidence]);
+    }
+}
