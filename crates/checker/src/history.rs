@@ -119,6 +119,8 @@ impl Failure {
 pub struct Window {
     pub fault: String,
     pub struck: Vec<NodeId>,
+    /// The nodes that should go on serving.
+    pub serving: Vec<NodeId>,
     pub start_us: u64,
     pub end_us: u64,
     pub due: Due,

@@ -96,7 +96,14 @@ impl Store {
     fn during(&mut self, due: Due, act: impl FnOnce(&mut Self)) {
         let start_us = self.now_us;
         act(self);
-        let window = Window { fault: "test".into(), struck: vec![2], start_us, end_us: self.now_us, due };
+        let window = Window {
+            fault: "test".into(),
+            struck: vec![2],
+            serving: vec![1],
+            start_us,
+            end_us: self.now_us,
+            due,
+        };
         self.events.push(Event::Window(window));
     }
 }
@@ -326,6 +333,12 @@ fn an_outage_over_two_seconds_is_caught() {
     };
     assert_eq!(outage(19), []);
     assert_eq!(outage(20), [Promise::Available]);
+}
+
+#[test]
+fn reads_that_stop_for_a_full_disk_are_caught() {
+    let refuse = |store: &mut Store| store.tell(Question::Tally, Err(status(503, "")));
+    assert_eq!(broken(|store| store.during(Due::Reads, refuse)), [Promise::Available]);
 }
 
 #[test]

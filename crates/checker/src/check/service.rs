@@ -1,9 +1,7 @@
 //! What was served, and what was not, while each fault was in force.
 //!
 //! Every node has a reader and a writer that ask it alone, without pause. An outage is the longest time for
-//! which one of the nodes that were spared answered none of them, nor anybody else.
-
-use std::collections::BTreeSet;
+//! which one of the nodes that should serve answered none of them, nor anybody else.
 
 use super::{History, Verdict};
 use crate::history::{Call, Due, Failure, NodeId, Promise, Window};
@@ -18,11 +16,8 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
     let writes: Vec<Call> = history.acknowledgements().map(|(write, _)| write.call).collect();
 
     for window in &history.windows {
-        let asked = history.reads.iter().map(|read| read.call).filter(|call| overlaps(window, call));
-        let spared: BTreeSet<NodeId> =
-            asked.map(|call| call.node).filter(|id| !window.struck.contains(id)).collect();
         let outage_us =
-            |served| spared.iter().map(|&node| outage_us(window, node, served)).max().unwrap_or(0);
+            |served| window.serving.iter().map(|&node| outage_us(window, node, served)).max().unwrap_or(0);
         let (reads_us, writes_us) = (outage_us(&reads), outage_us(&writes));
         let note = format!(
             "{:7.1} s {} {:?} for {:.1} s: reads stopped {:.2} s, writes {:.2} s",
@@ -37,8 +32,10 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             Due::Service if timed && reads_us.max(writes_us) > OUTAGE_MAX_US => {
                 verdict.broken(Promise::Available, note.clone());
             }
-            Due::Reads if timed && reads_us > OUTAGE_MAX_US => {
-                verdict.broken(Promise::Available, note.clone())
+            Due::Reads
+                if reads_us == window.end_us - window.start_us || timed && reads_us > OUTAGE_MAX_US =>
+            {
+                verdict.broken(Promise::Available, note.clone());
             }
             Due::OnlyErrors => {
                 let answered = history.answers().map(|(read, _)| &read.call);
@@ -97,10 +94,6 @@ fn outage_us(window: &Window, node: NodeId, served: &[Call]) -> u64 {
 
 fn is_within(window: &Window, call: &Call) -> bool {
     window.start_us <= call.start_us && call.end_us <= window.end_us
-}
-
-fn overlaps(window: &Window, call: &Call) -> bool {
-    window.start_us <= call.end_us && call.start_us <= window.end_us
 }
 
 fn seconds(time_us: u64) -> f64 {

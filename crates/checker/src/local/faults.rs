@@ -137,10 +137,11 @@ impl Nemesis<'_> {
     fn window(&self, blow: &Blow, due: Due, during: impl FnOnce() -> Result<()>) -> Result<()> {
         let start_us = self.recorder.now_us();
         let outcome = during();
-        let (fault, struck) = (blow.fault.to_string(), blow.struck.iter().map(|node| node.id).collect());
+        let ids = |nodes: &[Node]| nodes.iter().map(|node| node.id).collect();
         self.recorder.add(&Event::Window(Window {
-            fault,
-            struck,
+            fault: blow.fault.to_string(),
+            struck: ids(&blow.struck),
+            serving: ids(if due == Due::Reads { &blow.all } else { &blow.spared }),
             start_us,
             end_us: self.recorder.now_us(),
             due,
@@ -249,6 +250,7 @@ impl Nemesis<'_> {
     /// A whole row of nodes is added first, so that the zone has somewhere to put the data.
     fn retire(&mut self, blow: &Blow) -> Result<()> {
         self.cluster.grow(3, &[])?;
+        self.settle()?;
         let leaving = &blow.struck[0];
         self.cluster.release(&blow.struck[..1]);
         self.window(blow, Due::Service, || {

@@ -1,13 +1,13 @@
 //! The clients. They know nothing of the faults, and judge nothing.
 //!
 //! Most of them roam: each request goes to any node, so that a write on one is followed at once by a read on
-//! another. Each first node also has a reader and a writer that stay with it, whatever happens to it.
+//! another. Each node also has a reader and a writer that stay with it, whatever happens to it.
 
 pub mod client;
 mod load;
 pub mod memory;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, sleep};
@@ -77,25 +77,34 @@ impl<'a> Clients<'a> {
 
     /// Keeps the load on an empty cluster for as long as `meanwhile` runs, and then reads everything back.
     pub fn run(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
-        let first = self.endpoints.lock().clone();
-        let loaded = load::load(self.recorder, &self.options.binary, &first[0], Lane::BASE, PATIENCE)?;
+        let first = self.endpoints.lock()[0].clone();
+        let loaded = load::load(self.recorder, &self.options.binary, &first, Lane::BASE, PATIENCE)?;
         ensure!(loaded, "the first bulk load failed");
         let mut seeds = StdRng::seed_from_u64(self.options.seed);
         let outcome = thread::scope(|scope| {
-            let mut start = |count: usize, role: fn(&mut User), home: Option<&Endpoint>| {
+            let mut start = |count: usize, role: fn(&mut User)| {
                 for _ in 0..count {
-                    let mut user = self.user(seeds.random(), home.cloned());
+                    let mut user = self.user(seeds.random(), None);
                     scope.spawn(move || role(&mut user));
                 }
             };
-            start(self.options.writers, |user| user.step_lanes(), None);
-            start(self.options.readers, |user| user.ask_questions(), None);
-            start(DRAWERS, |user| user.draw_tickets(), None);
-            start(1, |user| user.load_lanes(), None);
-            for home in &first {
-                start(1, |user| user.step_lanes(), Some(home));
-                start(1, |user| user.ask_questions(), Some(home));
-            }
+            start(self.options.writers, |user| user.step_lanes());
+            start(self.options.readers, |user| user.ask_questions());
+            start(DRAWERS, |user| user.draw_tickets());
+            start(1, |user| user.load_lanes());
+            scope.spawn(move || {
+                let mut housed = BTreeSet::new();
+                while !self.stopped.load(Relaxed) {
+                    let endpoints = self.endpoints.lock().clone();
+                    for home in endpoints.into_iter().filter(|home| housed.insert(home.node)) {
+                        let mut writer = self.user(seeds.random(), Some(home.clone()));
+                        let mut reader = self.user(seeds.random(), Some(home));
+                        scope.spawn(move || writer.step_lanes());
+                        scope.spawn(move || reader.ask_questions());
+                    }
+                    sleep(PAUSE);
+                }
+            });
             let outcome = meanwhile();
             self.stopped.store(true, Relaxed);
             outcome
@@ -327,6 +336,7 @@ impl User<'_> {
 
     fn goes_on(&self) -> bool {
         sleep(PAUSE);
-        !self.all.stopped.load(Relaxed)
+        let is_member = |home: &Endpoint| self.all.endpoints.lock().iter().any(|to| to.node == home.node);
+        !self.all.stopped.load(Relaxed) && self.home.as_ref().is_none_or(is_member)
     }
 }
