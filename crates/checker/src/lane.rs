@@ -26,7 +26,7 @@ pub struct Lane(pub u64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Style {
-    /// One large step, by bulk load.
+    /// One large step, mostly by bulk load.
     Bulk,
     /// Steps of about 20 to 5,000 triples.
     Busy,

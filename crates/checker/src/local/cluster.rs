@@ -52,8 +52,12 @@ pub struct Cluster {
     recorder: Arc<Recorder>,
     /// Counting those that were retired.
     nodes_ever: usize,
-    /// The processes that have no leave to end.
-    living: Arc<Mutex<BTreeMap<NodeId, u32>>>,
+    living: Arc<Mutex<BTreeMap<NodeId, Process>>>,
+}
+
+struct Process {
+    pid: u32,
+    may_end: bool,
 }
 
 impl Cluster {
@@ -118,7 +122,8 @@ impl Cluster {
     }
 
     pub fn end(&self, nodes: &[Node], signal: Signal) -> Result<()> {
-        let pids = self.release(nodes);
+        let pids: Vec<u32> =
+            nodes.iter().filter_map(|node| Some(self.living.lock().remove(&node.id)?.pid)).collect();
         pids.iter().for_each(|&pid| send(pid, signal));
         let is_gone = |pid: &u32| !Path::new(&format!("/proc/{pid}")).exists();
         ensure!(eventually(PATIENCE, || pids.iter().all(is_gone)), "nodes end on {signal:?}");
@@ -126,14 +131,15 @@ impl Cluster {
     }
 
     /// From now on it is no crash if these end.
-    pub fn release(&self, nodes: &[Node]) -> Vec<u32> {
-        let mut living = self.living.lock();
-        nodes.iter().filter_map(|node| living.remove(&node.id)).collect()
+    pub fn excuse(&self, nodes: &[Node]) {
+        for node in nodes {
+            self.living.lock().entry(node.id).and_modify(|process| process.may_end = true);
+        }
     }
 
     pub fn signal(&self, nodes: &[Node], signal: Signal) {
         let living = self.living.lock();
-        nodes.iter().filter_map(|node| living.get(&node.id)).for_each(|&pid| send(pid, signal));
+        nodes.iter().filter_map(|node| living.get(&node.id)).for_each(|process| send(process.pid, signal));
     }
 
     pub fn wait_until_ready(&self) -> Result<Vec<Node>> {
@@ -164,14 +170,15 @@ impl Cluster {
     fn watch_new_processes(&self) -> Result<()> {
         for node in self.nodes()? {
             let Some(pid) = node.pid else { continue };
-            if self.living.lock().insert(node.id, pid) == Some(pid) {
+            if self.living.lock().get(&node.id).is_some_and(|process| process.pid == pid) {
                 continue;
             }
+            self.living.lock().insert(node.id, Process { pid, may_end: false });
             let (recorder, living, budget_bytes) =
                 (self.recorder.clone(), self.living.clone(), self.budget_bytes);
             std::thread::spawn(move || {
                 memory::watch(&recorder, node.id, pid, budget_bytes);
-                if living.lock().get(&node.id) == Some(&pid) {
+                if living.lock().get(&node.id).is_some_and(|process| process.pid == pid && !process.may_end) {
                     let what = format!("node {} still runs at {} us", node.id, recorder.now_us());
                     recorder.observe(Promise::Memory, what, false);
                 }

@@ -48,6 +48,61 @@ fn resize(dir: &Path, size: &str) -> Result<()> {
     run(Command::new("mount").args(["-o", &format!("remount,{size}")]).arg(dir)).map(drop)
 }
 
+/// An ext4 in a sparse file. Once the file system under that file is full, writes still succeed, into the page
+/// cache, and it is `fsync` that fails: as on a thin volume or a dying disk.
+pub struct ThinDisk {
+    under: PathBuf,
+    dir: PathBuf,
+}
+
+impl ThinDisk {
+    /// Takes the place of `dir`, with the same contents. `under` is a new folder.
+    pub fn replace(dir: &Path, under: PathBuf) -> Result<Self> {
+        let disk = Self { under, dir: dir.into() };
+        mount(&disk.under)?;
+        // The journal and the tables are written out in full, so that it is the data that fails.
+        run(Command::new("mkfs.ext4")
+            .env("UNIX_IO_NOZEROOUT", "1")
+            .args([
+                "-q",
+                "-b4096",
+                "-N8192",
+                "-Jsize=16",
+                "-Enodiscard,lazy_itable_init=0,lazy_journal_init=0",
+                "-d",
+            ])
+            .args([dir, &disk.file(), Path::new("3g")]))?;
+        wipe(dir)?;
+        disk.mount_on(dir)?;
+        fs::remove_dir(dir.join("lost+found"))?;
+        Ok(disk)
+    }
+
+    pub fn fail(&self) -> Result<()> {
+        fill(&self.under)
+    }
+
+    /// Puts back an ordinary folder, with only what reached the disk.
+    pub fn remove(self) -> Result<()> {
+        unmount(&self.dir)?;
+        make_room(&self.under)?;
+        let survivor = self.under.join("survivor");
+        fs::create_dir(&survivor)?;
+        self.mount_on(&survivor)?;
+        copy(&survivor, &self.dir)?;
+        unmount(&survivor)?;
+        run(Command::new("umount").arg("--lazy").arg(&self.under)).map(drop)
+    }
+
+    fn file(&self) -> PathBuf {
+        self.under.join("ext4")
+    }
+
+    fn mount_on(&self, dir: &Path) -> Result<()> {
+        run(Command::new("mount").args(["-o", "loop"]).args([&self.file(), dir])).map(drop)
+    }
+}
+
 /// Files come and go while we look, and those that have gone are left out.
 pub fn files(dir: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());

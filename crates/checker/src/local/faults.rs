@@ -12,7 +12,7 @@ use rand::prelude::*;
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, Node};
-use super::disk::{self, Damage};
+use super::disk::{self, Damage, ThinDisk};
 use super::network::{self, Cut};
 use super::plan::{Fault, Kind, Target};
 use super::run;
@@ -121,6 +121,7 @@ impl Nemesis<'_> {
                 self.window(blow, due, || self.hold(blow, 2 * HOLD))?;
                 struck.iter().try_for_each(|node| disk::make_room(&node.data_dir))
             }
+            Kind::FailSync => self.fail_sync(blow),
             Kind::StayDead => self.stay_dead(blow),
             Kind::Retire => self.retire(blow),
             Kind::Foreign => self.foreign(blow),
@@ -231,6 +232,26 @@ impl Nemesis<'_> {
         })
     }
 
+    /// A node may well stop when it cannot sync. It is then restarted on what its disk really holds.
+    fn fail_sync(&mut self, blow: &Blow) -> Result<()> {
+        let mut disks = Vec::new();
+        for node in blow.struck.chunks(1) {
+            self.cluster.kill(node)?;
+            disks.push(ThinDisk::replace(
+                &node[0].data_dir,
+                self.images.join(format!("thin-{}", node[0].id)),
+            )?);
+            self.cluster.start(node)?;
+            self.settle()?;
+        }
+        self.cluster.excuse(&blow.struck);
+        disks.iter().try_for_each(ThinDisk::fail)?;
+        self.window(blow, blow.due(), || self.hold(blow, 2 * HOLD))?;
+        self.cluster.kill(&blow.struck)?;
+        disks.into_iter().try_for_each(ThinDisk::remove)?;
+        self.cluster.start(&blow.struck)
+    }
+
     fn stay_dead(&mut self, blow: &Blow) -> Result<()> {
         let dead = &blow.struck[0];
         let Some(neighbour) = blow.spared.iter().find(|node| node.zone == dead.zone) else {
@@ -252,7 +273,7 @@ impl Nemesis<'_> {
         self.cluster.grow(3, &[])?;
         self.settle()?;
         let leaving = &blow.struck[0];
-        self.cluster.release(&blow.struck[..1]);
+        self.cluster.excuse(&blow.struck[..1]);
         self.window(blow, Due::Service, || {
             self.cluster.manage("retire", &[&leaving.id.to_string()]).map(drop)
         })?;
@@ -379,6 +400,7 @@ impl Nemesis<'_> {
         self.window(blow, Due::Nothing, || {
             self.clients.ask_at_once(&all, &questions, 2 * HOLD);
             self.clients.ask_at_once(&[blow.struck[0].endpoint()], &questions, 2 * HOLD);
+            self.clients.write_much_at_once(&blow.struck[0].endpoint(), 2 * HOLD);
             Ok(())
         })
     }

@@ -33,6 +33,8 @@ pub enum Kind {
     /// The log's files, of a node that is down.
     CorruptLog,
     FullDisk,
+    /// `fsync` fails, and what it was to save is lost.
+    FailSync,
     /// Dead until its replicas have been rebuilt elsewhere.
     StayDead,
     Retire,
@@ -77,7 +79,8 @@ const OUTAGES: &str = "kill:node,kill:leader,kill:zone,kill:leader-zone,pause:no
     kill:all,pause:all,cut:all,lossy:all,lose-shard,storm,storm";
 const DISKS: &str = "wipe:node,wipe:leader,wipe:zone,roll-back:node,roll-back:leader,roll-back:leader-zone,\
     roll-far-back:zone,corrupt:node,corrupt:leader,corrupt-at-rest:zone,corrupt-log:leader,full-disk:leader,\
-    full-disk:zone,full-disk:all,hard-case:zone,hard-case:leader-zone,hard-case-empty,foreign";
+    full-disk:zone,full-disk:all,hard-case:zone,hard-case:leader-zone,hard-case-empty,foreign,\
+    fail-sync:leader-zone,fail-sync:all";
 const CHANGES: &str =
     "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,storm";
 

@@ -29,6 +29,7 @@ const RESEND_FOR: Duration = Duration::from_secs(300);
 const PAUSE: Duration = Duration::from_millis(40);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUNNED_FOR: Duration = Duration::from_secs(2);
+const LARGE_UPDATES: usize = 32;
 const DRAWERS: usize = 3;
 const BUSY_LANES_READ: usize = 32;
 
@@ -130,6 +131,17 @@ impl<'a> Clients<'a> {
                 .collect();
             asked.into_iter().map(|asked| usize::from(asked.join().expect("clients do not panic"))).sum()
         })
+    }
+
+    /// Sends one node many updates at once, each as large as a bulk load.
+    pub fn write_much_at_once(&self, to: &Endpoint, timeout: Duration) {
+        thread::scope(|scope| {
+            for _ in 0..LARGE_UPDATES {
+                let lane = Lane::new(self.serial.fetch_add(1, Relaxed), Style::Bulk);
+                let change = Change::Step { lane, version: 1 };
+                scope.spawn(move || Client::new(self.recorder).write(to, change, true, timeout).ok());
+            }
+        });
     }
 
     /// Every node must give the whole graph. Each prefers its own zone, so this compares the replicas too.
