@@ -298,6 +298,14 @@ fn a_500_and_a_malformed_answer_are_caught() {
 }
 
 #[test]
+fn only_a_large_update_may_be_too_large() {
+    let refuse =
+        |lane, version| broken(|store| store.reply(Change::Step { lane, version }, Err(status(413, ""))));
+    assert_eq!(refuse(Lane(3), 1), []);
+    assert_eq!(refuse(LANE, 5), [Promise::ExplicitFailure]);
+}
+
+#[test]
 fn any_success_in_the_hard_case_is_caught() {
     let read = |store: &mut Store| store.during(Due::OnlyErrors, |store| store.read(Question::Tally));
     assert_eq!(broken(read), [Promise::CatchesUpFirst]);

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::history::{Answer, Change, Event, Failure, Promise, Read, Window, Write};
+use crate::lane::Style;
 use crate::question::Question;
 
 const VIOLATIONS_SHOWN_PER_PROMISE: usize = 8;
@@ -98,16 +99,19 @@ fn fates(writes: &[&Write], verdict: &mut Verdict) -> BTreeMap<Change, Fate> {
     fates
 }
 
-/// All our requests are valid, so only a few statuses can be right.
+/// All our requests are valid, so only a few statuses can be right. Only the largest updates may be too large.
 fn check_failures(history: &History, verdict: &mut Verdict) {
-    let writes =
-        history.writes.iter().map(|write| ("writes", write.reply.as_ref().err(), write as &dyn fmt::Debug));
+    let writes = history.writes.iter().map(|write| {
+        let is_large = matches!(write.change, Change::Step { lane, .. } if lane.style() == Style::Bulk);
+        ("writes", write.reply.as_ref().err(), is_large, write as &dyn fmt::Debug)
+    });
     let reads =
-        history.reads.iter().map(|read| ("reads", read.reply.as_ref().err(), read as &dyn fmt::Debug));
+        history.reads.iter().map(|read| ("reads", read.reply.as_ref().err(), false, read as &dyn fmt::Debug));
     let mut counts = BTreeMap::<&str, BTreeMap<String, u64>>::new();
-    for (kind, failure, request) in writes.chain(reads) {
+    for (kind, failure, is_large, request) in writes.chain(reads) {
         let (name, is_allowed) = match failure {
             None => ("ok".into(), true),
+            Some(Failure::Status { code: 413, .. }) => ("413".into(), is_large),
             Some(Failure::Status { code, .. }) => {
                 (code.to_string(), matches!(code, 409 | 422 | 429 | 503 | 504))
             }
