@@ -11,21 +11,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinHandle};
 
-use crate::Random;
+use crate::sim::Delays;
 
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
 const BLOCKING_THREADS: usize = 16;
 const URGENT_THREADS: usize = 4;
-/// How often simulated blocking work takes time, during which other tasks run and the node may crash.
-const SIMULATED_DELAY_CHANCE: f64 = 0.3;
-const SIMULATED_DELAY_MAX: Duration = Duration::from_millis(8);
 
 #[derive(Clone)]
 pub struct Tasks(Arc<Shared>);
@@ -41,7 +37,7 @@ struct Shared {
 
 enum Blocking {
     Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore> },
-    Inline(Random),
+    Inline(Delays),
 }
 
 impl Default for Tasks {
@@ -58,8 +54,8 @@ impl Tasks {
         })
     }
 
-    pub(crate) fn simulated(random: Random) -> Self {
-        Self::with(Blocking::Inline(random))
+    pub(crate) fn simulated(delays: Delays) -> Self {
+        Self::with(Blocking::Inline(delays))
     }
 
     fn with(blocking: Blocking) -> Self {
@@ -110,10 +106,10 @@ impl Tasks {
                     Err(Err(_runtime_is_ending)) => std::future::pending().await,
                 }
             }
-            Blocking::Inline(random) => {
-                simulated_delay(random).await;
+            Blocking::Inline(delays) => {
+                delays.wait().await;
                 let output = work();
-                simulated_delay(random).await;
+                delays.wait().await;
                 output
             }
         }
@@ -150,12 +146,6 @@ impl Tasks {
     fn wake_all(&self) {
         let wakers: Vec<Waker> = self.0.wakers.lock().iter().map(|(_, waker)| waker.clone()).collect();
         wakers.into_iter().for_each(Waker::wake);
-    }
-}
-
-async fn simulated_delay(random: &Random) {
-    if random.chance(SIMULATED_DELAY_CHANCE) {
-        tokio::time::sleep(random.duration(Duration::ZERO, SIMULATED_DELAY_MAX)).await;
     }
 }
 

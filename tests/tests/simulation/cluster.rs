@@ -52,6 +52,9 @@ impl Cluster {
             log_retained_bytes: pick(&[2 << 10, 16 << 10, 1 << 20]),
             dead_after: Duration::from_secs(pick(&[3, 6, 120])),
             query_time_max: Duration::from_secs(pick(&[6, 60])),
+            // Slow copies give faults the time to strike in the middle of a move.
+            copy_bytes_per_second: pick(&[2 << 10, 16 << 10, 48 << 20]),
+            scramble_plans: random.chance(0.3),
             batch_rows_max: pick(&[2, 16, 4096]) as usize,
             operator_bytes_max: pick(&[512, 1 << 20, 1 << 20]) as usize,
             ..config.settings

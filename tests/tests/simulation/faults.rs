@@ -8,10 +8,11 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::NodeId;
-use hexad_node::PlacementOrder;
+use hexad_node::{Node, PlacementOrder};
 use hexad_runtime::sim::DiskImage;
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +20,7 @@ use crate::cluster::Cluster;
 
 #[derive(Debug, Clone, Copy)]
 enum Fault {
+    Stop,
     Kill,
     PowerCut,
     PowerCutInMidWrite,
@@ -28,6 +30,7 @@ enum Fault {
     CutOneLink,
     Loss,
     Delay,
+    SlowDisk,
     FailedSyncs,
     FullDisk,
     EmptyDisk,
@@ -37,11 +40,13 @@ enum Fault {
     AddNode,
     DrainNode,
     SplitShard,
+    DrainBesideLaggard,
 }
 
-const FAULTS: [Fault; 18] = {
+const FAULTS: [Fault; 21] = {
     use Fault::*;
     [
+        Stop,
         Kill,
         PowerCut,
         PowerCutInMidWrite,
@@ -51,6 +56,7 @@ const FAULTS: [Fault; 18] = {
         CutOneLink,
         Loss,
         Delay,
+        SlowDisk,
         FailedSyncs,
         FullDisk,
         EmptyDisk,
@@ -60,6 +66,7 @@ const FAULTS: [Fault; 18] = {
         AddNode,
         DrainNode,
         SplitShard,
+        DrainBesideLaggard,
     ]
 };
 
@@ -119,6 +126,14 @@ impl<'a> Faults<'a> {
         let (first, other) = (victims[0], self.cluster.any_id());
         let each = |act: &dyn Fn(NodeId)| victims.iter().copied().for_each(act);
         match fault {
+            Fault::Stop => {
+                let hand_over = async |node: Arc<Node>| {
+                    node.hand_over().await;
+                    Ok(())
+                };
+                let _ = self.cluster.on(first, Duration::from_secs(5), hand_over).await;
+                self.for_a_while(&[first], |id| world.kill(id), |id| self.cluster.start(id)).await;
+            }
             Fault::Kill => self.for_a_while(victims, |id| world.kill(id), |id| self.cluster.start(id)).await,
             Fault::PowerCut => self.cut_power(victims).await,
             Fault::PowerCutInMidWrite => {
@@ -148,6 +163,11 @@ impl<'a> Faults<'a> {
                     |usual, rare| world.set_delay(Duration::from_millis(usual), Duration::from_millis(rare));
                 self.for_a_while(&[first], |_| delay(random.below(40), random.below(2000)), |_| delay(2, 10))
                     .await;
+            }
+            Fault::SlowDisk => {
+                let longest = Duration::from_millis(*random.choose(&[100, 600, 3000])?);
+                let slow = |id, longest| world.disk(id).slow_down(longest);
+                self.for_a_while(victims, |id| slow(id, Some(longest)), |id| slow(id, None)).await;
             }
             Fault::FailedSyncs => {
                 let fail = |id, fail| world.disk(id).fail_syncs(fail);
@@ -184,6 +204,7 @@ impl<'a> Faults<'a> {
             }
             Fault::AddNode => self.cluster.start(self.cluster.next_id()?),
             Fault::DrainNode => self.order(PlacementOrder::Drain(first)).await?,
+            Fault::DrainBesideLaggard => self.drain_beside_laggard().await?,
             Fault::SplitShard => {
                 self.order(PlacementOrder::Split(
                     random.choose(self.cluster.layout()?.placement.shards())?.id,
@@ -196,11 +217,7 @@ impl<'a> Faults<'a> {
 
     /// The hard case. C is cut off while A and B commit; then B returns beside C, rolled back, while A is down.
     async fn old_disk_beside_laggard(&self) -> Option<()> {
-        let (world, layout) = (&self.cluster.world, self.cluster.layout()?);
-        let mut voters: Vec<_> =
-            layout.placement.members().iter().filter(|m| m.voter).map(|m| m.id).collect();
-        self.cluster.random.shuffle(&mut voters);
-        let [a, b, c] = *voters.first_chunk()?;
+        let (world, [a, b, c]) = (&self.cluster.world, self.three_voters()?);
         world.isolate(c);
         let image = world.disk(b).image();
         sleep(Duration::from_secs(2)).await;
@@ -213,6 +230,30 @@ impl<'a> Faults<'a> {
         world.rejoin(c);
         self.for_a_while(&[a], drop, |id| self.cluster.start(id)).await;
         may_roll_back.map(drop)
+    }
+
+    /// C lags while A gives up its vote and its shards; then B loses its disk.
+    async fn drain_beside_laggard(&self) -> Option<()> {
+        let (world, [a, b, c]) = (&self.cluster.world, self.three_voters()?);
+        let ordered = self.order(PlacementOrder::Drain(a)).await;
+        self.wait(1000).await;
+        world.disk(c).slow_down(Some(Duration::from_secs(3)));
+        self.wait(3000).await;
+        if self.may_lose_data(&[b], false).is_some() {
+            world.crash(b);
+            world.disk(b).wipe();
+            self.cluster.start(b);
+        }
+        world.disk(c).slow_down(None);
+        ordered
+    }
+
+    fn three_voters(&self) -> Option<[NodeId; 3]> {
+        let layout = self.cluster.layout()?;
+        let mut voters: Vec<_> =
+            layout.placement.members().iter().filter(|it| it.voter).map(|it| it.id).collect();
+        self.cluster.random.shuffle(&mut voters);
+        voters.first_chunk().copied()
     }
 
     /// Those of `victims` that may lose data now, if any.
@@ -244,9 +285,7 @@ impl<'a> Faults<'a> {
 
     async fn order(&self, order: PlacementOrder) -> Option<()> {
         let patience = Duration::from_secs(3);
-        let give = async move |node: std::sync::Arc<hexad_node::Node>| {
-            node.order(&order, Instant::now() + patience).await
-        };
+        let give = async move |node: Arc<Node>| node.order(&order, Instant::now() + patience).await;
         self.cluster.on(self.cluster.any_id(), patience, give).await.ok().map(drop)
     }
 

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
+use super::Delays;
 use super::inode::Inode;
 use crate::disk::{OpenFile, Volume};
 use crate::{Disk, Random, Tasks};
@@ -55,6 +57,7 @@ pub struct DiskImage(Names);
 
 struct State {
     random: Random,
+    delays: Delays,
     names: Names,
     /// The names as they were before the journal's changes.
     durable_names: Names,
@@ -71,6 +74,7 @@ struct State {
 impl SimDisk {
     pub(super) fn new(random: Random) -> Self {
         Self(Arc::new(Mutex::new(State {
+            delays: Delays::new(random.fork()),
             random,
             names: Names::new(),
             durable_names: Names::new(),
@@ -88,6 +92,10 @@ impl SimDisk {
         let mut state = self.0.lock();
         state.process = Some(process.clone());
         Disk(Arc::new(Mount { disk: self.clone(), number: state.mount }))
+    }
+
+    pub(super) fn delays(&self) -> Delays {
+        self.0.lock().delays.clone()
     }
 
     pub(super) fn unmount(&self) {
@@ -116,6 +124,11 @@ impl SimDisk {
     /// reaches the moments between two steps of one synchronous function. Follow it with a kill or a crash.
     pub fn stop_process_after(&self, writes: u64) {
         self.0.lock().writes_until_death = Some(writes);
+    }
+
+    /// Makes some of the node's blocking work take up to `longest`; `None` ends that.
+    pub fn slow_down(&self, longest: Option<Duration>) {
+        self.delays().set_longest(longest);
     }
 
     pub fn fail_syncs(&self, fail: bool) {

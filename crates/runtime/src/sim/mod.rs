@@ -6,6 +6,7 @@
 //!
 //! Left out: threads (so no data race can show here), the cost of computing, and clocks that differ.
 
+mod delays;
 mod disk;
 mod inode;
 mod network;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use hexad_model::NodeId;
 use parking_lot::Mutex;
 
+pub(crate) use self::delays::Delays;
 pub use self::disk::{DiskImage, SimDisk};
 use self::network::Switch;
 use crate::{Env, Memory, Random, Tasks};
@@ -72,7 +74,7 @@ impl World {
 
     pub fn start_with_memory(&self, node: NodeId, memory_bytes: usize) -> Env {
         self.kill(node);
-        let tasks = Tasks::simulated(self.0.random.fork());
+        let tasks = Tasks::simulated(self.disk(node).delays());
         let env = Env {
             node,
             net: self.0.switch.plug_in(node, &tasks),
