@@ -12,6 +12,8 @@ use hexad_tests::{Cluster, hexad};
 const WRITERS: u32 = 16;
 const TRIPLES_PER_WRITE: u32 = 500;
 const TRIPLES_PER_SECOND: u32 = 50_000;
+/// Takes longer than the gap between two writes.
+const SLOW: &str = "{ SELECT (SUM(?x * ?y) AS ?sum) { <urn:other> <urn:is> ?x, ?y } }";
 
 #[test]
 #[ignore = "loads 10 million triples"]
@@ -42,7 +44,13 @@ fn a_graph_far_larger_than_memory_is_dropped_within_the_budget() {
 #[ignore = "needs a few cores to itself"]
 fn updates_of_a_few_entities_get_through_a_stream_of_writes_to_the_same_predicates() {
     let cluster = Cluster::builder().memory("1GiB").start();
-    cluster.update(1, "INSERT DATA { <urn:paper> <urn:author> <urn:a> . <urn:a> <urn:count> 0 }").ok();
+    let others: String = (0..1000).map(|n| format!("<urn:other> <urn:is> {n} . ")).collect();
+    cluster
+        .update(
+            1,
+            &format!("INSERT DATA {{ <urn:paper> <urn:author> <urn:a> . <urn:a> <urn:count> 0 . {others} }}"),
+        )
+        .ok();
     let (is_done, writes, began) = (AtomicBool::new(false), AtomicU32::new(0), Instant::now());
     let write = || {
         while !is_done.load(Relaxed) {
@@ -58,7 +66,7 @@ fn updates_of_a_few_entities_get_through_a_stream_of_writes_to_the_same_predicat
             cluster.update(1 + number % 3, &format!("INSERT DATA {{ {triples} }}")).ok();
         }
     };
-    let measure = |(pattern, times): (&str, usize)| {
+    let measure = |pattern: &str, times: usize| {
         let update = format!(
             "DELETE {{ ?a <urn:count> ?n }} INSERT {{ ?a <urn:count> ?m }}
              WHERE {{ {pattern} ?a <urn:count> ?n BIND(?n + 1 AS ?m) }}"
@@ -81,12 +89,12 @@ fn updates_of_a_few_entities_get_through_a_stream_of_writes_to_the_same_predicat
     };
     std::thread::scope(|scope| {
         (0..WRITERS).for_each(|_| drop(scope.spawn(write)));
-        [("VALUES ?a { <urn:a> }", 200), ("<urn:paper> <urn:author> ?a .", 200)]
-            .into_iter()
-            .for_each(measure);
+        measure("VALUES ?a { <urn:a> }", 200);
+        measure("<urn:paper> <urn:author> ?a .", 200);
+        measure(&format!("<urn:paper> <urn:author> ?a . {SLOW}"), 20);
         is_done.store(true, Relaxed);
     });
     let rate = f64::from(writes.into_inner() * TRIPLES_PER_WRITE) / began.elapsed().as_secs_f64();
     println!("beside {rate:.0} triples/s");
-    assert_eq!(cluster.select(3, "SELECT ?n { <urn:a> <urn:count> ?n }").concat(), ["400"]);
+    assert_eq!(cluster.select(3, "SELECT ?n { <urn:a> <urn:count> ?n }").concat(), ["420"]);
 }
