@@ -48,11 +48,7 @@ impl Node {
         for number in 1..=ATTEMPTS_MAX {
             let began = Instant::now();
             // Finding out exactly what was read takes further queries, which most updates can do without.
-            let narrows_reads = match std::env::var("HEXAD_NARROW").as_deref() {
-                Ok("never") => false,
-                Ok("always") => true,
-                _ => number > 1,
-            };
+            let narrows_reads = number > 1;
             match attempt::run(self, &request, narrows_reads).await {
                 Err(Error::Conflict(_)) => {}
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
