@@ -19,7 +19,7 @@ clean_up() {
 trap clean_up EXIT
 ip netns add "$net-0"
 ip -n "$net-0" link add lan type bridge
-ip -n "$net-0" address add 10.77.0.100/24 dev lan
+ip -n "$net-0" address add 10.213.0.100/24 dev lan
 ip -n "$net-0" link set lan up
 ip -n "$net-0" link set lo up
 
@@ -27,20 +27,20 @@ add_machine() { # NUMBER ZONE [joins]
   ip netns add "$net-$1"
   ip -n "$net-0" link add "port$1" type veth peer name eth netns "$net-$1"
   ip -n "$net-0" link set "port$1" master lan up
-  ip -n "$net-$1" address add "10.77.0.$1/24" dev eth
+  ip -n "$net-$1" address add "10.213.0.$1/24" dev eth
   ip -n "$net-$1" link set eth up
   ip -n "$net-$1" link set lo up
-  printf '\n[[machines]]\nzone = "%s"\nhost = "10.77.0.%s"\nnodes = 2\n%s\n' "$2" "$1" "${3:+joins = true}" >>cluster.toml
+  printf '\n[[machines]]\nzone = "%s"\nhost = "10.213.0.%s"\nnodes = 2\n%s\n' "$2" "$1" "${3:+joins = true}" >>cluster.toml
   on 0 certificates --dir certificates --config cluster.toml >/dev/null
   mkdir -p "machine-$1/certificates"
-  cp certificates/ca.pem "certificates/10.77.0.$1".* "machine-$1/certificates"
+  cp certificates/ca.pem "certificates/10.213.0.$1".* "machine-$1/certificates"
 }
 up() { # MACHINE…, all at once, as each waits for the others
   local waits=()
   for machine; do
     cp cluster.toml "machine-$machine"
     on "$machine" cluster up --dir "machine-$machine/data" --config "machine-$machine/cluster.toml" \
-      --host "10.77.0.$machine" --owner $$ &
+      --host "10.213.0.$machine" --owner $$ &
     waits+=($!)
   done
   for pid in "${waits[@]}"; do wait "$pid"; done
@@ -49,7 +49,7 @@ destroy() { on "$1" cluster down --dir "machine-$1/data"; rm -r "machine-$1/data
 # A write, then the whole store against what it should be.
 check() { # MACHINE STEP
   local triple="<urn:step> <urn:passed> \"$2\" ."
-  export HEXAD_ENDPOINT=https://10.77.0.$1:7878
+  export HEXAD_ENDPOINT=https://10.213.0.$1:7878
   on 0 update --token "$writer" "INSERT DATA { $triple }" >/dev/null
   echo "$triple" >>expected.nt
   on 0 dump --quiet | sort | cmp - <(sort -u expected.nt)
@@ -58,7 +58,7 @@ check() { # MACHINE STEP
 }
 passed=0
 
-export HEXAD_CA=$work/certificates/ca.pem HEXAD_ENDPOINT=https://10.77.0.1:7878
+export HEXAD_CA=$work/certificates/ca.pem HEXAD_ENDPOINT=https://10.213.0.1:7878
 HEXAD_TOKEN=$(on 0 token first 2>setting)
 export HEXAD_TOKEN
 printf 'cluster = "genes"\nmemory = "256MiB"\ncertificates = "certificates"\n[http]\n%s\n' "$(tail -1 setting)" >cluster.toml

@@ -59,6 +59,11 @@ impl Id {
         Self::from_parts(kind as u64 + TEMPORARY_TAG_OFFSET, counter << BUCKET_BITS | u64::from(bucket))
     }
 
+    /// Goes with the text of a computed term that is used up on the spot, and so needs no id of its own.
+    pub fn nameless(kind: TermKind) -> Self {
+        Self::temporary(kind, 0, u64::MAX >> (64 - Self::PAYLOAD_BITS + BUCKET_BITS))
+    }
+
     #[inline]
     pub fn from_parts(tag: u64, payload: u64) -> Self {
         debug_assert!(tag < 16 && payload >> Self::PAYLOAD_BITS == 0);

@@ -197,7 +197,7 @@ pub struct Aggregate {
     pub var: Var,
     pub kind: AggregateKind,
     /// `None` for `COUNT(*)`.
-    pub argument: Option<Var>,
+    pub argument: Option<Expr>,
     /// With `DISTINCT`: the variables whose combinations count once.
     pub distinct: Option<Vec<Var>>,
 }

@@ -6,7 +6,7 @@
 
 use std::cmp::Ordering;
 
-use hexad_model::{Error, Id, Result, TermRef};
+use hexad_model::{Error, Id, Result, Term, TermRef};
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
@@ -59,19 +59,35 @@ enum State {
         count: u128,
         is_average: bool,
     },
-    /// `best` is unbound until there is a value.
     Extreme {
-        best: Id,
+        best: Kept,
         key: Vec<u8>,
         is_max: bool,
     },
-    Sample(Id),
+    Sample(Kept),
     /// Each value so far, and a separator after each.
     Concat {
         text: String,
         separator: String,
     },
     Failed,
+}
+
+/// One of the values, or an unbound id until there is one. It has its text if its id is [`Id::nameless`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Kept {
+    id: Id,
+    text: Option<Term>,
+}
+
+impl Kept {
+    fn new(id: Id, term: Option<TermRef<'_>>) -> Self {
+        Self { id, text: term.filter(|term| id == Id::nameless(term.kind())).map(TermRef::to_owned) }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.text.as_ref().map_or(0, |text| text.as_ref().encoded().len())
+    }
 }
 
 impl Accumulator {
@@ -82,9 +98,9 @@ impl Accumulator {
                 State::Total { sum: Number::Integer(0), count: 0, is_average: *kind == AggregateKind::Avg }
             }
             AggregateKind::Min | AggregateKind::Max => {
-                State::Extreme { best: Id::UNBOUND, key: Vec::new(), is_max: *kind == AggregateKind::Max }
+                State::Extreme { best: Kept::default(), key: Vec::new(), is_max: *kind == AggregateKind::Max }
             }
-            AggregateKind::Sample => State::Sample(Id::UNBOUND),
+            AggregateKind::Sample => State::Sample(Kept::default()),
             AggregateKind::GroupConcat { separator } => {
                 State::Concat { text: String::new(), separator: separator.clone() }
             }
@@ -98,8 +114,8 @@ impl Accumulator {
         match &mut self.0 {
             _ if times == 0 => {}
             State::Count(count) => *count += u128::from(if id.is_bound() { times } else { 0 }),
-            State::Sample(sample) => *sample = id.max(*sample),
-            State::Failed => {}
+            State::Sample(sample) if id > sample.id => *sample = Kept::new(id, term),
+            State::Sample(_) | State::Failed => {}
             _ if !id.is_bound() => self.0 = State::Failed,
             State::Total { .. } => {
                 let number = Value::of(id, term).and_then(|value| value.as_number());
@@ -111,9 +127,9 @@ impl Accumulator {
                 // The candidate's key goes after the best one, to share its allocation.
                 let best_bytes = key.len();
                 sort_key(id, term, key);
-                if is_better((&key[best_bytes..], id), (&key[..best_bytes], *best), *is_max) {
+                if is_better((&key[best_bytes..], id), (&key[..best_bytes], best.id), *is_max) {
                     key.drain(..best_bytes);
-                    *best = id;
+                    *best = Kept::new(id, term);
                 } else {
                     key.truncate(best_bytes);
                 }
@@ -136,11 +152,12 @@ impl Accumulator {
         match (&mut self.0, other.0) {
             (State::Failed, _) | (_, State::Failed) => self.0 = State::Failed,
             (State::Count(count), State::Count(more)) => *count += more,
-            (State::Sample(sample), State::Sample(id)) => *sample = id.max(*sample),
+            (State::Sample(sample), State::Sample(other)) if other.id > sample.id => *sample = other,
+            (State::Sample(_), State::Sample(_)) => {}
             (State::Total { .. }, State::Total { sum, count, .. }) => self.add_to_total(Some(sum), count),
-            (State::Extreme { best, key, is_max }, State::Extreme { best: id, key: other_key, .. }) => {
-                if id.is_bound() && is_better((&other_key, id), (key, *best), *is_max) {
-                    (*best, *key) = (id, other_key);
+            (State::Extreme { best, key, is_max }, State::Extreme { best: other, key: other_key, .. }) => {
+                if other.id.is_bound() && is_better((&other_key, other.id), (key, best.id), *is_max) {
+                    (*best, *key) = (other, other_key);
                 }
             }
             (State::Concat { text, .. }, State::Concat { text: more, .. }) => {
@@ -163,7 +180,8 @@ impl Accumulator {
     pub fn size_bytes(&self) -> usize {
         size_of::<Self>()
             + match &self.0 {
-                State::Extreme { key, .. } => key.capacity(),
+                State::Extreme { key, best, .. } => key.capacity() + best.heap_bytes(),
+                State::Sample(sample) => sample.heap_bytes(),
                 State::Concat { text, separator } => text.capacity() + separator.len(),
                 _ => 0,
             }
@@ -177,8 +195,8 @@ impl Accumulator {
                 Value::Number(sum.apply(Arithmetic::Divide, Number::Integer(i128::try_from(*count).ok()?))?)
             }
             State::Total { sum, .. } => Value::Number(*sum),
-            State::Extreme { best: id, .. } | State::Sample(id) => {
-                return id.is_bound().then_some(Computed::Id(*id));
+            State::Extreme { best: Kept { id, text }, .. } | State::Sample(Kept { id, text }) => {
+                return text.clone().map(Computed::Term).or(id.is_bound().then_some(Computed::Id(*id)));
             }
             State::Concat { text, separator } => {
                 Value::Text(text.strip_suffix(separator).unwrap_or(text).into())

@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use hexad_model::{Id, Result};
 use hexad_plan::{Formula, Kind, Plan, Slot, Var, VarSet};
+use hexad_sparql::Expr;
 
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
@@ -107,6 +108,9 @@ impl Coordinator<'_> {
             Kind::Extend { input: inner, var, formula } => Box::pin(async move {
                 let before = want.feeding(formula).and(&[*var].into_iter().collect());
                 let flow = self.join(input, inner, &before).await?;
+                if let Expr::Column(from) = formula.expr {
+                    return Ok(flow.assign(*var, Operand::Var(from)));
+                }
                 let flow = self.run_tests(flow, formula, &before).await?;
                 let flow = flow.binds(&[*var].into_iter().collect(), &VarSet::default());
                 Ok(flow.then(Op::Extend { var: *var, expr: formula.expr.clone() }))

@@ -2,6 +2,7 @@
 
 use hexad_model::Result;
 use hexad_plan::{Aggregate, Plan, Select, Var, VarSet};
+use hexad_sparql::Expr;
 
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
@@ -25,17 +26,22 @@ impl Coordinator<'_> {
         aggregates: &[Aggregate],
     ) -> Result<Flow> {
         let keys: VarSet = keys.iter().copied().collect();
-        let read = aggregates
-            .iter()
-            .flat_map(|aggregate| aggregate.distinct.iter().flatten().copied().chain(aggregate.argument));
+        let read = aggregates.iter().flat_map(|aggregate| {
+            aggregate
+                .distinct
+                .iter()
+                .flatten()
+                .copied()
+                .chain(aggregate.argument.iter().flat_map(Expr::columns))
+        });
         let counted = aggregates.iter().any(|aggregate| aggregate.distinct.is_none());
         let want = Want { vars: keys.with(read), counted, ..Want::default() };
         let flow = self.join(seed, input, &want).await?;
 
         let fold = |is_fed: &dyn Fn(&Aggregate) -> bool| {
             let function = |aggregate: &Aggregate| {
-                let Aggregate { var, argument, .. } = *aggregate;
-                Function { var, kind: aggregate.kind.clone(), argument, fed: is_fed(aggregate) }
+                let Aggregate { var, kind, argument, .. } = aggregate;
+                Function { var: *var, kind: kind.clone(), argument: argument.clone(), fed: is_fed(aggregate) }
             };
             Fold::Aggregates(aggregates.iter().map(function).collect())
         };

@@ -5,6 +5,8 @@ use futures::TryStreamExt;
 use hexad_model::{Id, Result, Term, TermRef};
 use hexad_plan::Var;
 use hexad_sparql::{Computed, Evaluator, Expr};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::Rows;
 use crate::budget::Grant;
@@ -13,6 +15,7 @@ use crate::worker::{Context, Terms};
 
 /// Computed terms are sent to their shards once this many bytes of them wait.
 const COMPUTED_BYTES_MAX: usize = 256 << 10;
+const WAITING_TERM_BYTES: usize = 64;
 /// An expression on text takes about as long as this many rows of a join, to fetch the text.
 const TEXT_ROW_WORK: usize = 16;
 /// An evaluator's steps that take as long as one row of a join.
@@ -22,6 +25,22 @@ pub(super) struct Row<'a> {
     pub batch: &'a Batch,
     pub terms: &'a Terms,
     pub row: usize,
+}
+
+impl<'a> Row<'a> {
+    /// A value of this row as an id, with its text if that is at hand.
+    #[inline]
+    pub fn spell(&self, value: &'a Option<Computed>) -> (Id, Option<TermRef<'a>>) {
+        match value {
+            None => (Id::UNBOUND, None),
+            Some(Computed::Term(term)) => (Id::nameless(term.as_ref().kind()), Some(term.as_ref())),
+            Some(Computed::Id(id)) => {
+                let mut fetched = self.terms.columns.iter().map(|(var, _)| *var);
+                let source = fetched.find(|&var| hexad_sparql::Row::id(self, var) == *id);
+                (*id, source.and_then(|var| self.terms.get(var, self.row)))
+            }
+        }
+    }
 }
 
 impl hexad_sparql::Row for Row<'_> {
@@ -119,7 +138,8 @@ pub(super) fn extend<'a>(context: &'a Context, var: Var, expr: &'a Expr, input: 
 #[derive(Default)]
 pub(super) struct Values {
     ids: Vec<Id>,
-    waiting: Vec<(usize, Term)>,
+    /// Each term with its rows.
+    waiting: FxHashMap<Term, SmallVec<[u32; 2]>>,
     waiting_bytes: usize,
 }
 
@@ -133,8 +153,8 @@ impl Values {
         match value {
             Some(Computed::Id(id)) => self.ids.push(id),
             Some(Computed::Term(term)) => {
-                self.waiting_bytes += term.as_ref().encoded().len() + size_of::<(usize, Term)>();
-                self.waiting.push((self.ids.len(), term));
+                self.waiting_bytes += term.as_ref().encoded().len() + WAITING_TERM_BYTES;
+                self.waiting.entry(term).or_default().push(self.ids.len() as u32);
                 self.ids.push(Id::UNBOUND);
             }
             None => self.ids.push(Id::UNBOUND),
@@ -143,9 +163,12 @@ impl Values {
     }
 
     pub async fn number(&mut self, context: &Context) -> Result<()> {
-        let terms: Vec<TermRef<'_>> = self.waiting.iter().map(|(_, term)| term.as_ref()).collect();
+        let terms: Vec<TermRef<'_>> = self.waiting.keys().map(Term::as_ref).collect();
         let ids = context.intern(&terms).await?;
-        self.waiting.drain(..).zip(ids).for_each(|((row, _), (id, _))| self.ids[row] = id);
+        for (rows, (id, _)) in self.waiting.values().zip(ids) {
+            rows.iter().for_each(|&row| self.ids[row as usize] = id);
+        }
+        self.waiting.clear();
         self.waiting_bytes = 0;
         Ok(())
     }

@@ -8,12 +8,12 @@ use std::ops::Range;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_model::{Error, Id, Result};
+use hexad_model::{Error, Result};
 use hexad_plan::Var;
-use hexad_sparql::{Accumulator, AggregateKind};
+use hexad_sparql::{Accumulator, AggregateKind, Expr};
 use serde::{Deserialize, Serialize};
 
-use super::formula::Values;
+use super::formula::{Metered, Row, Values};
 use super::reshape::project;
 use super::{Parts, Rows, read, truth};
 use crate::rows::{Batch, Notes, Table, add};
@@ -49,7 +49,7 @@ pub(crate) enum Fold {
 pub(crate) struct Function {
     pub var: Var,
     pub kind: AggregateKind,
-    pub argument: Option<Var>,
+    pub argument: Option<Expr>,
     /// False where another branch of the query feeds this function.
     pub fed: bool,
 }
@@ -211,17 +211,23 @@ impl<'a> Groups<'a> {
         position: usize,
     ) -> Result<()> {
         let (function, width) = (&self.functions()[position], self.functions().len());
-        let anything = truth(true);
-        let ids = function.argument.map(|var| batch.column(var));
-        let vars: Vec<Var> = function.argument.filter(|_| function.kind.needs_terms()).into_iter().collect();
-        let mut start = 0;
+        let slot = |row: usize| groups[row] as usize * width + position;
+        let Some(argument) = &function.argument else {
+            let anything = truth(true);
+            return (0..batch.len)
+                .try_for_each(|row| self.accumulators[slot(row)].add(anything, None, batch.weight(row)));
+        };
+        let vars =
+            if function.kind.needs_terms() { argument.columns() } else { argument.columns_needing_terms() };
+        let (mut metered, mut start) = (Metered::new(context, argument)?, 0);
         while start < batch.len {
             let terms = context.terms(batch, &vars, start).await?;
             for row in terms.rows.clone() {
-                let id: Id = ids.as_ref().map_or(anything, |ids| ids[row]);
-                let term = vars.first().and_then(|&var| terms.get(var, row));
-                let slot = groups[row] as usize * width + position;
-                self.change(slot, |accumulator| accumulator.add(id, term, batch.weight(row)))?;
+                let fields = Row { batch, terms: &terms, row };
+                let value = metered.evaluator.value(&fields)?;
+                let (id, term) = fields.spell(&value);
+                self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))?;
+                metered.pay(context).await?;
             }
             start = terms.rows.end;
         }

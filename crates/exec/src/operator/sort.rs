@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_model::{Id, Inline, Result};
+use hexad_model::Result;
 use hexad_plan::Var;
-use hexad_sparql::{Computed, Expr, sort_key};
+use hexad_sparql::{Expr, sort_key};
 
 use super::formula::{Metered, Row};
 use super::{Rows, SPILL_PARTS};
@@ -80,19 +80,10 @@ impl Key {
             for row in terms.rows.clone() {
                 notes.bytes.extend_from_slice(rows.note(row));
                 let start = notes.bytes.len();
-                match self.metered.evaluator.value(&Row { batch: rows, terms: &terms, row })? {
-                    None => sort_key(Id::UNBOUND, None, &mut notes.bytes),
-                    Some(Computed::Id(id)) => {
-                        let source =
-                            self.vars.iter().find(|&&var| rows.get(var).is_some_and(|ids| ids[row] == id));
-                        sort_key(id, source.and_then(|&var| terms.get(var, row)), &mut notes.bytes);
-                    }
-                    Some(Computed::Term(term)) => {
-                        let term = term.as_ref();
-                        let id = Inline::id_of(term).unwrap_or(Id::temporary(term.kind(), 0, 0));
-                        sort_key(id, Some(term), &mut notes.bytes);
-                    }
-                }
+                let row = Row { batch: rows, terms: &terms, row };
+                let value = self.metered.evaluator.value(&row)?;
+                let (id, term) = row.spell(&value);
+                sort_key(id, term, &mut notes.bytes);
                 self.metered.pay(context).await?;
                 if self.descending {
                     notes.bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);

@@ -120,9 +120,9 @@ impl Lowering {
                     Aggregate { var, kind: AggregateKind::Count, argument: None, distinct: all }
                 }
                 AggregateExpression::FunctionCall { name, expr, distinct } => {
-                    let argument;
-                    (input, argument) = self.argument(input, expr)?;
-                    let distinct = distinct.then(|| vec![argument]);
+                    let (argument, column);
+                    (input, argument, column) = self.argument(input, expr, *distinct)?;
+                    let distinct = column.filter(|_| *distinct).map(|column| vec![column]);
                     Aggregate { var, kind: AggregateKind::compile(name)?, argument: Some(argument), distinct }
                 }
             });
@@ -133,12 +133,23 @@ impl Lowering {
         Ok(Plan::new(Kind::Aggregate { input: Box::new(input), keys, aggregates }))
     }
 
-    fn argument(&mut self, input: Plan, expression: &Expression) -> Result<(Plan, Var)> {
-        if let Expression::Variable(variable) = expression {
-            return Ok((input, self.variable(variable)));
+    /// An aggregate evaluates its argument itself where it can, so that the values need no ids. Otherwise they
+    /// go in a column.
+    fn argument(
+        &mut self,
+        input: Plan,
+        expression: &Expression,
+        needs_column: bool,
+    ) -> Result<(Plan, Expr, Option<Var>)> {
+        let formula = self.formula(expression)?;
+        if let Expr::Column(var) = formula.expr {
+            return Ok((input, formula.expr, Some(var)));
         }
-        let (var, formula) = (self.fresh(), self.formula(expression)?);
-        Ok((Plan::new(Kind::Extend { input: Box::new(input), var, formula }), var))
+        if !needs_column && formula.tests.is_empty() && formula.expr.is_deterministic() {
+            return Ok((input, formula.expr, None));
+        }
+        let var = self.fresh();
+        Ok((Plan::new(Kind::Extend { input: Box::new(input), var, formula }), Expr::Column(var), Some(var)))
     }
 }
 
