@@ -15,6 +15,10 @@ use tokio::sync::Semaphore;
 const ELECTIVE_PERCENT: usize = 60;
 /// Spilling less than this would cost more than it frees.
 const SMALL_BYTES: usize = 32 << 10;
+/// Spills leave this much of the disk to the commit log and to flushes, or as much as they take themselves.
+const DISK_RESERVE_BYTES: u64 = 1 << 30;
+/// With less than this spilled, a full disk is not the queries' doing.
+const DISK_BLAME_BYTES: u64 = 16 << 20;
 pub(crate) const SPILL_DIR: &str = "spill";
 
 #[derive(Debug, Clone, Copy)]
@@ -67,6 +71,11 @@ impl Budget {
     }
 
     pub fn take_spill(&self, bytes: u64) -> Result<()> {
+        let free_bytes = self.disk().free_bytes().map_err(|error| self.cannot_spill(error))?;
+        let spilled_bytes = self.spilled_bytes.load(Relaxed);
+        if spilled_bytes > DISK_BLAME_BYTES && free_bytes < spilled_bytes.min(DISK_RESERVE_BYTES) {
+            return Err(Error::OverBudget("queries have spilled all that a node's disk has room for".into()));
+        }
         let quota = self.limits.spill_bytes;
         let taken = self
             .spilled_bytes

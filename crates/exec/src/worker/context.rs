@@ -21,6 +21,8 @@ const BATCH_ROWS_MIN: usize = 512;
 const TURN_ROWS: usize = 32 << 10;
 /// A task that has handled this many rows is long, and queues for its turns.
 const LONG_TASK_ROWS: usize = 2 << 20;
+/// So is any task of an attempt this old. Otherwise fifty huge queries would each get a fresh start in every stage.
+const LONG_ATTEMPT: Duration = Duration::from_millis(500);
 
 /// Finds the shard of an id without a search.
 pub(crate) struct Router(Vec<ShardIndex>);
@@ -136,7 +138,7 @@ impl Context {
                 return Ok(());
             }
             turns.add_permits(std::mem::take(&mut working.has_turn).into());
-            working.handled_rows > LONG_TASK_ROWS
+            working.handled_rows > LONG_TASK_ROWS || self.state.started_at.elapsed() > LONG_ATTEMPT
         };
         if self.state.is_closed() {
             return Err(self.engine.cannot("the attempt was abandoned"));
