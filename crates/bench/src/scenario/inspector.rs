@@ -35,6 +35,7 @@ pub fn with_prefixes(query: &str) -> String {
 impl<'a> Inspector<'a> {
     pub async fn new(session: &'a Session) -> Result<Self> {
         let mut explaining = session.args.client.clone();
+        explaining.endpoint.truncate(1);
         explaining.param.push("explain=analyze".into());
         let mut inspector =
             Self { session, explainer: Client::new(&explaining)?, nodes: Vec::new(), shards: 0.0 };
@@ -75,10 +76,10 @@ impl<'a> Inspector<'a> {
         self.number(&format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}")).await
     }
 
-    /// Of a second run on each endpoint, when statistics and constants are cached as they are in service.
+    /// Of a second run on the first endpoint, when statistics and constants are cached as they are in service.
     pub async fn cost(&self, query: &str) -> Result<Cost> {
         let mut explanation = Value::Null;
-        for _ in 0..=self.session.args.client.endpoint.len() {
+        for _ in 0..2 {
             let reply = self.explainer.query(with_prefixes(query), true).await.context(query.to_owned())?;
             explanation = serde_json::from_slice(&reply.body.concat())?;
         }
