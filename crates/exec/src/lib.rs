@@ -23,6 +23,7 @@ mod coordinator;
 mod operator;
 mod peers;
 mod protocol;
+mod routes;
 mod rows;
 mod worker;
 

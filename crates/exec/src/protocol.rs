@@ -34,6 +34,7 @@ pub(crate) struct Header {
     pub commit: Commit,
     pub layout_version: Commit,
     /// Every shard, with the replica that this attempt uses.
+    #[serde(with = "crate::routes")]
     pub routes: Vec<(ShardId, NodeId)>,
     /// How long a peer may stay silent before the attempt gives up on it.
     pub patience_ms: u32,

@@ -11,6 +11,8 @@ use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
+/// Each further relay costs a message from every sender, and a message costs about as much as this many rows.
+const ROWS_PER_MESSAGE: f64 = 1_000.0;
 /// A relay stage must save this many messages to be worth its round trip.
 const RELAY_SAVING_MIN: f64 = 64.0;
 /// A broadcast of about this many rows in all is made on an estimate. A larger one waits for the real count.
@@ -123,7 +125,7 @@ impl Coordinator<'_> {
     /// nearly every row. Passing them through a few relays takes one for each sender and one for each receiver.
     async fn regroup(&mut self, flow: Flow, var: Var, want: &Want) -> Result<Flow> {
         let (senders, receivers) = (flow.shards(self.near_shard).len() as f64, self.shards() as f64);
-        let window = self.window(flow.rows);
+        let window = self.window(flow.rows * (ROWS_PER_RECEIVER / (senders * ROWS_PER_MESSAGE)).min(1.0));
         let relays = f64::from(window.width);
         let direct = flow.rows.min(senders * receivers);
         let relayed = flow.rows.min(senders * relays) + flow.rows.min(receivers) + 2.0 * relays;
