@@ -12,10 +12,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, Waker, ready};
 
+use hexad_model::NodeId;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinHandle};
+use tracing::Span;
 
 use crate::sim::Delays;
 
@@ -33,6 +35,8 @@ struct Shared {
     /// One for each task that has started, to bring it to the gate.
     wakers: Mutex<Slab<Waker>>,
     blocking: Blocking,
+    /// Tells the traces of the nodes in one process apart.
+    span: Span,
 }
 
 enum Blocking {
@@ -48,23 +52,27 @@ impl Default for Tasks {
 
 impl Tasks {
     pub fn new() -> Self {
-        Self::with(Blocking::Threads {
-            ordinary: Arc::new(Semaphore::new(BLOCKING_THREADS)),
-            urgent: Arc::new(Semaphore::new(URGENT_THREADS)),
-        })
+        Self::with(
+            Blocking::Threads {
+                ordinary: Arc::new(Semaphore::new(BLOCKING_THREADS)),
+                urgent: Arc::new(Semaphore::new(URGENT_THREADS)),
+            },
+            Span::none(),
+        )
     }
 
-    pub(crate) fn simulated(delays: Delays) -> Self {
-        Self::with(Blocking::Inline(delays))
+    pub(crate) fn simulated(node: NodeId, delays: Delays) -> Self {
+        Self::with(Blocking::Inline(delays), tracing::info_span!("node", id = node))
     }
 
-    fn with(blocking: Blocking) -> Self {
+    fn with(blocking: Blocking, span: Span) -> Self {
         Self(Arc::new(Shared {
             stopped: AtomicBool::new(false),
             paused: AtomicBool::new(false),
             panics: AtomicUsize::new(0),
             wakers: Mutex::default(),
             blocking,
+            span,
         }))
     }
 
@@ -163,6 +171,7 @@ async fn gated<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) -> Option<F:
         if shared.paused.load(SeqCst) {
             return Poll::Pending;
         }
+        let _entered = shared.span.enter();
         catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(context).map(Some))).unwrap_or_else(|panic| {
             shared.panics.fetch_add(1, Relaxed);
             resume_unwind(panic)

@@ -253,6 +253,7 @@ impl<'a> Faults<'a> {
         let mut voters: Vec<_> =
             layout.placement.members().iter().filter(|it| it.voter).map(|it| it.id).collect();
         self.cluster.random.shuffle(&mut voters);
+        tracing::info!(?voters, "the first three are A, B and C");
         voters.first_chunk().copied()
     }
 
@@ -266,6 +267,7 @@ impl<'a> Faults<'a> {
             damage.get_or_insert_with(|| Damage { zone: self.cluster.zone_of(victims[0]), is_hidden });
         damage.is_hidden |= is_hidden;
         let victims: Vec<_> = victims.iter().copied().filter(|id| damage.zone.contains(id)).collect();
+        tracing::info!(?victims, "losing data");
         (!victims.is_empty()).then_some(victims)
     }
 

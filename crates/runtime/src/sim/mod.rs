@@ -74,7 +74,7 @@ impl World {
 
     pub fn start_with_memory(&self, node: NodeId, memory_bytes: usize) -> Env {
         self.kill(node);
-        let tasks = Tasks::simulated(self.disk(node).delays());
+        let tasks = Tasks::simulated(node, self.disk(node).delays());
         let env = Env {
             node,
             net: self.0.switch.plug_in(node, &tasks),
