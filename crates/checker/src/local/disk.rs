@@ -112,6 +112,14 @@ pub fn files(dir: &Path) -> Vec<PathBuf> {
     found
 }
 
+/// Damages up to half of the files in some of a node's folders.
+pub fn damage(dir: &Path, folders: &[&str], random: &mut StdRng) -> Vec<Damage> {
+    let files: Vec<_> = folders.iter().flat_map(|name| files(&dir.join(name))).collect();
+    let count = random.random_range(1..=files.len().div_ceil(2).max(1));
+    let chosen: Vec<_> = files.choose_multiple(random, count).collect();
+    chosen.into_iter().filter_map(|path| Damage::inflict(path, random)).collect()
+}
+
 #[derive(Debug)]
 pub struct Damage {
     path: PathBuf,
@@ -121,7 +129,7 @@ pub struct Damage {
 
 impl Damage {
     /// Inverts a few bytes, anywhere. None if the file has gone or is too short.
-    pub fn inflict(path: &Path, random: &mut StdRng) -> Option<Self> {
+    fn inflict(path: &Path, random: &mut StdRng) -> Option<Self> {
         let file = fs::File::options().read(true).write(true).open(path).ok()?;
         let last = file.metadata().ok()?.len().checked_sub(DAMAGE_BYTES as u64)?;
         let (offset, mut bytes) = (random.random_range(0..=last), [0; DAMAGE_BYTES]);

@@ -46,6 +46,8 @@ pub enum Kind {
     LoseShard,
     /// Kills, pauses and cuts that overlap.
     Storm,
+    /// A storm in which any disk may fill, and the struck nodes' disks are emptied, rolled back and corrupted.
+    DiskStorm,
     Grow,
     Split,
     /// A split in the middle of a storm.
@@ -54,6 +56,8 @@ pub enum Kind {
     Hogs,
     /// Two zones are lost for good.
     Recover,
+    /// Two zones return with empty disks, before the one that holds the data.
+    EmptyMajority,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -80,9 +84,9 @@ const OUTAGES: &str = "kill:node,kill:leader,kill:zone,kill:leader-zone,pause:no
 const DISKS: &str = "wipe:node,wipe:leader,wipe:zone,roll-back:node,roll-back:leader,roll-back:leader-zone,\
     roll-far-back:zone,corrupt:node,corrupt:leader,corrupt-at-rest:zone,corrupt-log:leader,full-disk:leader,\
     full-disk:zone,full-disk:all,hard-case:zone,hard-case:leader-zone,hard-case-empty,foreign,\
-    fail-sync:leader-zone,fail-sync:all";
+    fail-sync:leader-zone,fail-sync:all,disk-storm:zone,disk-storm:leader-zone";
 const CHANGES: &str =
-    "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,storm";
+    "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,empty-majority,storm";
 
 /// `names` are faults, or the sets `short`, `outages`, `disks`, `changes` and `all`. The seed shuffles them.
 pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {

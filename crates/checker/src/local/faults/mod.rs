@@ -3,6 +3,9 @@
 //! None destroys more than the promises allow, so every acknowledged write must outlive all of them. An error
 //! here is something that should have come about and did not, and its text says what.
 
+mod disks;
+mod storm;
+
 use std::path::PathBuf;
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -12,7 +15,7 @@ use rand::prelude::*;
 use rustix::process::Signal;
 
 use super::cluster::{Cluster, Node};
-use super::disk::{self, Damage, ThinDisk};
+use super::disk;
 use super::network::{self, Cut};
 use super::plan::{Fault, Kind, Target};
 use super::run;
@@ -23,7 +26,6 @@ use crate::record::{Clients, PATIENCE, eventually};
 /// Twice the longest outage that is allowed.
 const HOLD: Duration = Duration::from_secs(4);
 const CALM: Duration = Duration::from_secs(1);
-const STORM_BLOWS: usize = 14;
 
 pub struct Nemesis<'a> {
     pub cluster: Cluster,
@@ -127,11 +129,11 @@ impl Nemesis<'_> {
             Kind::Foreign => self.foreign(blow),
             Kind::HardCase | Kind::HardCaseEmpty => self.hard_case(blow),
             Kind::LoseShard => self.lose_shard(blow),
-            Kind::Storm => self.storm(all),
+            Kind::Storm | Kind::DiskStorm => self.storm(blow),
             Kind::Grow => self.cluster.grow(1, &[]),
             Kind::Split | Kind::StormySplit => self.split_shard(blow),
             Kind::Hogs => self.hogs(blow),
-            Kind::Recover => self.recover(blow),
+            Kind::Recover | Kind::EmptyMajority => self.lose_two_zones(blow),
         }
     }
 
@@ -184,74 +186,6 @@ impl Nemesis<'_> {
         network::heal()
     }
 
-    /// What a power cut would leave: the node is frozen while its folder is copied.
-    fn take_images(&self, nodes: &[Node], name: &str) -> Result<()> {
-        for node in nodes {
-            let image = self.images.join(format!("{name}-{}", node.id));
-            std::fs::remove_dir_all(&image).ok();
-            self.cluster.signal(std::slice::from_ref(node), Signal::STOP);
-            sleep(Duration::from_millis(100));
-            disk::copy(&node.data_dir, &image)?;
-            self.cluster.signal(std::slice::from_ref(node), Signal::CONT);
-        }
-        Ok(())
-    }
-
-    /// A node that did not exist then had an empty disk.
-    fn restore(&self, node: &Node, name: &str) -> Result<()> {
-        let image = self.images.join(format!("{name}-{}", node.id));
-        disk::wipe(&node.data_dir)?;
-        if image.exists() { disk::copy(&image, &node.data_dir) } else { Ok(()) }
-    }
-
-    fn corrupt(&mut self, blow: &Blow) -> Result<()> {
-        if blow.fault.kind != Kind::Corrupt {
-            self.cluster.kill(&blow.struck)?;
-        }
-        let mut damage = Vec::new();
-        for node in &blow.struck {
-            let folders: &[_] =
-                if blow.fault.kind == Kind::CorruptLog { &["log"] } else { &["log", "shards"] };
-            let files: Vec<_> =
-                folders.iter().flat_map(|name| disk::files(&node.data_dir.join(name))).collect();
-            let count = self.random.random_range(1..=files.len().div_ceil(2).max(1));
-            let chosen: Vec<_> = files.choose_multiple(&mut self.random, count).collect();
-            damage.extend(chosen.into_iter().filter_map(|path| Damage::inflict(path, &mut self.random)));
-        }
-        self.cluster.start(&blow.struck)?;
-        self.window(blow, Due::Service, || {
-            sleep(HOLD);
-            let is_repaired = eventually(PATIENCE, || !damage.iter().any(Damage::remains));
-            damage.retain(Damage::remains);
-            self.recorder.observe(
-                Promise::Repairs,
-                format!("corrupt files are replaced: {damage:?}"),
-                is_repaired,
-            );
-            Ok(())
-        })
-    }
-
-    /// A node may well stop when it cannot sync. It is then restarted on what its disk really holds.
-    fn fail_sync(&mut self, blow: &Blow) -> Result<()> {
-        let mut disks = Vec::new();
-        for node in blow.struck.chunks(1) {
-            self.cluster.kill(node)?;
-            disks.push(ThinDisk::replace(
-                &node[0].data_dir,
-                self.images.join(format!("thin-{}", node[0].id)),
-            )?);
-            self.cluster.start(node)?;
-            self.settle()?;
-        }
-        self.cluster.excuse(&blow.struck);
-        disks.iter().try_for_each(ThinDisk::fail)?;
-        self.window(blow, blow.due(), || self.hold(blow, 2 * HOLD))?;
-        self.cluster.kill(&blow.struck)?;
-        disks.into_iter().try_for_each(ThinDisk::remove)?;
-        self.cluster.start(&blow.struck)
-    }
-
     fn stay_dead(&mut self, blow: &Blow) -> Result<()> {
         let dead = &blow.struck[0];
         let Some(neighbour) = blow.spared.iter().find(|node| node.zone == dead.zone) else {
@@ -280,52 +214,6 @@ impl Nemesis<'_> {
         disk::wipe(&leaving.data_dir)
     }
 
-    fn foreign(&mut self, blow: &Blow) -> Result<()> {
-        let (node, struck) = (&blow.struck[0], &blow.struck[..1]);
-        self.cluster.kill(struck)?;
-        let path = node.data_dir.join("identity.json");
-        let own = std::fs::read(&path)?;
-        for (field, value) in [("cluster", "another".into()), ("format", serde_json::Value::from(999))] {
-            let mut identity: serde_json::Value = serde_json::from_slice(&own)?;
-            identity[field] = value;
-            std::fs::write(&path, identity.to_string())?;
-            let before = disk::files(&node.data_dir);
-            self.cluster.launch(struck).ok();
-            let is_down = |nodes: Vec<Node>| nodes.iter().any(|now| now.id == node.id && now.pid.is_none());
-            ensure!(
-                eventually(PATIENCE, || self.cluster.nodes().is_ok_and(is_down)),
-                "a strange {field} is refused"
-            );
-            ensure!(disk::files(&node.data_dir) == before, "a refused folder is left alone");
-        }
-        std::fs::write(&path, own)?;
-        self.cluster.start(struck)
-    }
-
-    /// C is cut off while A and B commit. B returns without those commits, beside C, while A is down. B and C
-    /// are a majority, and neither knows what it lacks.
-    fn hard_case(&mut self, blow: &Blow) -> Result<()> {
-        let mut zones = blow.zones(&mut self.random)?;
-        zones.shuffle(&mut self.random);
-        let [a, b, c] = zones;
-        if blow.fault.kind == Kind::HardCase {
-            self.take_images(&b, "hard")?;
-        }
-        let a_and_b = [&a[..], &b].concat();
-        isolate(&c, &a_and_b)?;
-        ensure!(self.clients.wait_for_writes(), "two zones commit");
-        self.cluster.kill(&a_and_b)?;
-        let name = if blow.fault.kind == Kind::HardCase { "hard" } else { "none" };
-        b.iter().try_for_each(|node| self.restore(node, name))?;
-        let blow = Blow { struck: a.clone(), spared: Vec::new(), all: Vec::new(), fault: blow.fault };
-        self.window(&blow, Due::OnlyErrors, || {
-            network::heal()?;
-            self.cluster.start(&b)?;
-            self.hold(&blow, 3 * HOLD)
-        })?;
-        self.cluster.start(&a)
-    }
-
     /// Kills every holder of a shard. If that leaves no quorum or no other shard, only errors will do.
     fn lose_shard(&mut self, blow: &Blow) -> Result<()> {
         let shards = self.cluster.shards(&blow.all[0])?;
@@ -351,31 +239,6 @@ impl Nemesis<'_> {
         self.cluster.start(&blow.struck)
     }
 
-    fn storm(&mut self, all: &[Node]) -> Result<()> {
-        for _ in 0..STORM_BLOWS {
-            let count = self.random.random_range(1..=3);
-            let chosen: Vec<_> = all.choose_multiple(&mut self.random, count).map(|node| node.id).collect();
-            let (some, rest) = split(all, |node| chosen.contains(&node.id));
-            match self.random.random_range(0..8) {
-                0 => self.cluster.kill(&some)?,
-                1 => self.cluster.kill(&some).and_then(|()| self.cluster.start(&some))?,
-                2 => self.cluster.signal(&some, Signal::STOP),
-                3 => isolate(&some, &rest)?,
-                4 => network::cut(&some, &rest, Cut::Calls)?,
-                5 => network::cut(&rest, &some, Cut::Packets)?,
-                _ => self.end_storm(all)?,
-            }
-            sleep(Duration::from_millis(self.random.random_range(50..1500)));
-        }
-        self.end_storm(all)
-    }
-
-    fn end_storm(&self, all: &[Node]) -> Result<()> {
-        network::heal()?;
-        self.cluster.signal(all, Signal::CONT);
-        self.cluster.start(all)
-    }
-
     fn split_shard(&mut self, blow: &Blow) -> Result<()> {
         let shards = self.cluster.shards(&blow.all[0])?;
         let (name, _) = shards.choose(&mut self.random).context("there are shards")?;
@@ -388,7 +251,7 @@ impl Nemesis<'_> {
         thread::scope(|scope| {
             scope.spawn(|| run(&mut command).ok());
             sleep(Duration::from_millis(self.random.random_range(20..500)));
-            self.storm(&blow.all)
+            self.storm(blow)
         })
     }
 
@@ -403,27 +266,6 @@ impl Nemesis<'_> {
             self.clients.write_much_at_once(&blow.struck[0].endpoint(), 2 * HOLD);
             Ok(())
         })
-    }
-
-    /// C is cut off first, so every later commit is acknowledged from A and B, and B holds them all.
-    fn recover(&mut self, blow: &Blow) -> Result<()> {
-        let [b, a, c] = blow.zones(&mut self.random)?;
-        isolate(&c, &[&a[..], &b].concat())?;
-        ensure!(self.clients.wait_for_writes(), "two zones commit");
-        self.cluster.kill(&blow.all)?;
-        network::heal()?;
-        let lost = [a, c].concat();
-        lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
-        let said = run(self
-            .cluster
-            .hexad()
-            .args(["recover", "--zone", &b[0].zone, "--dir"])
-            .arg(self.cluster.dir()))?;
-        eprint!("{said}");
-        lost.iter().try_for_each(|node| disk::mount(&node.data_dir))?;
-        self.cluster.start(&blow.all)?;
-        // The cluster has a new name, and would rightly refuse the old images.
-        self.take_images(&self.settle()?, "first")
     }
 }
 

@@ -1,0 +1,61 @@
+//! Faults that overlap, each coming before the cluster has got over the last.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::prelude::*;
+use rustix::process::Signal;
+
+use super::{Blow, Nemesis, isolate, split};
+use crate::local::cluster::Node;
+use crate::local::disk;
+use crate::local::network::{self, Cut};
+use crate::local::plan::Kind;
+
+const STORM_BLOWS: usize = 14;
+
+impl Nemesis<'_> {
+    pub(super) fn storm(&mut self, blow: &Blow) -> Result<()> {
+        let (all, has_disks) = (&blow.all, blow.fault.kind == Kind::DiskStorm);
+        if has_disks {
+            self.take_images(&blow.struck, "storm")?;
+        }
+        for _ in 0..STORM_BLOWS * if has_disks { 2 } else { 1 } {
+            let count = self.random.random_range(1..=3);
+            let chosen: Vec<_> = all.choose_multiple(&mut self.random, count).map(|node| node.id).collect();
+            let (some, rest) = split(all, |node| chosen.contains(&node.id));
+            match self.random.random_range(0..if has_disks { 13 } else { 8 }) {
+                0 => self.cluster.kill(&some)?,
+                1 => self.cluster.kill(&some).and_then(|()| self.cluster.start(&some))?,
+                2 => self.cluster.signal(&some, Signal::STOP),
+                3 => isolate(&some, &rest)?,
+                4 => network::cut(&some, &rest, Cut::Calls)?,
+                5 => network::cut(&rest, &some, Cut::Packets)?,
+                6 | 7 => self.end_storm(all)?,
+                8 => some.iter().try_for_each(|node| disk::fill(&node.data_dir))?,
+                _ => self.harm_disk(&blow.struck)?,
+            }
+            sleep(Duration::from_millis(self.random.random_range(50..1500)));
+        }
+        self.end_storm(all)
+    }
+
+    fn harm_disk(&mut self, among: &[Node]) -> Result<()> {
+        let node = among.choose(&mut self.random).context("a node was struck")?;
+        self.cluster.kill(std::slice::from_ref(node))?;
+        match self.random.random_range(0..3) {
+            0 => disk::wipe(&node.data_dir)?,
+            1 => self.restore(node, "storm")?,
+            _ => drop(disk::damage(&node.data_dir, &["log", "shards"], &mut self.random)),
+        }
+        self.cluster.start(std::slice::from_ref(node))
+    }
+
+    fn end_storm(&self, all: &[Node]) -> Result<()> {
+        all.iter().try_for_each(|node| disk::make_room(&node.data_dir))?;
+        network::heal()?;
+        self.cluster.signal(all, Signal::CONT);
+        self.cluster.start(all)
+    }
+}
