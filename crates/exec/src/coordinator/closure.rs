@@ -23,12 +23,14 @@ struct Walk<'a> {
     /// The step's variables: the frontier is in `from`.
     from: Var,
     to: Var,
+    /// See [`Want::cap`].
+    cap: Option<u64>,
 }
 
 impl Walk<'_> {
     /// A node, and the origin that it was reached from if there are several.
     fn pair(&self, node: Var) -> Want {
-        Want::set_of(self.start.var().into_iter().chain([node]).collect())
+        Want { cap: self.cap, ..Want::set_of(self.start.var().into_iter().chain([node]).collect()) }
     }
 }
 
@@ -40,9 +42,9 @@ impl Coordinator<'_> {
         };
         let Closure { subject, object, from, to, .. } = *closure;
         let walk = if knowledge(object) > knowledge(subject) {
-            Walk { closure, start: object, end: subject, from: to, to: from }
+            Walk { closure, start: object, end: subject, from: to, to: from, cap: want.cap }
         } else {
-            Walk { closure, start: subject, end: object, from, to }
+            Walk { closure, start: subject, end: object, from, to, cap: want.cap }
         };
         let is_from_constant = walk.start.var().is_none_or(is_constant);
         let ends: VarSet = subject.var().into_iter().chain(object.var()).collect();
@@ -129,7 +131,9 @@ impl Coordinator<'_> {
             rows += frontier.rows;
             frontier =
                 Flow { may_repeat: false, ..frontier }.then(Op::Unseen { set, vars: pair.vars.to_vec() });
-            frontier = if walk.closure.many_steps || round == 0 {
+            let has_enough = walk.cap.is_some_and(|cap| rows > cap as f64);
+            self.truncated |= has_enough;
+            frontier = if (walk.closure.many_steps || round == 0) && !has_enough {
                 self.advance(frontier, walk).await?
             } else {
                 self.run(frontier, Route::To(Vec::new())).await?

@@ -112,7 +112,8 @@ impl Coordinator<'_> {
                     return Ok(flow.assign(*var, Operand::Var(from)));
                 }
                 let flow = self.run_tests(flow, formula, &before).await?;
-                let flow = flow.binds(&[*var].into_iter().collect(), &VarSet::default());
+                let bound: VarSet = [*var].into_iter().collect();
+                let flow = flow.binds(&bound, &bound.intersection(&plan.certain));
                 Ok(flow.then(Op::Extend { var: *var, expr: formula.expr.clone() }))
             }),
             Kind::Aggregate { input: inner, keys, aggregates } => {

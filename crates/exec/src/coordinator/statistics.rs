@@ -186,7 +186,12 @@ impl Coordinator<'_> {
         let rows = self.size(member).await?.max(1.0);
         let column =
             |var| Column { var, distinct: rows, domain: UNKNOWN_DOMAIN, filtered: filtered.contains(var) };
-        let access = if matches!(member.kind, Kind::Values { .. }) { Access::Values } else { Access::Nested };
+        let access = match member.kind {
+            Kind::Values { .. } => Access::Values,
+            // A computed join key cannot be sought.
+            Kind::Extend { var, .. } if member.certain.contains(var) => Access::Values,
+            _ => Access::Nested,
+        };
         Ok(Atom { rows, columns: member.vars.iter().map(column).collect(), access })
     }
 

@@ -3,6 +3,7 @@
 //! This file handles query forms, scopes and solution modifiers; `pattern` the graph patterns, `path` the
 //! property paths, and `rewrite` the rules that move joins and filters to where they are cheapest.
 
+mod equality;
 mod path;
 mod pattern;
 mod rewrite;

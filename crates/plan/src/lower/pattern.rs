@@ -85,7 +85,8 @@ impl Lowering {
                 return Ok(rewrite::join(input, Plan::new(Kind::Values { vars: vec![var], rows })));
             }
         }
-        Ok(rewrite::filter(input, self.formula(expression)?))
+        let formula = self.formula(expression)?;
+        Ok(rewrite::filter(self.join_on_equality(input, &formula.expr), formula))
     }
 
     fn graph(&mut self, name: &NamedNodePattern, inner: &GraphPattern) -> Result<Plan> {

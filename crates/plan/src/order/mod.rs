@@ -41,7 +41,7 @@ pub enum Access {
         subject: Site,
         object: Site,
     },
-    /// Rows that the query itself lists.
+    /// Rows that can only be taken whole, such as those that the query itself lists.
     Values,
     /// A nested plan, which takes keys for its columns.
     Nested,

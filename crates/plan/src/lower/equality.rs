@@ -1,0 +1,78 @@
+//! Turns `FILTER(?x = ?y)` between two unconnected patterns from a cross product into a join.
+//!
+//! `=` compares values, so different terms can be equal, and ids alone will not do. Each side gets a key that
+//! equal values are sure to share: the term itself for IRIs, blank nodes and strings, and one constant for all
+//! other literals. The sides are joined on that key, and the filter still decides.
+
+use hexad_model::{Inline, Term};
+use hexad_sparql::{Comparison, Expr, Function};
+use oxrdf::vocab::{rdf, xsd};
+
+use super::Lowering;
+use crate::{Formula, Group, Kind, Plan, Var, VarSet};
+
+impl Lowering {
+    /// The same solutions as `input`, less some that `filter` would remove.
+    pub(super) fn join_on_equality(&mut self, input: Plan, filter: &Expr) -> Plan {
+        let (Expr::Compare(Comparison::Equal, operands) | Expr::SameTerm(operands)) = filter else {
+            return input;
+        };
+        let ([Expr::Column(x), Expr::Column(y)], Kind::Group(group)) = (&**operands, &input.kind) else {
+            return input;
+        };
+        let side = connected(group, *x);
+        if side.contains(*y) || !input.certain.contains(*x) || !input.certain.contains(*y) {
+            return input;
+        }
+        let Kind::Group(mut rest) = input.kind else { unreachable!("it was a group just now") };
+        let first = Group {
+            triples: rest
+                .triples
+                .extract_if(.., |triple| triple.vars().any(|var| side.contains(var)))
+                .collect(),
+            members: rest
+                .members
+                .extract_if(.., |member| !member.vars.intersection(&side).is_empty())
+                .collect(),
+            filters: Vec::new(),
+        };
+        let (filters, key) = (std::mem::take(&mut rest.filters), self.fresh());
+        let mut sides = [first, rest].map(|group| Plan::new(Kind::Group(group)));
+        let mut spanning = Vec::new();
+        for expr in filters {
+            let read: VarSet = expr.columns().into_iter().collect();
+            match sides.iter_mut().find(|side| read.is_subset(&side.certain)).map(|side| &mut side.kind) {
+                Some(Kind::Group(group)) => group.filters.push(expr),
+                _ => spanning.push(expr),
+            }
+        }
+        let members = sides.into_iter().zip([*x, *y]).map(|(side, var)| with_key(side, var, key)).collect();
+        Plan::new(Kind::Group(Group { triples: Vec::new(), members, filters: spanning }))
+    }
+}
+
+/// The variables that joins tie to `var`.
+fn connected(group: &Group, var: Var) -> VarSet {
+    let triples = group.triples.iter().map(|triple| triple.vars().collect());
+    let mut parts: Vec<VarSet> =
+        triples.chain(group.members.iter().map(|member| member.vars.clone())).collect();
+    let mut reached = VarSet::default().with([var]);
+    while let Some(position) = parts.iter().position(|part| !part.intersection(&reached).is_empty()) {
+        reached = reached.union(&parts.swap_remove(position));
+    }
+    reached
+}
+
+fn with_key(side: Plan, var: Var, key: Var) -> Plan {
+    let call = |function| Expr::Call(function, vec![Expr::Column(var)]);
+    let strings = [xsd::STRING, rdf::LANG_STRING].map(|datatype| Expr::Constant(Term::from_rdf(datatype)));
+    let is_string = Expr::In(Box::new(call(Function::Datatype)), strings.into());
+    let is_own_key = Expr::Or(vec![Expr::Not(Box::new(call(Function::IsLiteral))), is_string]);
+    let shared_key = Expr::Inline(Inline::Integer(0).id().expect("zero is inline"));
+    let formula =
+        Formula { expr: Expr::If(Box::new([is_own_key, Expr::Column(var), shared_key])), tests: Vec::new() };
+    let mut keyed = Plan::new(Kind::Extend { input: Box::new(side), var: key, formula });
+    // Unlike other expressions, this one cannot fail.
+    keyed.certain.insert(key);
+    keyed
+}
