@@ -19,16 +19,33 @@ middle avoids. Nor are there Bloom filters: a set large enough to need one is ch
 
 Hashing makes each shard a fair sample, so a predicate's counts are read from the nearest shard's indexes and scaled.
 Nothing is gathered or maintained. A constant's own count costs a round trip, and is fetched only if there is more than
-one place to start. There are no characteristic sets. In their place is one rule: a variable's values are assumed to come
-from the *smaller* of the two populations being joined. The textbook rule (the larger) expects `?c a :Compound` to keep a
-tenth of the compounds, because only a tenth of typed things are compounds; three such tests in a chain are out by a
-thousand. With our rule, estimates against real rows for one "gene to trials" at 100 million triples were, by stage:
-10/6, 59/51, 504/460, 4,566/4,414, 43,754/43,869 and 873/833 (`explain=analyze`; each estimate starts from the real count
-of the stage before).
+one place to start. There are no characteristic sets.
+
+The textbook rule divides by the larger number of distinct values. For two sets that constants have cut out, it goes wrong:
+it expects a year's papers and a journal's to overlap almost wholly. Dividing by the larger *population* goes wrong the
+other way: `?c a :Compound` is expected to keep a tenth of the compounds, because a tenth of typed things are compounds.
+So we divide by the *smaller* population. Estimates against real rows for one "gene to trials" at 100 million triples were
+then, by stage: 10/6, 59/51, 504/460, 4,566/4,414, 43,754/43,869 and 873/833 (`explain=analyze`; each estimate starts from
+the real count of the stage before).
+
+That rule was fitted to our own graph, where nearly every entity has nearly every predicate of its kind, and it showed.
+On WatDiv, where most predicates are optional, it expected every rare predicate to keep every row (C1: 4,968 rows expected,
+497 found). We now divide by the largest of all three numbers. Median milliseconds on WatDiv (22 million triples, 6 nodes on
+an 8-core VM, three runs of each in turn; the change came with a small one to local calls):
+
+| query | smaller population | largest of the three |
+| --- | --- | --- |
+| C1 | 8.1, 9.1, 10.4 | 6.5, 7.4, 6.5 |
+| C2 | 4.7, 5.7, 6.1 | 4.1, 4.0, 4.2 |
+| IL-2-5 | 12.4, 15.9, 15.4 | 8.7, 8.4, 7.4 |
+| IL-2-8 | 6.5, 9.1, 8.4 | 3.4, 3.9, 3.4 |
+| geometric mean of 24 | 1.71, 2.09, 1.97 | 1.78, 1.82, 1.73 |
+
+The queries of about a millisecond did not change, and the mean is within the noise.
 
 ## The search: two were built
 
-**Greedy rollouts** (commit c20bb91, removed in the commit "plan: order joins by dynamic programming"). Score each possible
+**Greedy rollouts** (commit c20bb91, removed in f1d57be). Score each possible
 next step by finishing greedily from it; ask again after every step. It looked cheap and robust. It was neither:
 
 - A unit test showed it tying two selective ends together by a cross product of 100 rows, after which both ends' fan-outs
@@ -43,3 +60,10 @@ a factor of three. It fetches the labels for the 833 rows that survive.
 
 Our wrong guess was that exact search would cost too much for each query. The bound removes everything that begins with a
 large scan, and the search does not appear among the seventy costliest functions of the main job's profile.
+
+## Left undone
+
+- `FILTER(?x = ?y)` between unconnected patterns becomes a join for IRIs and strings. Numbers and dates all share one key, so
+  among them it is still a cross product: type promotion makes equality of numbers intransitive, and no key is safe.
+- A range filter is applied after the scan, and does not narrow it.
+- `COUNT` over one pattern scans it. Block counts would have to be corrected for every younger run and tombstone.
