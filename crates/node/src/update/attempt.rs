@@ -28,11 +28,7 @@ struct Seen {
     patterns: Vec<ReadPattern>,
 }
 
-pub(super) async fn run(
-    node: &Arc<Node>,
-    request: &Arc<UpdateRequest>,
-    narrows_reads: bool,
-) -> Result<Commit> {
+pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Result<Commit> {
     let operations = &request.update.operations;
     // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
     let pool = if operations.iter().all(is_small) { Pool::Client } else { Pool::Query };
@@ -79,7 +75,7 @@ pub(super) async fn run(
                 let view = View::open(node, request, using.as_ref(), &reads, &mut changes).await?;
                 let (solutions, patterns) = futures::try_join!(
                     view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),
-                    view.read_patterns(&reads, narrows_reads, &mut changes),
+                    view.read_patterns(&reads, &mut changes),
                 )?;
                 seen.snapshot.get_or_insert(view.commit());
                 seen.patterns.extend(patterns);

@@ -47,9 +47,7 @@ impl Node {
         let request = Arc::new(request);
         for number in 1..=ATTEMPTS_MAX {
             let began = Instant::now();
-            // Finding out exactly what was read takes further queries, which most updates can do without.
-            let narrows_reads = number > 1;
-            match attempt::run(self, &request, narrows_reads).await {
+            match attempt::run(self, &request).await {
                 Err(Error::Conflict(_)) => {}
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
                 Err(error @ (Error::Invalid(_) | Error::OverBudget(_))) if request.key.is_some() => {

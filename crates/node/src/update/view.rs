@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use hexad_log::{ReadPattern, ReadPoint};
-use hexad_model::{AnswerRows, Commit, GraphTarget, Id, Quad, Result, TermList};
+use hexad_model::{AnswerRows, Commit, Error, GraphTarget, Id, Quad, Result, TermList};
 use hexad_runtime::Pool;
 use spargebra::Query;
 use spargebra::algebra::{GraphPattern, QueryDataset};
@@ -87,14 +87,8 @@ impl<'a> View<'a> {
         Ok(self.node.query(request, new_sink).await?.sink)
     }
 
-    /// The patterns for the log to check. Listed domains always narrow them; those that take a query to
-    /// find, only if `probes` is set.
-    pub async fn read_patterns(
-        &self,
-        reads: &[Read],
-        probes: bool,
-        changes: &mut Changes,
-    ) -> Result<Vec<ReadPattern>> {
+    /// The patterns for the log to check, each narrowed to its domain if that is small.
+    pub async fn read_patterns(&self, reads: &[Read], changes: &mut Changes) -> Result<Vec<ReadPattern>> {
         let mut domains: Vec<&Domain> = Vec::new();
         for (_, domain) in reads.iter().filter_map(|read| read.narrowed.as_ref()).take(NARROWED_READS_MAX) {
             if !domains.contains(&&**domain) {
@@ -103,7 +97,7 @@ impl<'a> View<'a> {
         }
         let mut values = Vec::new();
         for some in domains.chunks(PROBES_AT_ONCE) {
-            values.extend(try_join_all(some.iter().map(|domain| self.values(domain, probes))).await?);
+            values.extend(try_join_all(some.iter().map(|domain| self.values(domain))).await?);
         }
 
         let mut patterns = Vec::new();
@@ -128,8 +122,8 @@ impl<'a> View<'a> {
         Ok(patterns)
     }
 
-    /// `None` if they are too many, or were not looked for.
-    async fn values(&self, domain: &Domain, probes: bool) -> Result<Option<TermList>> {
+    /// `None` if they are too many.
+    async fn values(&self, domain: &Domain) -> Result<Option<TermList>> {
         let mut values = TermList::default();
         match domain {
             Domain::Listed(terms) => {
@@ -137,9 +131,13 @@ impl<'a> View<'a> {
                     values.push_parts(oxrdf::Term::from(term.clone()).as_ref().into());
                 }
             }
-            Domain::Matched { .. } if probes => {
+            Domain::Matched { .. } => {
                 let (pattern, variable) = domain.pattern();
-                let solutions = self.select(&pattern, &[variable], true, Some(DOMAIN_VALUES_MAX + 1)).await?;
+                let solutions =
+                    match self.select(&pattern, &[variable], true, Some(DOMAIN_VALUES_MAX + 1)).await {
+                        Err(Error::OverBudget(_)) => return Ok(None),
+                        solutions => solutions?,
+                    };
                 for batch in solutions.batches() {
                     (0..batch.rows)
                         .flat_map(|row| batch.row(row))
@@ -147,7 +145,6 @@ impl<'a> View<'a> {
                         .for_each(|term| values.push(term));
                 }
             }
-            Domain::Matched { .. } => return Ok(None),
         }
         Ok((values.len() <= DOMAIN_VALUES_MAX).then_some(values))
     }
