@@ -25,7 +25,7 @@ use hexad_runtime::{Pool, Reservation, Task};
 use raft::prelude::{HardState, Message, MessageType};
 use raft::{RaftState, RawNode, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use self::abstention::Abstention;
 use self::leader::{Leader, Request};
@@ -55,6 +55,9 @@ const IN_FLIGHT_MAX: usize = 16;
 const INPUTS_MAX: usize = 4096;
 /// The most inputs that are taken before their results are sent.
 const INPUTS_PER_STEP: usize = 64;
+const UNPACED_REPLICAS: usize = 48;
+const ROUND_GAP_PER_REPLICA: Duration = Duration::from_micros(150);
+const ROUND_GAP_MAX: Duration = Duration::from_millis(60);
 
 /// What the rest of the node sees of its voter.
 #[derive(Clone)]
@@ -182,25 +185,42 @@ impl Voter {
         let mut ticks = tokio::time::interval(TICK);
         // A node that was frozen counts that as one tick, and so does not blame its leader for it.
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut batch = Vec::new();
+        let (mut batch, mut held, mut next_round) = (Vec::new(), Vec::new(), Instant::now());
         loop {
             let stepped = tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tick(),
                 _ = inputs.recv_many(&mut batch, INPUTS_PER_STEP) => {
-                    batch.drain(..).try_for_each(|input| self.take(input))
+                    batch.drain(..).try_for_each(|input| self.take(input, &mut held))
                 }
+                () = sleep_until(next_round), if !held.is_empty() => Ok(()),
             };
+            if stepped.is_ok()
+                && !held.is_empty()
+                && (Instant::now() >= next_round || held.len() >= INPUTS_MAX)
+            {
+                held.drain(..).for_each(|request| self.append(request));
+                next_round = Instant::now() + self.round_gap();
+            }
             if let Err(stop) = stepped.and_then(|()| self.advance().map_err(Stop::Failed)) {
                 return stop;
             }
         }
     }
 
-    fn take(&mut self, input: Input) -> Result<(), Stop> {
+    /// The least time between two rounds of records. Every replica hears of every round, whatever is in it,
+    /// so a large cluster commits in fewer and larger ones.
+    fn round_gap(&self) -> Duration {
+        let shards = self.state.iter().flat_map(|state| state.layout.placement.shards());
+        let replicas: usize = shards.map(|shard| shard.replicas.len()).sum();
+        (ROUND_GAP_PER_REPLICA * replicas.saturating_sub(UNPACED_REPLICAS) as u32).min(ROUND_GAP_MAX)
+    }
+
+    /// Records go to `held`, for the next round.
+    fn take(&mut self, input: Input, held: &mut Vec<Request>) -> Result<(), Stop> {
         match input {
             Input::Raft { message, can_write } => self.step(*message, can_write),
-            Input::Append(request) => self.append(request),
+            Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
             Input::Survey { fence, reply } => drop(reply.send(self.answer_survey(fence))),
