@@ -132,6 +132,13 @@ impl Outbound {
             }
             sleep(TICK).await;
             silent_ticks = if self.heard.swap(false, Relaxed) { 0 } else { silent_ticks + 1 };
+            // A large cluster has many such connections, each used now and then. Pings would be most of its messages.
+            if self.lane == Lane::Query
+                && self.calls.lock().waiting.is_empty()
+                && self.outbox.queued_bytes() == 0
+            {
+                silent_ticks = 0;
+            }
             if silent_ticks == 1 {
                 self.outbox.push(signal(Kind::Ping, 0));
             }

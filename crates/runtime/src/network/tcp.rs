@@ -17,6 +17,8 @@ use crate::{EnvConfig, Tasks};
 
 /// Every node of a large cluster may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_MS_MAX: u32 = 5_000;
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -72,6 +74,14 @@ impl Dialer for Tcp {
                 .min_by_key(|peer| peer.is_ipv4() != self.own_address.is_ipv4())
                 .ok_or(io::ErrorKind::AddrNotAvailable)?;
             let socket = socket_for(peer)?;
+            // One-way rows are not followed by pings. Without this, a connection that was cut would go on
+            // swallowing them for as long as the kernel backs off: minutes after the network has healed.
+            #[cfg(target_os = "linux")]
+            nix::sys::socket::setsockopt(
+                &socket,
+                nix::sys::socket::sockopt::TcpUserTimeout,
+                &UNACKNOWLEDGED_MS_MAX,
+            )?;
             // From our own address, so that a firewall rule can name this node.
             if !self.own_address.is_unspecified() && peer.is_ipv4() == self.own_address.is_ipv4() {
                 // The port is left to `connect`, which may share it between peers. Otherwise every connection
