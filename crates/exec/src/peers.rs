@@ -18,6 +18,9 @@ use crate::protocol::Ping;
 
 /// How long a call may be outstanding before its peer is pinged, and the time between pings.
 const QUIET: Duration = Duration::from_millis(25);
+/// A stage on hundreds of shards takes longer than that just to start, and pinging them all would slow it further.
+const QUIET_PER_SHARD: Duration = Duration::from_millis(1);
+const QUIET_MAX: Duration = Duration::from_millis(200);
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
 const SLOW_MIN: Duration = Duration::from_millis(20);
 /// A ping is slow at this multiple of the usual time. When all peers are overloaded, none stands out.
@@ -73,6 +76,7 @@ impl Peers {
         node: NodeId,
         message: M,
         patience: Duration,
+        shards: usize,
     ) -> Result<M::Reply> {
         if node == self.env.node {
             return self.env.net.call(node, message).await;
@@ -80,14 +84,15 @@ impl Peers {
         tokio::select! {
             biased;
             reply = self.env.net.call(node, message) => reply,
-            error = self.fall_silent(node, patience) => Err(error),
+            error = self.fall_silent(node, patience, shards) => Err(error),
         }
     }
 
-    async fn fall_silent(self: &Arc<Self>, node: NodeId, patience: Duration) -> Error {
+    async fn fall_silent(self: &Arc<Self>, node: NodeId, patience: Duration, shards: usize) -> Error {
+        let quiet = QUIET.max(QUIET_PER_SHARD * shards as u32).min(QUIET_MAX);
         loop {
-            sleep(QUIET).await;
-            if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < QUIET) {
+            sleep(quiet).await;
+            if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
                 continue;
             }
             let Some(took) = self.ping(node, patience).await else {

@@ -11,8 +11,8 @@ use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
-/// Each further relay costs a message from every sender, and a message costs about as much as this many rows.
-const ROWS_PER_MESSAGE: f64 = 1_000.0;
+/// But it uses fewer if its senders are so many that each message would hold less than this many rows.
+const ROWS_PER_MESSAGE: f64 = 500.0;
 /// A relay stage must save this many messages to be worth its round trip.
 const RELAY_SAVING_MIN: f64 = 64.0;
 /// A broadcast of about this many rows in all is made on an estimate. A larger one waits for the real count.
@@ -125,7 +125,7 @@ impl Coordinator<'_> {
     /// nearly every row. Passing them through a few relays takes one for each sender and one for each receiver.
     async fn regroup(&mut self, flow: Flow, var: Var, want: &Want) -> Result<Flow> {
         let (senders, receivers) = (flow.shards(self.near_shard).len() as f64, self.shards() as f64);
-        let window = self.window(flow.rows * (ROWS_PER_RECEIVER / (senders * ROWS_PER_MESSAGE)).min(1.0));
+        let window = self.window(flow.rows);
         let relays = f64::from(window.width);
         let direct = flow.rows.min(senders * receivers);
         let relayed = flow.rows.min(senders * relays) + flow.rows.min(receivers) + 2.0 * relays;
@@ -139,9 +139,10 @@ impl Coordinator<'_> {
     pub(super) fn window(&self, rows: f64) -> Window {
         let shards = self.shards() as u64;
         let first = self.context.header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) % shards;
+        let rows_per_receiver = self.tuned(ROWS_PER_RECEIVER.max(ROWS_PER_MESSAGE * shards as f64));
         Window {
             first: first as ShardIndex,
-            width: (rows / self.tuned(ROWS_PER_RECEIVER)).ceil().clamp(1.0, shards as f64) as u16,
+            width: (rows / rows_per_receiver).ceil().clamp(1.0, shards as f64) as u16,
         }
     }
 

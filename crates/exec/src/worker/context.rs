@@ -187,7 +187,7 @@ impl Context {
             self.measure(node, &message);
         }
         let patience = Duration::from_millis(self.header.patience_ms.into());
-        let reply = self.engine.peers.call(node, message, patience).await?;
+        let reply = self.engine.peers.call(node, message, patience, self.shards()).await?;
         if node != me {
             self.measure(me, &reply);
         }
