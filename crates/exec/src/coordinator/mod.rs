@@ -140,7 +140,8 @@ impl Engine {
             Explain::Analyze => Some(coordinator.analyze(sink).await?),
         };
         coordinator.absorb_own_usage()?;
-        ending.touched = Some(coordinator.epochs.keys().chain(&coordinator.receivers).copied().collect());
+        let holders = coordinator.unread.iter().map(|&(_, shard)| header.node(shard));
+        ending.touched = Some(coordinator.epochs.keys().copied().chain(holders).collect());
         Ok(explanation)
     }
 }
@@ -179,7 +180,8 @@ struct Coordinator<'a> {
     /// Whether a [`Want::cap`] has cut rows off.
     truncated: bool,
     epochs: FxHashMap<NodeId, u64>,
-    receivers: FxHashSet<NodeId>,
+    /// The parts of relations that shards still hold.
+    unread: FxHashSet<(RelationId, ShardIndex)>,
     trace: Trace,
 }
 
@@ -210,7 +212,7 @@ impl<'a> Coordinator<'a> {
             next_number: 0,
             truncated: false,
             epochs: FxHashMap::default(),
-            receivers: FxHashSet::default(),
+            unread: FxHashSet::default(),
             trace: Trace::default(),
         }
     }

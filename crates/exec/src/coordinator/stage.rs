@@ -38,6 +38,12 @@ impl Coordinator<'_> {
         let branches = std::mem::take(&mut flow.branches).into_iter();
         drop(branches.map(|branch| self.add_tasks(branch, &route, output, &mut tasks)).collect::<Vec<_>>());
         let task_count = tasks.len();
+        for (shard, input) in
+            tasks.iter().flat_map(|task| task.inputs.iter().map(|input| (task.shard, input)))
+        {
+            let part = (input.relation, shard);
+            let _ = if input.last_use { self.unread.remove(&part) } else { self.unread.insert(part) };
+        }
         let tally = self.run_tasks(tasks, output).await?;
         if let Some(steps) = steps {
             self.trace.add_stage(steps, task_count, flow.rows, tally.rows, started_at.elapsed());
@@ -59,7 +65,7 @@ impl Coordinator<'_> {
             Route::Hash { vars, window } if window.width > 1 => Location::Hashed { vars, window },
             _ => only.map_or(Location::Scattered, Location::Shard),
         };
-        self.receivers.extend(tally.parts.keys().map(|&shard| self.context.header.node(shard)));
+        self.unread.extend(tally.parts.keys().map(|&shard| (output, shard)));
         let start = Start::Stored(Arc::new(Relation { id: output, parts: tally.parts }));
         let may_repeat = flow.may_repeat || (was_combined && tally.senders > 1);
         Ok(Flow {

@@ -86,7 +86,7 @@ impl Context {
         grant.need(row_bytes * batch_rows, "a task")?;
         let state = engine.state(header.id)?;
         Ok(Self {
-            usage: Mutex::new(Usage { epochs: vec![(engine.env.node, state.epoch)], ..Usage::default() }),
+            usage: Mutex::default(),
             router: Router::new(&header.routes),
             snapshot: None,
             inputs: Mutex::default(),

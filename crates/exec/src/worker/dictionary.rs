@@ -46,6 +46,7 @@ pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithE
     let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
     let (stored, known_by) = engine.read(request.target, read).await?;
     let state = engine.state(request.target.attempt)?;
+    state.make_lasting();
     let mut temporary = state.temporary_terms.lock();
     let ids = request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored));
     Ok((Interned { ids: ids.collect::<Result<_>>()?, known_by }, Some(state.epoch)))

@@ -33,6 +33,7 @@ pub(crate) struct AttemptState {
     inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
     arrival: Notify,
     closed: AtomicBool,
+    was_lasting: AtomicBool,
 }
 
 struct Inbox {
@@ -61,6 +62,7 @@ impl AttemptState {
             inboxes: Mutex::default(),
             arrival: Notify::new(),
             closed: AtomicBool::new(false),
+            was_lasting: AtomicBool::new(false),
         }
     }
 
@@ -70,6 +72,20 @@ impl AttemptState {
 
     pub fn is_closed(&self) -> bool {
         self.closed.load(Relaxed)
+    }
+
+    /// Whether it has ever held anything whose loss would go unnoticed without its epoch. Batches are counted.
+    pub fn is_lasting(&self) -> bool {
+        let holds = !self.seen.lock().is_empty();
+        self.was_lasting.fetch_or(holds, Relaxed) || holds
+    }
+
+    pub fn make_lasting(&self) {
+        self.was_lasting.store(true, Relaxed);
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.inboxes.lock().is_empty() && !self.is_lasting()
     }
 
     fn inbox(&self, budget: &Arc<Budget>, relation: RelationId, shard: ShardIndex) -> Arc<Mutex<Inbox>> {

@@ -183,6 +183,14 @@ impl Engine {
         state.inspect(|state| state.close());
     }
 
+    /// Most tasks leave nothing behind. Their nodes then need no word that the attempt has ended.
+    fn forget_if_spent(&self, id: AttemptId) {
+        let mut attempts = self.attempts.lock();
+        if attempts.states.get(&id).is_some_and(|state| Arc::strong_count(state) == 1 && state.is_spent()) {
+            attempts.states.remove(&id);
+        }
+    }
+
     /// Frees what is left when an entry node dies, or its [`Finish`] is lost.
     async fn sweep(self: Arc<Self>) {
         loop {

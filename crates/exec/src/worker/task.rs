@@ -24,7 +24,10 @@ pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     engine.tasks_running.fetch_add(1, Relaxed);
     let running =
         Running { engine: engine.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
-    run_counted(engine, task).await.map_err(|error| running.engine.blame_disk(shard, error))
+    let attempt = task.header.id;
+    let report = run_counted(engine, task).await;
+    running.engine.forget_if_spent(attempt);
+    report.map_err(|error| running.engine.blame_disk(shard, error))
 }
 
 struct Running {
@@ -67,6 +70,7 @@ async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
         exchange.push(batch).await?;
     }
     let report = exchange.finish().await?;
+    context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
     Ok(Report { usage: std::mem::take(&mut context.usage.lock()), ..report })
 }
 
