@@ -18,15 +18,17 @@ use crate::protocol::Ping;
 
 /// How long a call may be outstanding before its peer is pinged, and the time between pings.
 const QUIET: Duration = Duration::from_millis(25);
-/// A stage on hundreds of shards takes longer than that just to start, and pinging them all would slow it further.
-const QUIET_PER_SHARD: Duration = Duration::from_millis(1);
-const QUIET_MAX: Duration = Duration::from_millis(200);
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
 const SLOW_MIN: Duration = Duration::from_millis(20);
 /// A ping is slow at this multiple of the usual time. When all peers are overloaded, none stands out.
 const SLOW_FACTOR: u32 = 8;
 const SHUN: Duration = Duration::from_secs(1);
 const PROBES: usize = 5;
+/// The least times above grow by one step for this many shards. A stage on hundreds of them takes longer than
+/// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
+const SHARDS_PER_STEP: usize = 32;
+const STEPS_MAX: usize = 8;
+const PATIENCE_STEPS_MAX: u32 = 4;
 
 pub struct Peers {
     env: Env,
@@ -39,6 +41,14 @@ struct State {
     shunned: FxHashSet<NodeId>,
     /// A moving average over all peers that are not shunned.
     usual_ping: Duration,
+    /// As of the last attempt that this node took part in.
+    shards: usize,
+}
+
+impl State {
+    fn steps(&self) -> u32 {
+        (self.shards / SHARDS_PER_STEP).clamp(1, STEPS_MAX) as u32
+    }
 }
 
 impl Peers {
@@ -48,8 +58,10 @@ impl Peers {
     }
 
     /// How long a first attempt should wait for a ping.
-    pub fn patience(&self) -> Duration {
-        PATIENCE_MIN.max(self.state.lock().usual_ping * 2 * SLOW_FACTOR)
+    pub fn patience(&self, shards: usize) -> Duration {
+        let mut state = self.state.lock();
+        state.shards = shards;
+        (PATIENCE_MIN * state.steps().min(PATIENCE_STEPS_MAX)).max(state.usual_ping * 2 * SLOW_FACTOR)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {
@@ -89,7 +101,11 @@ impl Peers {
     }
 
     async fn fall_silent(self: &Arc<Self>, node: NodeId, patience: Duration, shards: usize) -> Error {
-        let quiet = QUIET.max(QUIET_PER_SHARD * shards as u32).min(QUIET_MAX);
+        let quiet = {
+            let mut state = self.state.lock();
+            state.shards = shards;
+            QUIET * state.steps()
+        };
         loop {
             sleep(quiet).await;
             if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
@@ -113,7 +129,8 @@ impl Peers {
     }
 
     fn slow(&self) -> Duration {
-        SLOW_MIN.max(self.state.lock().usual_ping * SLOW_FACTOR)
+        let state = self.state.lock();
+        (SLOW_MIN * state.steps()).max(state.usual_ping * SLOW_FACTOR)
     }
 
     async fn is_prompt(&self, node: NodeId) -> bool {

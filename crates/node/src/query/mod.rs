@@ -169,7 +169,7 @@ impl Node {
                 commit: point.commit,
                 layout: layout.clone(),
                 patience: failures
-                    .patience(engine.peers.patience(), &layout.placement, &replicas)
+                    .patience(engine.peers.patience(replicas.len()), &layout.placement, &replicas)
                     .max(patience_min),
                 replicas,
                 union_default_graph: request.union_default_graph,
@@ -184,7 +184,9 @@ impl Node {
                 Err(error) => return Err(error),
             };
             tracing::info!(node, reason, commit = point.commit, "an attempt failed");
+            // Whole machines fail, and a query cannot wait for each of their nodes in turn.
             engine.peers.shun(node);
+            routes::neighbours(&layout.placement, node).for_each(|neighbour| engine.peers.shun(neighbour));
             self.health().report_failure(node);
             if watched.has_rows && !request.restartable {
                 return Err(Error::Unavailable(format!(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId, Placement, Result, Shard};
+use hexad_model::{Error, Member, NodeId, Placement, Result, Shard};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -75,6 +75,19 @@ fn serving(shard: &Shard) -> impl Iterator<Item = NodeId> {
     shard.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node)
 }
 
+/// The nodes on the same machine as `node`.
+pub(super) fn neighbours(placement: &Placement, node: NodeId) -> impl Iterator<Item = NodeId> {
+    fn machine(member: &Member) -> Option<(&str, &str)> {
+        Some((&member.zone, member.peer_address.rsplit_once(':')?.0))
+    }
+    let own = placement.member(node).and_then(machine);
+    placement
+        .members()
+        .iter()
+        .filter(move |member| own.is_some() && machine(member) == own)
+        .map(|member| member.id)
+}
+
 impl Failures {
     fn count(&self, node: NodeId) -> u32 {
         self.counts.get(&node).copied().unwrap_or(0)
@@ -92,7 +105,10 @@ impl Failures {
             let usual =
                 serving(shard).find(|&node| !is_far(node) && self.count(node) == 0 && !is_avoided(node));
             let best = usual.or_else(|| {
-                serving(shard).min_by_key(|&node| (self.count(node), is_avoided(node), is_far(node)))
+                // Shards differ in their second choice, so that two zones share a failed machine's work.
+                let lot = |node: NodeId| (node ^ u32::from(shard.id.start) << 12).wrapping_mul(0x9E37_79B9);
+                serving(shard)
+                    .min_by_key(|&node| (self.count(node), is_avoided(node), is_far(node), lot(node)))
             });
             best.ok_or_else(|| Error::Unavailable(format!("shard {} has no replica", shard.id)))
         };
