@@ -73,6 +73,8 @@ pub struct Plan {
     pub certain: VarSet,
     /// Bound or read anywhere inside.
     pub mentions: VarSet,
+    /// The longest chain of plans inside it, which is how deep a walk over it recurses.
+    pub depth: usize,
 }
 
 #[derive(Debug)]
@@ -225,6 +227,31 @@ pub struct Template {
     pub output: [Var; 3],
 }
 
+impl Kind {
+    fn inner_depth(&self) -> usize {
+        let deepest = |plans: &[Plan]| plans.iter().map(|plan| plan.depth).max().unwrap_or(0);
+        let tests = |formula: &Formula| formula.tests.iter().map(|(_, plan)| plan.depth).max().unwrap_or(0);
+        match self {
+            Self::Values { .. } | Self::Service(_) => 0,
+            Self::Group(Group { members: plans, .. }) | Self::Union(plans) => deepest(plans),
+            Self::Closure(closure) => closure.step.depth,
+            Self::Optional { left, right, condition } => {
+                left.depth.max(right.depth).max(condition.as_ref().map_or(0, tests))
+            }
+            Self::Minus { left, right } => left.depth.max(right.depth),
+            Self::Filter { input, formula } | Self::Extend { input, formula, .. } => {
+                input.depth.max(tests(formula))
+            }
+            Self::Select(select) => {
+                select.order.iter().map(|key| tests(&key.formula)).fold(select.input.depth, usize::max)
+            }
+            Self::Aggregate { input, .. }
+            | Self::EachGraph { inner: input, .. }
+            | Self::Construct { input, .. } => input.depth,
+        }
+    }
+}
+
 impl Plan {
     pub fn new(kind: Kind) -> Self {
         let all = |vars: VarSet| (vars.clone(), vars.clone(), vars);
@@ -292,7 +319,7 @@ impl Plan {
             }
             Kind::Construct { template, .. } => all(template.output.into_iter().collect()),
         };
-        Self { kind, vars, certain, mentions }
+        Self { depth: 1 + kind.inner_depth(), kind, vars, certain, mentions }
     }
 
     /// The variables for which it matters whether they stand for a constant: in no steps, a path leads from any

@@ -130,6 +130,14 @@ impl Expr {
         }
     }
 
+    /// `self && other`. Adding many to one makes it wider, not deeper.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        let mut operands = if let Self::And(operands) = self { operands } else { vec![self] };
+        operands.push(other);
+        Self::And(operands)
+    }
+
     /// The columns that it reads, sorted and distinct.
     pub fn columns(&self) -> Vec<usize> {
         self.collect_columns(|_| true)

@@ -14,7 +14,7 @@ use crate::{PROLOGUE, store_of};
 pub enum Departure {
     /// §13.2: the default graph is the merge of its parts, and holds a triple once.
     TripleInSeveralDefaultGraphs,
-    /// §13.2: a graph in `FROM NAMED` that has no triples. Whether it exists is up to the store.
+    /// §13.2: a graph in `FROM NAMED` is in the dataset, even if it has no triples.
     EmptyNamedGraph,
     /// §18.6: `GRAPH` evaluates its pattern on each graph in turn, and binds the variable afterwards.
     GraphAroundMoreThanTriples,
@@ -42,6 +42,8 @@ pub enum Departure {
     StringOfBlankNode,
     /// §15.1: neither of `1` and `01` is less, so the next key decides.
     TieOfEqualNumbers,
+    /// §17.5: an error.
+    CastOfUnknownValue,
     /// §18.5.1.7: the empty string.
     ConcatOfNothing,
     /// §17.4.5: an error, unless the store extends it.
@@ -62,7 +64,7 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
             TripleInSeveralDefaultGraphs,
             "SELECT * FROM :g FROM :h { ?s ?p ?o } ON GRAPH :g { :a :p 1 } GRAPH :h { :a :p 1 }",
         ),
-        (Spareval, EmptyNamedGraph, "SELECT * FROM NAMED :g { GRAPH ?g {} } ON "),
+        (Jena, EmptyNamedGraph, "SELECT * FROM NAMED :g { GRAPH ?g {} } ON "),
         (
             Spareval,
             GraphAroundMoreThanTriples,
@@ -84,6 +86,7 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Jena, SpellingOfComputedNumber, "SELECT (4 / 2 AS ?n) {} ON "),
         (Jena, StringOfBlankNode, "ASK { ?s :p ?o FILTER(STR(?s)) } ON [] :p 1"),
         (Jena, TieOfEqualNumbers, "SELECT ?s { ?s :p ?o } ORDER BY ?o STR(?s) ON :a :p 1 . :b :p 01"),
+        (Jena, CastOfUnknownValue, "ASK { FILTER(xsd:boolean('1'^^:type)) } ON "),
         (Jena, ConcatOfNothing, "SELECT (GROUP_CONCAT(DISTINCT ?o) AS ?all) { ?s :p ?o } ON "),
         (Jena, TimeOfDate, "SELECT (TZ('2020-02-29'^^xsd:date) AS ?zone) {} ON "),
         (

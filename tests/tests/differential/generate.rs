@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::world::{GRAPHS, LINKS, World, pick};
+use crate::world::{GRAPHS_ASKED_FOR, LINKS, World, pick};
 
 /// A comment that asks for the default graph to be the union of all graphs.
 pub const UNION_MARK: &str = "#union";
@@ -209,7 +209,7 @@ impl<'a> Generator<'a> {
                 format!("INSERT DATA {{ {} }}", world.data(world.quads / 8, index == 0, &mut self.random))
             }
             5..8 => format!("DELETE DATA {{ {} }}", world.data(world.quads / 4, false, &mut self.random)),
-            8 => format!("{} SILENT GRAPH {}", self.pick(&["CLEAR", "DROP"]), self.pick(GRAPHS)),
+            8 => format!("{} SILENT GRAPH {}", self.pick(&["CLEAR", "DROP"]), self.pick(GRAPHS_ASKED_FOR)),
             9 if self.chance(20) => format!("CLEAR {}", self.pick(&["DEFAULT", "NAMED"])),
             9 | 10 => format!("{} SILENT {from} TO {to}", self.pick(&["ADD", "ADD", "COPY", "MOVE"])),
             11 => format!(
@@ -218,8 +218,11 @@ impl<'a> Generator<'a> {
                 self.node()
             ),
             _ => {
-                let with =
-                    if self.chance(20) { format!("WITH {}", self.pick(GRAPHS)) } else { String::new() };
+                let with = if self.chance(20) {
+                    format!("WITH {}", self.pick(GRAPHS_ASKED_FOR))
+                } else {
+                    String::new()
+                };
                 let (using, pattern) = (self.dataset("USING"), self.group(1, &mut Vec::new()));
                 let (delete, insert) = (self.quad_template(false), self.quad_template(true));
                 format!("{with} DELETE {{ {delete} }} INSERT {{ {insert} }} {using} WHERE {pattern}")
@@ -248,7 +251,7 @@ impl<'a> Generator<'a> {
     fn dataset(&mut self, keyword: &str) -> String {
         let clauses = if self.chance(10) { 1 + self.below(4) } else { 0 };
         let mut all: Vec<_> = (0..clauses)
-            .map(|_| format!("{keyword} {} {} ", self.pick(&["", "NAMED"]), self.pick(GRAPHS)))
+            .map(|_| format!("{keyword} {} {} ", self.pick(&["", "NAMED"]), self.pick(GRAPHS_ASKED_FOR)))
             .collect();
         all.sort();
         all.dedup();
@@ -367,8 +370,11 @@ impl<'a> Generator<'a> {
             5..9 => format!("OPTIONAL {}", self.group(inner, scope)),
             9..11 => format!("{} UNION {}", self.group(inner, scope), self.group(inner, scope)),
             11 | 12 => {
-                let name =
-                    if self.chance(60) { self.pick(&["?g", "?g", "?g", "?a"]) } else { self.pick(GRAPHS) };
+                let name = if self.chance(60) {
+                    self.pick(&["?g", "?g", "?g", "?a"])
+                } else {
+                    self.pick(GRAPHS_ASKED_FOR)
+                };
                 self.note(&name, scope);
                 format!("GRAPH {name} {}", self.group(inner, scope))
             }
@@ -505,7 +511,7 @@ impl<'a> Generator<'a> {
             "?x" | "?y" => self.world.number(&mut self.random),
             "?s" => self.world.string(&mut self.random),
             "?u" => self.world.term(&mut self.random),
-            "?g" => self.pick(GRAPHS),
+            "?g" => self.pick(GRAPHS_ASKED_FOR),
             _ => self.node(),
         }
     }

@@ -61,7 +61,13 @@ fn twelve_nodes() -> Result<()> {
 fn spilling() -> Result<()> {
     let builder =
         Cluster::builder().nodes(3).flag("--shards=4").memory("128MiB").set("scramble_plans", "true");
-    Fuzzer::on(builder.set("operator_bytes_max", "256").set("batch_rows_max", "4"))?.run("spilling", 4)
+    let mut fuzzer = Fuzzer::on(builder.set("operator_bytes_max", "256").set("batch_rows_max", "4"))?;
+    fuzzer.run("spilling", 4)?;
+    fuzzer.load(&store_of(PROLOGUE, ":a :p 1, 2, 3, 4, 5, 6, 7, 8, 9")?)?;
+    let analyzing = Endpoint { parameters: "explain=analyze", ..fuzzer.endpoint().context("no cluster")? };
+    let analysis = analyzing.fetch("SELECT DISTINCT * { ?s ?p ?o , ?other } ORDER BY ?o", "*/*")?.json();
+    ensure!(analysis["totals"]["spilled_bytes"].as_u64() > Some(0), "nothing spills: {analysis}");
+    Ok(())
 }
 
 #[test]

@@ -7,6 +7,8 @@ use rand::seq::IndexedRandom;
 
 pub const LINKS: &[&str] = &[":p", ":p", ":q", ":q", ":r", "a"];
 pub const GRAPHS: &[&str] = &[":g", ":g", ":h", ":n1"];
+/// For queries. The last has no triples unless an update puts them there.
+pub const GRAPHS_ASKED_FOR: &[&str] = &[":g", ":g", ":g", ":h", ":h", ":n1", ":new"];
 
 const NUMBERS: &[&str] = &[
     "0",

@@ -49,6 +49,9 @@ impl Coordinator<'_> {
     pub(super) async fn run_tests(&mut self, mut flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
         let want = want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).collect());
         for (outcome, pattern) in &formula.tests {
+            if flow.is_long() {
+                flow = self.share(flow, &want).await?;
+            }
             flow = self.exists(flow, pattern, *outcome, &want).await?;
         }
         Ok(flow)

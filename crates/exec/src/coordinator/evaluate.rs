@@ -13,8 +13,11 @@ use hexad_sparql::Expr;
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
 use crate::operator::{self, Graphs, Op, Operand};
-use crate::protocol::{ShardIndex, Source};
+use crate::protocol::{Route, ShardIndex, Source};
 use crate::rows::Batch;
+
+/// Each graph adds branches to a flow, and nested `GRAPH`s multiply them. Beyond this they are run and made one.
+const BRANCHES_MAX: f64 = 64.0;
 
 impl Coordinator<'_> {
     /// The join of `input` with the solutions of `plan`.
@@ -157,15 +160,22 @@ impl Coordinator<'_> {
         }
         let inner_want = want.and(&name.var().into_iter().collect());
         let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
-        let (enclosing, mut flows) = (self.current_graph, Vec::new());
+        let (enclosing, mut pending, mut stored) = (self.current_graph, Flow::empty(), Flow::empty());
         for graph in graphs {
             self.current_graph = graph;
             let flow = self.join(input.clone(), inner, &inner_want).await?;
-            flows
-                .push(name.var().into_iter().fold(flow, |flow, var| flow.assign(var, Operand::Const(graph))));
+            let flow = name.var().into_iter().fold(flow, |flow, var| flow.assign(var, Operand::Const(graph)));
+            pending = Flow::union([pending, flow]);
+            if pending.branches.len() as f64 > self.tuned(BRANCHES_MAX) {
+                stored = Flow::union([stored, self.run(pending.trim(want), Route::Stay).await?]);
+                pending = Flow::empty();
+            }
+            if stored.branches.len() as f64 > self.tuned(BRANCHES_MAX) {
+                stored = self.run(stored, Route::Stay).await?;
+            }
         }
         self.current_graph = enclosing;
-        Ok(Flow::union(flows))
+        Ok(Flow::union([stored, pending]))
     }
 
     async fn list_graphs(&mut self) -> Result<Vec<Id>> {

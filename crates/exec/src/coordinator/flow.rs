@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use hexad_plan::order::Site;
 use hexad_plan::{Var, VarSet};
+use hexad_sparql::Expr;
 
 use crate::operator::{Fold, Op, Operand, Reduce};
 use crate::protocol::{Due, RelationId, ShardIndex, Source, Window};
 use crate::rows::Batch;
+
+/// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
+const PIPELINE_OPS_MAX: usize = 24;
 
 /// Rows, as the work that would produce them. A copy does that work again, so a flow is copied only when
 /// it has none left to do: see `Coordinator::share`.
@@ -120,6 +124,10 @@ impl Flow {
             if ops.is_empty() && *batch == Batch::blank(1))
     }
 
+    pub fn is_long(&self) -> bool {
+        self.branches.iter().any(|branch| branch.ops.len() > PIPELINE_OPS_MAX)
+    }
+
     pub fn has_work(&self) -> bool {
         self.branches.iter().any(|branch| !branch.ops.is_empty())
     }
@@ -143,7 +151,13 @@ impl Flow {
     pub fn then(mut self, op: Op) -> Self {
         let (width, mut ops) = (self.vars.iter().count(), std::iter::repeat_n(op, self.branches.len()));
         for branch in &mut self.branches {
-            branch.ops.extend(ops.next());
+            let is_long = branch.ops.len() > PIPELINE_OPS_MAX;
+            match (branch.ops.last_mut(), ops.next()) {
+                (Some(Op::Filter(last)), Some(Op::Filter(more))) if is_long => {
+                    *last = std::mem::replace(last, Expr::Error).and(more);
+                }
+                (_, op) => branch.ops.extend(op),
+            }
             branch.width = branch.width.max(width);
         }
         self

@@ -10,8 +10,6 @@ use super::triple::side_of;
 use super::{Coordinator, Flow, Want};
 use crate::operator::Op;
 
-/// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
-const PIPELINE_OPS_MAX: usize = 24;
 /// Before a pattern that multiplies rows by more than this, equal rows are merged.
 const EXPANSION_MIN: f64 = 2.0;
 /// The plan is made again when a count is out by this factor, unless it is small either way.
@@ -190,7 +188,7 @@ impl Coordinator<'_> {
             }
         };
         let before = progress.want(want);
-        if flow.branches.iter().any(|branch| branch.ops.len() > PIPELINE_OPS_MAX) {
+        if flow.is_long() {
             flow = self.share(flow, &before).await?;
         }
         let triple = match progress.take(part) {

@@ -21,6 +21,9 @@ use crate::{Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey,
 
 /// Rows are as wide as their variables, and planning takes time that grows faster than their number.
 const VARIABLES_MAX: usize = 2_048;
+/// The parser bounds the depth of a query, but here each condition, computed argument of an aggregate, and
+/// blank node of a template adds a level.
+const DEPTH_MAX: usize = 256;
 
 pub fn lower(query: &Query) -> Result<Program> {
     let mut lowering = Lowering {
@@ -64,6 +67,15 @@ struct Lowering {
     constant_numbers: FxHashMap<Term, usize>,
     /// The active graph.
     graph: Graph,
+}
+
+fn shallow(plan: Plan) -> Result<Plan> {
+    if plan.depth > DEPTH_MAX {
+        return Err(Error::Invalid(format!(
+            "the request is too complex: it takes more than {DEPTH_MAX} steps in a row"
+        )));
+    }
+    Ok(plan)
 }
 
 fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
@@ -181,7 +193,7 @@ impl Lowering {
         blanks.sort_unstable();
         for var in blanks {
             let formula = self.formula(&Expression::FunctionCall(Function::BNode, Vec::new()))?;
-            input = Plan::new(Kind::Extend { input: Box::new(input), var, formula });
+            input = shallow(Plan::new(Kind::Extend { input: Box::new(input), var, formula }))?;
         }
         let output = [self.fresh(), self.fresh(), self.fresh()];
         let input =

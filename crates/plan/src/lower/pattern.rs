@@ -6,13 +6,13 @@ use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, Expression, GraphPattern};
 use spargebra::term::{GroundTerm, NamedNodePattern};
 
-use super::{Lowering, in_scope, path, rewrite, subquery};
+use super::{Lowering, in_scope, path, rewrite, shallow, subquery};
 use crate::{Aggregate, Graph, Kind, Plan, Triple, Var};
 
 impl Lowering {
     pub(super) fn pattern(&mut self, pattern: &GraphPattern) -> Result<Plan> {
         self.check_size()?;
-        Ok(match pattern {
+        shallow(match pattern {
             GraphPattern::Bgp { patterns } => {
                 let graph = self.graph;
                 let triples = patterns.iter().map(|triple| self.slots(triple));
@@ -86,7 +86,7 @@ impl Lowering {
             }
         }
         let formula = self.formula(expression)?;
-        Ok(rewrite::filter(self.join_on_equality(input, &formula.expr), formula))
+        shallow(rewrite::filter(self.join_on_equality(input, &formula.expr), formula))
     }
 
     fn graph(&mut self, name: &NamedNodePattern, inner: &GraphPattern) -> Result<Plan> {

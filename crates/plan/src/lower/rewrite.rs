@@ -3,6 +3,8 @@
 
 use crate::{Formula, Group, Kind, Plan, Triple, VarSet};
 
+const SEPARATE_FILTERS_MAX: usize = 16;
+
 pub(super) fn triples(triples: Vec<Triple>) -> Plan {
     Plan::new(Kind::Group(Group { triples, ..Group::default() }))
 }
@@ -41,7 +43,7 @@ pub(super) fn join(mut left: Plan, right: Plan) -> Plan {
 pub(super) fn filter(input: Plan, formula: Formula) -> Plan {
     let read = formula.mentions();
     if !formula.tests.is_empty() || !formula.expr.is_deterministic() || !read.is_subset(&input.certain) {
-        return Plan::new(Kind::Filter { input: Box::new(input), formula });
+        return stack_filter(input, formula);
     }
     if main_input(&input).is_some() {
         return under(input, |inner| filter(inner, formula));
@@ -49,6 +51,21 @@ pub(super) fn filter(input: Plan, formula: Formula) -> Plan {
     let mut group = into_group(input);
     group.filters.push(formula.expr);
     Plan::new(Kind::Group(group))
+}
+
+/// Filters run one after another, so that each fetches terms only for the rows that are left. In a long run of
+/// them the rest become one.
+fn stack_filter(input: Plan, formula: Formula) -> Plan {
+    Plan::new(match input.kind {
+        Kind::Filter { input: inner, formula: mut earlier } if input.depth > SEPARATE_FILTERS_MAX => {
+            earlier.tests.extend(formula.tests);
+            Kind::Filter {
+                input: inner,
+                formula: Formula { expr: earlier.expr.and(formula.expr), tests: earlier.tests },
+            }
+        }
+        _ => Kind::Filter { input: Box::new(input), formula },
+    })
 }
 
 fn into_group(plan: Plan) -> Group {

@@ -171,8 +171,11 @@ impl Reference<'_> {
             self.note(Departure::TimeOfDate);
             return Ok(None);
         }
-        if matches!(function, Function::Abs | Function::Ceil | Function::Floor | Function::Round)
-            && matches!(&arguments[..], [Term::Literal(literal)] if !is_canonical(literal))
+        if *function == Function::Hours
+            || matches!(
+                function,
+                Function::Abs | Function::Ceil | Function::Floor | Function::Round | Function::Custom(_)
+            ) && matches!(&arguments[..], [Term::Literal(literal)] if !is_canonical(literal))
         {
             self.note(Departure::SpellingOfComputedNumber);
         }
@@ -207,7 +210,14 @@ impl Reference<'_> {
             _ => {
                 let operands =
                     arguments.iter().map(|term| self.operand(term.clone())).collect::<Result<_>>()?;
-                self.library(E::FunctionCall(function.clone(), operands))
+                let result = self.library(E::FunctionCall(function.clone(), operands));
+                if result.is_none()
+                    && matches!(function, Function::Custom(_))
+                    && arguments.iter().all(|term| term.is_literal() && !has_type(term, xsd::STRING))
+                {
+                    self.note(Departure::CastOfUnknownValue);
+                }
+                result
             }
         })
     }

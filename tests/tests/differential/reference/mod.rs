@@ -79,9 +79,10 @@ impl<'a> Reference<'a> {
                 reference.named.entry(name).or_default().insert(quad);
             }
         }
-        if from.and_then(|from| from.named.as_ref()).is_some_and(|names| names.len() > reference.named.len())
-        {
-            reference.note(Departure::EmptyNamedGraph);
+        for name in from.iter().flat_map(|from| from.named.iter().flatten()) {
+            if reference.named.entry(name.clone().into()).or_default().is_empty() {
+                reference.note(Departure::EmptyNamedGraph);
+            }
         }
         reference
     }
