@@ -14,8 +14,6 @@ use crate::{PROLOGUE, store_of};
 pub enum Departure {
     /// §13.2: the default graph is the merge of its parts, and holds a triple once.
     TripleInSeveralDefaultGraphs,
-    /// §13.2: a graph in `FROM NAMED` is in the dataset, even if it has no triples.
-    EmptyNamedGraph,
     /// §18.6: `GRAPH` evaluates its pattern on each graph in turn, and binds the variable afterwards.
     GraphAroundMoreThanTriples,
     /// §18.4: `|` is a union and `/` a join, and both keep duplicates.
@@ -64,7 +62,6 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
             TripleInSeveralDefaultGraphs,
             "SELECT * FROM :g FROM :h { ?s ?p ?o } ON GRAPH :g { :a :p 1 } GRAPH :h { :a :p 1 }",
         ),
-        (Jena, EmptyNamedGraph, "SELECT * FROM NAMED :g { GRAPH ?g {} } ON "),
         (
             Spareval,
             GraphAroundMoreThanTriples,

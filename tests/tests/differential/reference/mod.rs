@@ -80,9 +80,7 @@ impl<'a> Reference<'a> {
             }
         }
         for name in from.iter().flat_map(|from| from.named.iter().flatten()) {
-            if reference.named.entry(name.clone().into()).or_default().is_empty() {
-                reference.note(Departure::EmptyNamedGraph);
-            }
+            reference.named.entry(name.clone().into()).or_default();
         }
         reference
     }
