@@ -211,6 +211,12 @@ impl Reference<'_> {
                 let operands =
                     arguments.iter().map(|term| self.operand(term.clone())).collect::<Result<_>>()?;
                 let result = self.library(E::FunctionCall(function.clone(), operands));
+                // Jena's is `-0`.
+                if result == Some(Literal::from(0).into())
+                    && arguments.first().and_then(number).is_some_and(f64::is_sign_negative)
+                {
+                    self.note(Departure::SpellingOfComputedNumber);
+                }
                 if result.is_none()
                     && matches!(function, Function::Custom(_))
                     && arguments.iter().all(|term| term.is_literal() && !has_type(term, xsd::STRING))
