@@ -10,6 +10,7 @@ use hexad_model::{Error, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::frame::{Frame, FrameReader, Kind, MAX_MESSAGE_BYTES, encode, malformed, seal, signal};
@@ -30,7 +31,9 @@ struct Inbound {
     outbox: Outbox,
     /// The running handlers that end if their caller goes away, by call number.
     cancellable: Mutex<FxHashMap<u64, Task<()>>>,
-    /// Something arrived since the last tick.
+    /// A cancellable handler has begun.
+    awaited: Notify,
+    /// Something arrived since it was last looked at.
     heard: AtomicBool,
 }
 
@@ -53,6 +56,7 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
         peer,
         outbox: Outbox::default(),
         cancellable: Mutex::default(),
+        awaited: Notify::new(),
         heard: AtomicBool::new(false),
     });
     let outcome = tokio::select! {
@@ -123,6 +127,7 @@ impl Inbound {
             // Spawned under the lock, so that the task cannot finish before it is listed.
             Some(call) => {
                 let _replaced = self.cancellable.lock().insert(call, self.network.tasks.spawn(work));
+                self.awaited.notify_one();
             }
             None => self.network.tasks.spawn(work).detach(),
         }
@@ -137,13 +142,19 @@ impl Inbound {
     }
 
     /// Ends when the peer must be gone. It closes an idle connection itself, well before we would.
+    ///
+    /// A large cluster has hundreds of idle connections for each node, so those do not tick.
     async fn watch(&self) {
-        let mut silence = Duration::ZERO;
         loop {
+            if self.cancellable.lock().is_empty()
+                && timeout(IDLE_TIMEOUT * 2, self.awaited.notified()).await.is_err()
+                && !self.heard.swap(false, Relaxed)
+            {
+                return;
+            }
             sleep(TICK).await;
-            silence = if self.heard.swap(false, Relaxed) { Duration::ZERO } else { silence + TICK };
             let is_awaited = !self.cancellable.lock().is_empty() && self.outbox.queued_bytes() == 0;
-            if silence >= if is_awaited { TICK } else { IDLE_TIMEOUT * 2 } {
+            if is_awaited && !self.heard.swap(false, Relaxed) {
                 return;
             }
         }

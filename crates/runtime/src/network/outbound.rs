@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{Frame, FrameReader, Kind, MAX_MESSAGE_BYTES, malformed, seal, signal};
 use super::outbox::Outbox;
@@ -27,6 +27,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
 const TICK: Duration = Duration::from_millis(500);
 /// Silence is counted in ticks, not read off a clock, so that a node that was frozen does not blame its peers.
 const MAX_SILENT_TICKS: u32 = 6;
+/// A one-way message this long after the last is not followed by a ping, which would triple its cost. In a
+/// large cluster most are like that. The kernel is told to give up on them instead.
+const LONE_AFTER: Duration = Duration::from_secs(2);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// One-way messages are dropped when this much is queued.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -120,7 +123,7 @@ impl Outbound {
 
     /// Ends well when the connection has long been idle, and badly when the peer is silent.
     async fn watch(&self) -> io::Result<()> {
-        let mut silent_ticks = 0;
+        let (mut silent_ticks, mut unanswered_at) = (0, None);
         while silent_ticks < MAX_SILENT_TICKS {
             let is_idle = silent_ticks == 0 && self.calls.lock().waiting.is_empty();
             if is_idle && timeout(IDLE_TIMEOUT, self.used.notified()).await.is_err() {
@@ -140,7 +143,13 @@ impl Outbound {
                 silent_ticks = 0;
             }
             if silent_ticks == 1 {
-                self.outbox.push(signal(Kind::Ping, 0));
+                let is_lone =
+                    unanswered_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > LONE_AFTER);
+                if is_lone && self.calls.lock().waiting.is_empty() {
+                    silent_ticks = 0;
+                } else {
+                    self.outbox.push(signal(Kind::Ping, 0));
+                }
             }
         }
         Err(io::Error::other("it has fallen silent"))
