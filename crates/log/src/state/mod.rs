@@ -114,6 +114,14 @@ pub(crate) fn voters_of(placement: &Placement) -> Vec<NodeId> {
     placement.members().iter().filter(|member| member.voter).map(|member| member.id).collect()
 }
 
+/// Whether there are several zones, and one of them has a majority of the voters.
+pub(crate) fn is_one_sided(placement: &Placement) -> bool {
+    let members = placement.members();
+    let zones: Vec<&String> = members.iter().filter(|member| member.voter).map(|voter| &voter.zone).collect();
+    let has_majority = |zone| zones.iter().filter(|other| *other == zone).count() >= majority(zones.len());
+    members.iter().any(|member| member.zone != members[0].zone) && zones.iter().any(has_majority)
+}
+
 pub(crate) fn majority(voters: usize) -> usize {
     voters / 2 + 1
 }

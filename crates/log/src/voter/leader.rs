@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Result};
 
@@ -13,11 +14,15 @@ use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
 use crate::sequencer::{Decision, Proposal, Sequencer, is_idempotent};
-use crate::state::{majority, voters_of};
+use crate::state::{is_one_sided, majority, voters_of};
 use crate::storage::raft_id;
 
 /// A leader whose sync has taken this long looks for a successor.
 const STALLED_TICKS: usize = 20;
+/// The successor's syncs must all have been prompt for this long.
+const PROVEN_TICKS: usize = 200;
+/// How long writes are held while a new zone gets its vote, before they are refused.
+const NEW_ZONE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Dropping it says that the outcome is unknown.
 type Reply = oneshot::Sender<Result<AppendReply>>;
@@ -36,10 +41,12 @@ pub(super) struct Leader {
     /// Answers that hold once their commit is applied.
     waiting: BTreeMap<Commit, Vec<(Outcome, Reply)>>,
     pub durability: Durability,
-    /// The Raft ids of the followers whose disks take writes, and when each last said so.
-    writable: BTreeMap<u64, Instant>,
+    /// The Raft ids of the followers whose disks take writes, since when, and when each last said so.
+    writable: BTreeMap<u64, (Instant, Instant)>,
     /// Whether a change of voters has yet to be followed by an entry that records it as committed.
     owes_entry: bool,
+    /// The layout that was checked last, and since when a zone could have outvoted the others, if it still can.
+    one_sided: (Commit, Option<Instant>),
 }
 
 impl Leader {
@@ -48,15 +55,36 @@ impl Leader {
     }
 
     pub fn note_disk(&mut self, follower: u64, can_write: bool) {
-        let _ = if can_write {
-            self.writable.insert(follower, Instant::now())
+        let now = Instant::now();
+        if can_write {
+            self.writable.entry(follower).or_insert((now, now)).1 = now;
         } else {
-            self.writable.remove(&follower)
-        };
+            self.writable.remove(&follower);
+        }
     }
 
-    fn is_writable(&self, follower: u64) -> bool {
-        self.writable.get(&follower).is_some_and(|said| said.elapsed() < TICK * FRESH_TICKS as u32)
+    /// Whether the follower's disk works, and has for at least `ticks`.
+    fn is_writable(&self, follower: u64, ticks: usize) -> bool {
+        self.writable.get(&follower).is_some_and(|(since, said)| {
+            since.elapsed() >= TICK * ticks as u32 && said.elapsed() < TICK * FRESH_TICKS as u32
+        })
+    }
+
+    /// A cluster of one zone keeps a single copy, and says so. From the moment that a second zone has a
+    /// member, an acknowledgement must mean two zones, so writes wait until that zone has a vote.
+    fn waits_for_a_zone(&mut self) -> Result<bool> {
+        let layout = &self.sequencer.state().layout;
+        if self.one_sided.0 != layout.version {
+            let since = self.one_sided.1.unwrap_or_else(Instant::now);
+            self.one_sided = (layout.version, is_one_sided(&layout.placement).then_some(since));
+        }
+        match self.one_sided.1 {
+            Some(since) if since.elapsed() > NEW_ZONE_PATIENCE => Err(Error::Unavailable(
+                "the commit log has voters in one zone only; start or retire the members of the others"
+                    .into(),
+            )),
+            since => Ok(since.is_some()),
+        }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -85,6 +113,7 @@ impl Voter {
                 durability: Durability::default(),
                 writable: BTreeMap::new(),
                 owes_entry: false,
+                one_sided: (0, None),
             });
         }
         self.finish_change_of_voters();
@@ -149,7 +178,7 @@ impl Voter {
             } else if !self.could_go_on_with(&voters) {
                 return refusal("too few of the voters that would stay are up to date");
             } else if !voters.contains(&self.shared.env.node) {
-                return if self.hand_over() {
+                return if self.hand_over(0) {
                     Ok(Err(AppendReply::NotTaken))
                 } else {
                     refusal("the leader has no successor")
@@ -159,6 +188,9 @@ impl Voter {
         self.check_room(record)?;
 
         let leader = self.leader.as_mut().expect("it can propose");
+        if matches!(**record, Record::Write(_) | Record::Load(_)) && leader.waits_for_a_zone()? {
+            return Ok(Err(AppendReply::NotTaken));
+        }
         Ok(match leader.sequencer.decide(*request, record, leader.time_ms())? {
             Decision::Answer(outcome) => Err(AppendReply::Done(outcome, news)),
             Decision::Propose(proposal, outcome) => {
@@ -174,7 +206,7 @@ impl Voter {
         let (Some(leader), mut staying) = (&self.leader, self.raft_voters()) else { return false };
         let before = staying.len();
         staying.retain(|node| voters.contains(node));
-        let works = |&&node: &&NodeId| node == self.shared.env.node || leader.is_writable(raft_id(node));
+        let works = |&&node: &&NodeId| node == self.shared.env.node || leader.is_writable(raft_id(node), 0);
         staying.len() == before
             || staying.is_empty()
             || staying.iter().filter(works).count() >= majority(staying.len())
@@ -219,19 +251,24 @@ impl Voter {
     }
 
     /// Neither one failing disk nor a planned restart should stop the writes of the whole cluster.
+    /// But if all disks are slow it is better to stay: snapshots need no disk, except from a new leader.
     pub(super) fn hand_over_if_unfit(&mut self) {
-        let has_bad_disk = || self.disk_problem().is_some() || self.syncs.busy_ticks() > STALLED_TICKS;
-        if self.can_propose() && (self.shared.is_resigning.load(Ordering::Relaxed) || has_bad_disk()) {
-            self.hand_over();
+        if !self.can_propose() {
+            return;
+        }
+        if self.shared.is_resigning.load(Ordering::Relaxed) || self.disk_problem().is_some() {
+            self.hand_over(0);
+        } else if self.syncs.busy_ticks() > STALLED_TICKS {
+            self.hand_over(PROVEN_TICKS);
         }
     }
 
     /// Starts to pass the lead to a follower that is up to date, if there is one.
-    fn hand_over(&mut self) -> bool {
+    fn hand_over(&mut self, writable_ticks: usize) -> bool {
         let Some(leader) = &self.leader else { return false };
         let raft = &self.raw.raft;
         let is_fit = |&(&follower, progress): &(&u64, &raft::Progress)| {
-            leader.is_writable(follower) && progress.matched >= raft.raft_log.committed
+            leader.is_writable(follower, writable_ticks) && progress.matched >= raft.raft_log.committed
         };
         let successor = raft.prs().iter().filter(is_fit).map(|(&follower, _)| follower).min();
         successor.map(|successor| self.raw.transfer_leader(successor)).is_some()

@@ -15,7 +15,7 @@ use crate::storage::Position;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftSignal {
     pub message: Bytes,
-    /// Whether the sender's disk takes writes.
+    /// Whether the sender's disk takes writes, and promptly.
     pub can_write: bool,
     /// The sender's layout and address, for a receiver whose disk is older than the sender's membership.
     pub layout_version: Commit,

@@ -47,6 +47,8 @@ const LEASE_TICKS: usize = 10;
 /// The voters stand for election one after the other, this far apart, so they rarely split the vote.
 const STAGGER_TICKS: usize = 2;
 const STAGGERS_MAX: usize = 8;
+/// Each election that fails doubles the time allowed for the next: a vote must be synced, and disks can be slow.
+const DOUBLINGS_MAX: u32 = 4;
 /// A follower that has not heard from its leader for this long, or whose sync takes as long, may be behind.
 const FRESH_TICKS: usize = 6;
 const HOUSEKEEPING_TICKS: u64 = 20;
@@ -124,6 +126,8 @@ struct Voter {
     is_short_of_room: bool,
     /// Moves the base forward.
     trimming: Option<Task<()>>,
+    /// The term at the last tick, and how many terms have begun since there was a leader.
+    leaderless: (u64, u32),
     ticks: u64,
     inputs: mpsc::Sender<Input>,
     view: watch::Sender<View>,
@@ -137,7 +141,7 @@ impl Voter {
             id: raft_id(shared.env.node),
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: LEASE_TICKS,
-            max_election_tick: LEASE_TICKS + (STAGGERS_MAX + 1) * STAGGER_TICKS,
+            max_election_tick: (LEASE_TICKS + (STAGGERS_MAX + 1) * STAGGER_TICKS) << DOUBLINGS_MAX,
             applied,
             max_size_per_msg: READ_BYTES as u64,
             max_inflight_msgs: IN_FLIGHT_MAX,
@@ -171,6 +175,7 @@ impl Voter {
             leader: None,
             is_short_of_room: false,
             trimming: None,
+            leaderless: (0, 0),
             ticks: 0,
             inputs,
             view: watch::Sender::default(),
@@ -240,14 +245,20 @@ impl Voter {
         }
         let voters = self.shared.layouts.voters();
         let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
-        self.raw
-            .raft
-            .set_randomized_election_timeout(LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS);
-        if self.may_stand() {
+        let raft = &mut self.raw.raft;
+        let (term, terms) = self.leaderless;
+        let has_leader = raft.leader_id != raft::INVALID_ID || !self.abstention.has_surveyed();
+        self.leaderless = (raft.term, if has_leader { 0 } else { terms + u32::from(raft.term > term) });
+        let timeout_ticks = LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS;
+        raft.set_randomized_election_timeout(
+            timeout_ticks << self.leaderless.1.saturating_sub(1).min(DOUBLINGS_MAX),
+        );
+        if !self.may_stand() {
+            self.raw.raft.election_elapsed += 1;
+        } else if has_leader || !self.syncs.is_busy() {
+            // The time for an election runs only once this voter's part in it has left its disk.
             self.raw.tick();
             self.skip_fenced_term();
-        } else {
-            self.raw.raft.election_elapsed += 1;
         }
         self.syncs.tick();
         self.hand_over_if_unfit();
@@ -267,7 +278,7 @@ impl Voter {
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
         let is_flooded = self.syncs.queued_bytes() > self.shared.limits.pending_bytes;
         let is_data = matches!(message.get_msg_type(), MessageType::MsgAppend | MessageType::MsgSnapshot);
-        let is_discounted = self.removal.discounts(&message, self.applied, self.raw.raft.prs().iter().len());
+        let is_discounted = self.removal.discounts(&message, &self.raw.raft);
         let is_dropped = is_discounted || (is_flooded && is_data);
         if !is_dropped && self.admit(&mut message) {
             // An error is a message from a node that is no longer a voter.

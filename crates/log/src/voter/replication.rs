@@ -15,7 +15,7 @@ use raft::{SnapshotStatus, StateRole};
 use tokio::sync::mpsc;
 
 use super::messages::{RaftData, RaftSignal};
-use super::{Input, Voter};
+use super::{FRESH_TICKS, Input, Voter};
 use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
 use crate::sequencer::VoterChange;
@@ -73,6 +73,10 @@ impl Syncs {
 
     pub fn tick(&mut self) {
         self.busy_ticks += usize::from(self.running.is_some());
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.running.is_some()
     }
 
     /// How long the disk has had its present job.
@@ -259,7 +263,8 @@ impl Voter {
                 self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
             }
             _ => {
-                let (can_write, address) = (self.disk_problem().is_none(), net.address(self.shared.env.node));
+                let can_write = self.disk_problem().is_none() && self.syncs.busy_ticks < FRESH_TICKS;
+                let address = net.address(self.shared.env.node);
                 let layout_version = self.shared.layouts.current().version;
                 net.send(to, RaftSignal { message: bytes, can_write, layout_version, address });
             }

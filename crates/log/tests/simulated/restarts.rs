@@ -262,6 +262,37 @@ fn a_leader_whose_disk_fails_hands_over() {
 }
 
 #[test]
+fn a_leader_stays_when_every_disk_is_as_slow_as_its_own() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        let term = cluster.log(0).status().term;
+        (0..3).for_each(|node| cluster.world.disk(node).slow_down(Some(3 * SECOND)));
+        let writers = (0..8).map(async |writer| {
+            for number in 0..20 {
+                let _ = cluster.append(0, Record::Write(insert(writer * 20 + number))).await;
+            }
+        });
+        futures::future::join_all(writers).await;
+        assert_eq!(cluster.log(0).status().term, term);
+    });
+}
+
+#[test]
+fn a_leader_is_elected_even_if_a_vote_takes_longer_to_sync_than_an_election_lasts() {
+    for seed in 0..10 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 3, 3).await;
+            let (term, [survivor, _]) = (cluster.log(0).status().term, followers(&cluster));
+            (0..3).for_each(|node| cluster.world.disk(node).slow_down(Some(4 * SECOND)));
+            cluster.world.kill(cluster.leader());
+            cluster.settle().await;
+            let terms = cluster.log(survivor).status().term - term;
+            assert!(terms <= 5, "seed {seed} took {terms} terms");
+        });
+    }
+}
+
+#[test]
 fn full_disks_refuse_writes_and_serve_reads_until_there_is_room() {
     for voters in [1, 3] {
         sim::run(1, async |world| {
@@ -338,6 +369,42 @@ fn a_voter_does_not_leave_with_the_second_copy_of_a_write() {
             assert_eq!(cluster.inserted(stuck).await, [quad(1)]);
         });
     }
+}
+
+#[test]
+fn a_voter_that_is_elected_with_its_own_removal_does_not_count_itself() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 3).await;
+        sleep(SECOND).await;
+        let (leader, [leaving, stuck]) = (cluster.leader(), followers(&cluster));
+        cluster.world.disk(stuck).fail_syncs(true);
+        cluster.write(leader, insert(1)).await;
+        let swap = cluster.set_votes(leader, &[(leaving, false), (leaving + 3, true)]).await;
+        assert!(matches!(swap, Err(Error::Timeout(_))), "{swap:?}");
+        for _ in 0..2 {
+            cluster.world.kill(leader);
+            cluster.world.disk(leader).wipe();
+            cluster.restart(leader).await;
+            sleep(10 * SECOND).await;
+        }
+        cluster.world.disk(stuck).fail_syncs(false);
+        cluster.settle().await;
+        assert_eq!(cluster.inserted(stuck).await, [quad(1)]);
+    });
+}
+
+#[test]
+fn once_a_second_zone_has_joined_no_write_is_acknowledged_by_one() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 1, 1).await;
+        let layout_version = cluster.log(0).layout().version;
+        cluster.commit(0, Record::SetPlacement { layout_version, placement: placement(2, 1).into() }).await;
+        assert!(cluster.append(0, Record::Write(insert(1))).await.is_err());
+        cluster.restart(1).await;
+        cluster.set_votes(0, &[(1, true)]).await.unwrap();
+        cluster.write(0, insert(2)).await;
+        assert_eq!(cluster.inserted(1).await, [quad(2)]);
+    });
 }
 
 #[test]
