@@ -25,7 +25,8 @@ On several, write a report on each machine that survives, copy all the reports t
   hexad recover --dir D *.json
 
 Then `hexad cluster up --dir D`. The cluster has a new name, which keeps the lost nodes out until they are
-emptied. Until nodes of another zone have joined, it keeps a single copy of what is written.")]
+emptied. Until nodes of another zone have joined, it keeps a single copy of what is written. Those
+nodes are ready once their zone has its vote and a copy of every shard.")]
 pub struct Args {
     /// The cluster's folder, or with --config, one node's
     #[arg(long)]

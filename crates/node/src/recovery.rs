@@ -121,9 +121,12 @@ impl Plan {
         cuts.sort_by_key(|cut| std::cmp::Reverse(cut.commit));
 
         let mut attempts = cuts.iter().map(|&cut| Ok((cut, layout_at(cut, &reports, &layouts)?)));
-        let mut failure = Error::Unavailable("the folders hold neither a log nor a shard".into());
-        let found = attempts.find_map(|attempt: Result<_>| attempt.map_err(|error| failure = error).ok());
-        let (cut, layout) = found.ok_or(failure)?;
+        let nothing = || Err(Error::Unavailable("the folders hold neither a log nor a shard".into()));
+        // If none will do, the newest says best what is missing.
+        let (cut, layout) = attempts
+            .next()
+            .unwrap_or_else(nothing)
+            .or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
 
         let stores = reports.values().flat_map(|report| &report.stores);
         let voter = layout.placement.members().iter().find(|member| member.voter).map(|member| member.id);

@@ -1,6 +1,8 @@
 //! What a node says about itself, for `hexad cluster status`, `/ready` and the metrics.
 
-use hexad_model::{Commit, Layout, NodeId, Replica, ShardId};
+use std::collections::BTreeSet;
+
+use hexad_model::{Commit, Layout, NodeId, Placement, Replica, ShardId};
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ pub struct NodeStatus {
     /// Whether it leads the commit log.
     pub leader: bool,
     pub state: NodeState,
+    /// Whether it is ready, except perhaps that its zone is new and still lacks a vote or a shard.
+    pub is_current: bool,
     /// The newest commit that it has heard of.
     pub commit: Commit,
     pub layout_version: Commit,
@@ -67,12 +71,25 @@ impl Message for AskStatus {
     type Reply = NodeStatus;
 }
 
+/// Whether `zone` could stand in for another: it serves every shard, and votes unless three zones do already.
+fn is_whole(placement: &Placement, zone: &str) -> bool {
+    let voting: BTreeSet<&str> =
+        placement.members().iter().filter(|it| it.voter).map(|it| it.zone.as_str()).collect();
+    let serves_here = |replica: &Replica| {
+        replica.serving && placement.member(replica.node).is_some_and(|it| it.zone == zone)
+    };
+    (voting.contains(zone) || voting.len() >= 3)
+        && placement.shards().iter().all(|shard| shard.replicas.iter().any(serves_here))
+}
+
 impl Node {
     pub fn status(&self) -> NodeStatus {
         let (log, layout, replicas) = (self.log().status(), self.log().layout(), self.replicas().statuses());
+        let is_current =
+            !log.is_abstaining && log.is_in_touch && self.holds_current(&layout, &replicas, |_| true);
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
-        } else if !log.is_abstaining && self.holds_current(&layout, &replicas, |_| true) {
+        } else if is_current && is_whole(&layout.placement, &self.config().me.zone) {
             NodeState::Ready
         } else {
             NodeState::CatchingUp
@@ -84,6 +101,7 @@ impl Node {
             voter: layout.placement.member(me.id).is_some_and(|member| member.voter),
             leader: log.is_leader,
             state,
+            is_current,
             commit: self.log().known_commit(),
             layout_version: layout.version,
             free_bytes: self.env().disk.free_bytes().unwrap_or_default(),

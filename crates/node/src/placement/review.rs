@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hexad_model::{NodeId, Placement, ShardId};
 
 use super::draft::Draft;
-use crate::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
+use crate::{NodeStatus, ReplicaState, ReplicaStatus};
 
 /// The most shards that are being split at once, as a share of all: a split doubles its shard on disk.
 const SPLITTING_SHARE_MAX: f64 = 0.25;
@@ -75,7 +75,7 @@ impl Review<'_> {
     }
 
     fn is_ready(&self, node: NodeId) -> bool {
-        self.status(node).is_some_and(|status| status.state == NodeState::Ready)
+        self.status(node).is_some_and(|status| status.is_current)
     }
 
     /// The node's replica of `shard`, if it is up to date and in good order.
