@@ -47,6 +47,10 @@ and polling it with `ASK` from the moment that the rule was removed:
 | --- | --- | --- | --- | --- | --- | --- |
 | it answers again after | 0.14 s | 1.58 s | 0.78 s | 0.28 s | 0.34 s | 0.63 s |
 
+At first every one-way message was followed by a ping too, and every accepted connection kept a timer ticking.
+A cluster of 1,000 nodes showed that to be most of its idle work. Now rows and lone messages get no ping, and
+`TCP_USER_TIMEOUT` breaks their connection after five seconds without an acknowledgement. The table is from before.
+
 Two details came from asking what a false alarm would look like. Silence is counted in ticks, because a node
 that wakes from a pause would otherwise drop every connection before reading any. And a receiver answers
 unasked while a large frame arrives, because the ping is stuck behind that frame.

@@ -17,14 +17,11 @@ use crate::{EnvConfig, Tasks};
 
 /// Every node of a large cluster may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
+/// Bytes that are unacknowledged for this long break the connection, before its back-off has grown.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_MS_MAX: u32 = 5_000;
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Bytes that are unacknowledged for this long break the connection, before its back-off has grown.
-#[cfg(target_os = "linux")]
-const UNACKNOWLEDGED_MS: u32 = 5000;
 
 /// Mutual TLS between nodes: `server` must demand a certificate, and `client` must offer one.
 #[derive(Debug, Clone)]
@@ -94,12 +91,6 @@ impl Dialer for Tcp {
                 nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
                 socket.bind(SocketAddr::new(self.own_address, 0))?;
             }
-            #[cfg(target_os = "linux")]
-            nix::sys::socket::setsockopt(
-                &socket,
-                nix::sys::socket::sockopt::TcpUserTimeout,
-                &UNACKNOWLEDGED_MS,
-            )?;
             let socket = socket.connect(peer).await?;
             socket.set_nodelay(true)?;
             let Some(tls) = &self.tls else { return Ok(plain(socket)) };
