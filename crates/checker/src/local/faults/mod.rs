@@ -202,10 +202,10 @@ impl Nemesis<'_> {
         self.cluster.start(&blow.struck)
     }
 
-    /// A whole row of nodes is added first, so that the zone has somewhere to put the data.
+    /// A whole row of nodes is added first, so that the zone has somewhere to put the data. They are still
+    /// taking their shares when the node leaves.
     fn retire(&mut self, blow: &Blow) -> Result<()> {
         self.cluster.grow(3, &[])?;
-        self.settle()?;
         let leaving = &blow.struck[0];
         self.cluster.excuse(&blow.struck[..1]);
         self.window(blow, Due::Service, || {
