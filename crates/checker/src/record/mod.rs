@@ -34,6 +34,7 @@ const DRAWERS: usize = 3;
 const BUSY_LANES_READ: usize = 32;
 
 #[derive(Debug, Clone, clap::Args)]
+#[group(skip)]
 pub struct Options {
     /// Decides the faults and the clients' choices; the timing of real processes is never the same twice
     #[arg(long)]
