@@ -263,6 +263,24 @@ impl Voter {
         }
     }
 
+    /// The most up-to-date of the followers that the leader has not heard from since it last counted them.
+    pub(super) fn silent_follower(&self) -> Option<u64> {
+        let raft = &self.raw.raft;
+        let silent = raft.prs().iter().filter(|&(&id, progress)| id != raft.id && !progress.recent_active);
+        silent
+            .max_by_key(|&(&id, progress)| (progress.matched, id))
+            .map(|(&id, _)| id)
+            .filter(|_| self.is_leader())
+    }
+
+    /// A leader that has just stepped down for want of answers may still be heard. Its followers would then
+    /// only now begin to wait for it, which doubles the outage, so one is told to stand at once.
+    pub(super) fn abdicate_to(&mut self, silent: Option<u64>) {
+        if let Some(follower) = silent.filter(|_| !self.is_leader()) {
+            self.raw.raft.send_timeout_now(follower);
+        }
+    }
+
     /// Starts to pass the lead to a follower that is up to date, if there is one.
     fn hand_over(&mut self, writable_ticks: usize) -> bool {
         let Some(leader) = &self.leader else { return false };

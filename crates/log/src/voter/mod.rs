@@ -257,7 +257,9 @@ impl Voter {
             self.raw.raft.election_elapsed += 1;
         } else if has_leader || !self.syncs.is_busy() {
             // The time for an election runs only once this voter's part in it has left its disk.
+            let silent = self.silent_follower();
             self.raw.tick();
+            self.abdicate_to(silent);
             self.skip_fenced_term();
         }
         self.syncs.tick();

@@ -66,6 +66,20 @@ fn losing_the_leaders_zone_stops_nothing_for_two_seconds() {
 }
 
 #[test]
+fn a_leader_that_is_heard_but_hears_nothing_is_replaced_as_quickly() {
+    for seed in 0..20 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 6, if seed % 2 == 0 { 3 } else { 5 }).await;
+            sleep(SECOND + SECOND / 40 * seed as u32).await;
+            let (leader, started) = (cluster.leader(), Instant::now());
+            (0..6).filter(|&node| node != leader).for_each(|node| cluster.world.cut(node, leader));
+            cluster.write(5, insert(1)).await;
+            assert!(started.elapsed() < SECOND * 5 / 4, "seed {seed}: {:?}", started.elapsed());
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_was_frozen_hands_out_no_old_snapshot() {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 3, 3).await;
