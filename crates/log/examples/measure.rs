@@ -37,7 +37,7 @@ struct Samples {
     writes: Vec<Duration>,
     reads: Vec<Duration>,
     waits: Vec<Duration>,
-    failures: usize,
+    failures: Vec<String>,
 }
 
 #[tokio::main(worker_threads = 8)]
@@ -76,9 +76,8 @@ async fn main() {
     }
     let (all, busiest) =
         (sent.iter().sum::<u64>() / RUN.as_secs(), sent.iter().max().unwrap() / RUN.as_secs());
-    println!(
-        "{failures} failed; {log_bytes} log bytes a triple; {all} messages/s, {busiest} from the busiest node"
-    );
+    println!(" {log_bytes} log bytes a triple; {all} messages/s, {busiest} from the busiest node");
+    println!("{} failed {:?}", failures.len(), failures.first().map_or("", String::as_str));
     nodes.iter().for_each(|node| node.env.shutdown());
 }
 
@@ -154,12 +153,15 @@ async fn write(node: usize, at: Instant, nodes: Arc<Vec<Node>>, samples: Arc<Mut
     let write = Write { looked_up_at: log.known_commit(), terms, inserts, ..Write::default() };
     match log.append(Record::Write(write), at + RUN).await {
         Ok(Outcome::Committed { .. }) => samples.lock().writes.push(at.elapsed()),
-        _ => samples.lock().failures += 1,
+        other => samples.lock().failures.push(format!("{other:?}")),
     }
 }
 
 async fn read(node: usize, at: Instant, nodes: Arc<Vec<Node>>, samples: Arc<Mutex<Samples>>) {
-    let Ok(point) = nodes[node].log.read_commit().await else { return samples.lock().failures += 1 };
+    let point = match nodes[node].log.read_commit().await {
+        Ok(point) => point,
+        Err(error) => return samples.lock().failures.push(error.to_string()),
+    };
     samples.lock().reads.push(at.elapsed());
     let (replica, asked) = (nodes[node].env.random.choose(&nodes).expect("there are nodes"), Instant::now());
     replica.log.expect(point.commit);
