@@ -28,7 +28,6 @@ pub struct Limits {
     pub batch_rows: usize,
     /// Makes at random the choices that must not change an answer.
     pub scramble_plans: bool,
-    pub join_strategy: crate::JoinStrategy,
     /// For all queries on the node together.
     pub spill_bytes: u64,
     /// How many long tasks may compute at once.

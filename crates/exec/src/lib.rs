@@ -28,7 +28,7 @@ mod rows;
 mod worker;
 
 pub use budget::Limits;
-pub use coordinator::{AnswerSink, Attempt, Explain, JoinStrategy, Overlay};
+pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
 pub use operator::Federation;
 pub use peers::Peers;
 pub use worker::{Engine, Host};

@@ -32,8 +32,6 @@ pub struct Settings {
     pub batch_rows_max: usize,
     /// For tests: plans from random statistics and thresholds, so that small graphs meet the plans of large ones.
     pub scramble_plans: bool,
-    /// For an experiment.
-    pub join_strategy: hexad_exec::JoinStrategy,
     /// Whether a slow query is raced against a copy in another zone, rather than failed early and run again.
     pub hedge_queries: bool,
     /// The most disk space that queries may spill to, all together.
@@ -69,7 +67,6 @@ impl Default for Settings {
             operator_bytes_max: 1 << 30,
             batch_rows_max: 64 << 10,
             scramble_plans: false,
-            join_strategy: hexad_exec::JoinStrategy::Planned,
             hedge_queries: false,
             spill_bytes_max: 4 << 30,
             hub_entries_min: None,

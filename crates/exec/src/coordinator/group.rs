@@ -119,11 +119,6 @@ impl Coordinator<'_> {
     }
 
     pub(super) async fn group(&mut self, mut input: Flow, group: &Group, want: &Want) -> Result<Flow> {
-        if input.is_unit()
-            && let Some(flow) = self.rival_join(group, want).await?
-        {
-            return Ok(flow);
-        }
         let at = |turn| {
             group.members.iter().filter(|member| turn_of(member, &want.outer) == turn).collect::<Vec<_>>()
         };

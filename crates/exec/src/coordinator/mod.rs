@@ -16,7 +16,6 @@ mod explain;
 mod flow;
 mod group;
 mod moves;
-mod rivals;
 mod stage;
 mod statistics;
 mod summary;
@@ -36,7 +35,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::explain::Trace;
 use self::flow::{Flow, Location, Want};
-pub use self::rivals::JoinStrategy;
 use crate::operator::{Graphs, Operand};
 use crate::protocol::{ENTRY, Header, RelationId, ShardIndex};
 use crate::worker::{Context, Engine};

@@ -79,7 +79,6 @@ impl Queries {
             operator_bytes: settings.operator_bytes_max,
             batch_rows: settings.batch_rows_max,
             scramble_plans: settings.scramble_plans,
-            join_strategy: settings.join_strategy,
             spill_bytes: settings.spill_bytes_max,
             long_tasks: threads / 2,
         };
