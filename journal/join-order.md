@@ -11,9 +11,35 @@ A plan grows *fragments*. A step starts one from a pattern, extends one by mergi
 When one of two fragments is small it is sent to the shards of the other, where it filters rows before they are shipped.
 That is our sideways information passing between shards: an exact set of keys, from whichever end is selective.
 
-We did not build Yannakakis's full reduction (keys forward, survivors back, then rows). It walks every hop twice more,
-which is ten more stages on this chain, and the forward pass alone already ships the 100,000 keys that meeting in the
-middle avoids. Nor are there Bloom filters: a set large enough to need one is cheaper to join by partitioning.
+There are no Bloom filters: a set large enough to need one is cheaper to join by partitioning.
+
+## Against a forward pipeline, and against full reduction
+
+The starting design called for Yannakakis's full reduction: distinct keys forward, survivors back, and only then rows. We built
+that, and a plain forward pipeline, behind `--set join_strategy=…` (commit 008037d; the next commit removes them).
+24 nodes (8 shards) on one 8-core VM, 100 million triples. Times are the medians in ms of three runs in turn of
+`hexad bench --mode serial --rounds 30`, with every answer checked and none wrong. Bytes, messages and stages are medians of
+`explain=analyze` over 15 genes and diseases, and include fetching the answer's terms.
+
+| query | strategy | ms | kB shipped | messages | stages |
+| --- | --- | --- | --- | --- | --- |
+| gene to disease | **planned** | 7.6, 9.0, 7.3 | 54 | 201 | 7 |
+| | forward | 16.3, 15.5, 13.7 | 1,169 | 302 | 7 |
+| | full reduction | 24.9, 23.1, 22.7 | 276 | 846 | 39 |
+| gene to trials | **planned** | 9.8, 10.9, 9.9 | 457 | 292 | 6 |
+| | forward | 11.6, 12.1, 12.2 | 458 | 306 | 7 |
+| | full reduction | 31.8, 30.2, 33.1 | 1,046 | 1,878 | 48 |
+| evidence count | **planned** | 10.6, 12.3, 11.5 | 542 | 378 | 7 |
+| | forward | 10.8, 11.6, 12.5 | 548 | 411 | 8 |
+| | full reduction | 100, 106, 126 | 10,370 | 2,097 | 39 |
+| all paths | **planned** | 31.5, 42.5, 44.3 | | | |
+| | forward | 33.3, 41.6, 44.1 | | | |
+| | full reduction | 118, 136, 144 | | | |
+
+Where both ends are selective, meeting in the middle ships 21 times fewer bytes than going forward, and 5 times fewer than full
+reduction, whose forward pass still ships the last hop's 100,000 keys. Where nothing is selective it is the forward pipeline.
+Our full reduction was a plain one, and a better one would merge stages and skip passes that remove little. We had not foreseen
+its worst cost: the way back fans out tenfold too, so 100,000 surviving trials reach a million papers.
 
 ## Statistics
 
