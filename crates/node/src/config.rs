@@ -32,8 +32,6 @@ pub struct Settings {
     pub batch_rows_max: usize,
     /// For tests: plans from random statistics and thresholds, so that small graphs meet the plans of large ones.
     pub scramble_plans: bool,
-    /// Whether a slow query is raced against a copy in another zone, rather than failed early and run again.
-    pub hedge_queries: bool,
     /// The most disk space that queries may spill to, all together.
     pub spill_bytes_max: u64,
     /// An object with more entries than this becomes a hub. By default it grows with the number of shards.
@@ -67,7 +65,6 @@ impl Default for Settings {
             operator_bytes_max: 1 << 30,
             batch_rows_max: 64 << 10,
             scramble_plans: false,
-            hedge_queries: false,
             spill_bytes_max: 4 << 30,
             hub_entries_min: None,
             dead_after: Duration::from_secs(120),

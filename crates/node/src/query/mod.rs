@@ -6,7 +6,6 @@
 //! meet, which is why retries cannot change an answer.
 
 mod admission;
-mod hedge;
 mod routes;
 
 use std::sync::Arc;
@@ -50,7 +49,6 @@ pub(crate) struct Queries {
     engine: Arc<Engine>,
     admission: Admission,
     zones: Zones,
-    hedging: hedge::Hedging,
 }
 
 struct NodeHost {
@@ -83,12 +81,7 @@ impl Queries {
             long_tasks: threads / 2,
         };
         let engine = Engine::start(env, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
-        Ok(Self {
-            engine,
-            admission: Admission::new(threads),
-            zones: Zones::new(threads),
-            hedging: hedge::Hedging::new(),
-        })
+        Ok(Self { engine, admission: Admission::new(threads), zones: Zones::new(threads) })
     }
 }
 
@@ -114,16 +107,10 @@ impl Node {
     ) -> Result<Answer<S>> {
         let program = hexad_plan::lower(&request.query)?;
         let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
-        let (request, program, new_sink) = (&request, &program, parking_lot::Mutex::new(new_sink));
-        let attempts = |is_hedge| self.attempts(request, program, || new_sink.lock()(), is_hedge);
-        let running = async {
-            if self.settings().hedge_queries && request.restartable {
-                self.queries.hedging.race(attempts).await
-            } else {
-                attempts(false).await
-            }
-        };
-        let admitted = self.queries.admission.run(&request.client, Box::pin(running));
+        let admitted = self
+            .queries
+            .admission
+            .run(&request.client, Box::pin(self.attempts(&request, &program, new_sink)));
         timeout_at(deadline, admitted)
             .await
             .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
@@ -144,7 +131,6 @@ impl Node {
         request: &QueryRequest,
         program: &Program,
         new_sink: impl Fn() -> Result<S>,
-        is_hedge: bool,
     ) -> Result<Answer<S>> {
         let Queries { engine, zones, .. } = &self.queries;
         let read_point = async || match request.at {
@@ -154,12 +140,8 @@ impl Node {
         let mut point = read_point().await?;
         let mut layout = self.log().layout_at_least(point.layout_version).await?;
         let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64);
-        let own = &self.config().me.zone;
-        let others: Vec<_> =
-            layout.placement.members().iter().filter(|it| is_hedge && it.zone != *own).collect();
-        let preferred = self.env().random.choose(&others).map_or(own, |member| &member.zone).clone();
-        let (zone, mut failures) = (zones.enter(&layout.placement, &preferred), Failures::default());
-        let patience_min = Duration::from_secs(self.settings().hedge_queries.into());
+        let (zone, mut failures) =
+            (zones.enter(&layout.placement, &self.config().me.zone), Failures::default());
         loop {
             let is_avoided = |node| engine.peers.is_shunned(node) || self.health().is_suspect(node);
             let replicas = failures.choose(&layout.placement, zone.name(), is_avoided)?;
@@ -168,9 +150,11 @@ impl Node {
                 program,
                 commit: point.commit,
                 layout: layout.clone(),
-                patience: failures
-                    .patience(engine.peers.patience(replicas.len()), &layout.placement, &replicas)
-                    .max(patience_min),
+                patience: failures.patience(
+                    engine.peers.patience(replicas.len()),
+                    &layout.placement,
+                    &replicas,
+                ),
                 replicas,
                 union_default_graph: request.union_default_graph,
                 overlay: request.overlay.as_deref(),
