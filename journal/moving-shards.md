@@ -31,6 +31,11 @@ These were weighed on paper; only the last was built. The halves follow the feed
 that began before the swap keep reading the whole. While a hub spreads, nothing says which half should have an
 entry whose two ends are both in the whole, so the two never overlap.
 
+Nor does a split end while a bulk load is open, since the load's files are cut for the whole. At first a shard could
+not even be *marked* as splitting then. The independent checker, whose loads overlapped without end, starved a split
+that way until its order timed out. Now the mark is always allowed and holds back new loads and hubs, and the halves
+are built once the open ones have ended.
+
 A split needs every replica. If one dies or has no room, the split is called off: restoring three copies comes first.
 
 ## Votes

@@ -15,8 +15,8 @@ pub enum Record {
     Write(Write),
     /// Replaces the placement, unless the layout has changed since `layout_version`.
     ///
-    /// A shard may give way to its two halves. That, and marking one as splitting, is refused while a hub
-    /// is spreading or a load is open. One voter may be added, removed, or swapped for another; a swap shows
+    /// A shard may give way to its two halves. That is refused while a hub is spreading or a load is open.
+    /// One voter may be added, removed, or swapped for another; a swap shows
     /// in the layout as a removal and, a moment later, an addition.
     SetPlacement {
         layout_version: Commit,

@@ -48,7 +48,8 @@ impl Sequencer {
     fn check_shards(&self, new: &Placement) -> Result<(), Outcome> {
         let layout = &self.state.layout;
         let old = &layout.placement;
-        let mut is_splitting = !new.splitting.is_subset(&old.splitting);
+        // Marking a shard is always allowed. It keeps new loads and hubs from starting, so its turn must come.
+        let mut is_splitting = false;
         for shard in new.shards() {
             let whole = old.shards()[old.index_of(shard.id.start)].id;
             if whole != shard.id && whole.halves().is_none_or(|halves| !halves.contains(&shard.id)) {

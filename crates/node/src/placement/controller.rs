@@ -36,7 +36,7 @@ pub(crate) async fn control(node: Arc<Node>) {
             founders: &founders,
             founding_voters: node.config().founders.iter().filter(|member| member.voter).count(),
             shard_bytes_max: node.settings().shard_bytes_max,
-            may_split: layout.allows_splits(),
+            splits_from: layout.allows_splits().then_some(layout.version),
         };
         let Some(next) = review.next(&layout.placement) else { continue };
         let next = Arc::new(next);

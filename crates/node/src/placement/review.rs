@@ -9,7 +9,7 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{NodeId, Placement, ShardId};
+use hexad_model::{Commit, NodeId, Placement, ShardId};
 
 use super::draft::Draft;
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
@@ -32,8 +32,8 @@ pub struct Review<'a> {
     pub founders: &'a BTreeSet<NodeId>,
     pub founding_voters: usize,
     pub shard_bytes_max: u64,
-    /// False while a hub is spreading or a load is open.
-    pub may_split: bool,
+    /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
+    pub splits_from: Option<Commit>,
 }
 
 impl Review<'_> {
@@ -130,7 +130,13 @@ impl Review<'_> {
         for shard in draft.splitting.clone() {
             let replicas = draft.shards[&shard].clone();
             let halves = shard.halves().expect("only a shard with halves is marked as splitting");
-            let has_halves = |node| halves.iter().all(|&half| self.sound_replica(node, half).is_some());
+            // A half that is short of the last load's commit would find that it cannot apply it.
+            let is_built = |node, half| {
+                self.sound_replica(node, half)
+                    .zip(self.splits_from)
+                    .is_some_and(|(half, from)| half.applied >= from)
+            };
+            let has_halves = |node| halves.iter().all(|&half| is_built(node, half));
             if replicas.iter().all(|replica| has_halves(replica.node)) {
                 draft.splitting.remove(&shard);
                 draft.shards.remove(&shard);
@@ -221,7 +227,7 @@ impl Review<'_> {
         let is_sound = draft.shards[&shard].iter().all(|replica| {
             self.sound_replica(replica.node, shard).is_some() && self.can_build(draft, replica.node, shard)
         });
-        if self.may_split && is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
+        if is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
             draft.splitting.insert(shard);
         }
     }

@@ -8,6 +8,8 @@ use crate::node::confirmed_layout;
 
 /// Fills `folder`, under its unfinished name, with what the half holds at a recent commit.
 pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, folder: Folder) -> Result<()> {
+    // A load's files cannot be cut, so halves that were built now would only have to be built again.
+    let _ = shared.log.watch_layout().wait_for(|layout| layout.allows_splits()).await.map(drop);
     let _turn = shared.builds.acquire().await;
     let (point, layout) = confirmed_layout(&shared.log).await;
     let (at, half) = (point.commit, folder.shard);

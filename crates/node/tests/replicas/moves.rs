@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hexad_log::{LoadRecord, Record};
 use hexad_model::{NodeId, Placement};
 use hexad_node::PlacementOrder;
 use hexad_node::testing::{TestCluster, TestConfig};
@@ -136,6 +137,28 @@ fn a_split_that_was_called_off_can_be_taken_up_again() {
         order(&cluster, PlacementOrder::Split(shard)).await;
         cluster.wait_until("it has split", || cluster.layout().placement.shard(shard).is_none()).await;
         traffic.check().await;
+    });
+}
+
+#[test]
+fn loads_that_overlap_without_end_do_not_starve_a_split() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        let (node, shard) = (cluster.node(1), cluster.layout().placement.shards()[0].id);
+        // Each is abandoned at once, and so stays open until it expires.
+        let _loader = node.env().tasks.clone().spawn(async move {
+            for token in 0.. {
+                let deadline = Instant::now() + Duration::from_secs(5);
+                let _ = node.log().append(Record::Load(LoadRecord::Open { token }), deadline).await;
+                sleep(Duration::from_secs(2)).await;
+            }
+        });
+        cluster.wait_until("loads overlap", || cluster.layout().loads.len() > 1).await;
+        order(&cluster, PlacementOrder::Split(shard)).await;
+        cluster.wait_until("it has split", || cluster.layout().placement.shard(shard).is_none()).await;
+        cluster.wait_until("loads open again", || !cluster.layout().loads.is_empty()).await;
+        assert_eq!(traffic.check().await, Failures::default());
     });
 }
 

@@ -71,7 +71,7 @@ impl Model {
             founders: &self.founders,
             founding_voters: 0,
             shard_bytes_max: SHARD_BYTES_MAX,
-            may_split: true,
+            splits_from: Some(0),
         }
         .next(&self.placement)
     }
