@@ -169,6 +169,7 @@ fn strings_times_and_casts() {
         xsd:byte(128) => error
         xsd:decimal(0.1e0) => 0.1 decimal
         xsd:decimal("0.1"^^xsd:float) => 0.1 decimal
+        xsd:decimal(xsd:float(576460752303423488)) => 576460752303423488 decimal
         xsd:boolean(0.0) => false boolean
         xsd:double(true) => 1 double
         xsd:string(?iri) => "http://e/a"

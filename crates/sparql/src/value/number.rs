@@ -223,9 +223,10 @@ impl fmt::Display for Number {
     }
 }
 
-/// By the shortest spelling, so that 0.1 stays 0.1.
-fn nearest_decimal(value: impl fmt::Display) -> Option<Number> {
-    value.to_string().parse().or_else(|_| format!("{value:.18}").parse()).ok().map(Number::Decimal)
+/// A whole number exactly. A fraction by its shortest spelling, so that 0.1 stays 0.1.
+fn nearest_decimal(value: impl Copy + Into<f64> + fmt::Display) -> Option<Number> {
+    let shortest = (value.into().fract() != 0.0).then(|| value.to_string().parse().ok()).flatten();
+    shortest.or_else(|| format!("{value:.18}").parse().ok()).map(Number::Decimal)
 }
 
 fn write_floating<T>(value: T, f: &mut fmt::Formatter<'_>) -> fmt::Result

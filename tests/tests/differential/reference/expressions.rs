@@ -184,6 +184,15 @@ impl Reference<'_> {
                 self.note(Departure::OperatorsOnDates);
                 self.call(function, vec![midnight(date.clone())])?
             }
+            // Stores differ in how many digits of a binary fraction they keep.
+            (Function::Custom(name), [term])
+                if *name == xsd::DECIMAL
+                    && (has_type(term, xsd::FLOAT) || has_type(term, xsd::DOUBLE))
+                    && number(term)
+                        .is_some_and(|value| value.is_finite() && (value * 64.0).fract() != 0.0) =>
+            {
+                return Err(Unusable::Open);
+            }
             // Shrinking can turn an IRI and brackets into a call.
             (Function::Custom(name), _) if !name.as_str().contains("XMLSchema#") => {
                 return Err(Unusable::Open);
