@@ -35,8 +35,12 @@ had once fallen back on a voter gave its relay another chance by asking both, an
 is always one hop quicker, so replicas drifted to the voters and stayed. Nothing failed, so no test had noticed.
 The relay is now asked alone, with a short patience (142d405).
 
-In the run with relays, 38 of 976 writes failed, and the tool did not yet say why. Three other runs with relays had
-no failure. One process with 999 logs holds about 16,600 of its 20,000 files, which is my guess, and no more than that.
+In the run with relays, 38 of 976 writes failed, and the tool did not yet say why. Five other runs with relays had
+no failure. One process with 999 logs holds up to 19,500 of its 20,000 files, which is my guess, and no more than that.
+
+The table is from before e02a210, with which a large cluster's leader commits at most every 60 ms. In three runs
+after it, messages fell from 171,000 a second to between 74,000 and 79,000. The price is in the writes, whose median
+rose from 10 to 49 ms and whose p99 from 24 to 79 ms, and in the wait for a replica, whose p99 rose from 7 to 12 ms.
 
 ## A thousand processes
 
