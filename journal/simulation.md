@@ -22,7 +22,7 @@ doubt is sent again under its key until it tells its own. So the checker runs th
 spareval and compares every answer exactly. It is linear, and covers `DELETE/INSERT WHERE` with no model of its
 own.
 
-**Each seed draws 2 to 10 of the 18 kinds of fault** (swarm testing), so that some runs are nothing but disks
+**Each seed draws 2 to 10 of the 21 kinds of fault** (swarm testing), so that some runs are nothing but disks
 and votes.
 
 ## Bugs
@@ -32,6 +32,7 @@ Seeds are those of the code at the time; any change in timing reshuffles them. T
 | how often | symptom | why it was there |
 | --- | --- | --- |
 | 1 in 1,000 | **Acknowledged writes lost, silently, with one disk lost.** | Voter 2 lagged. Voters 1 and 3 committed ten writes and then 1's own removal; 1 deleted its log; 3 was wiped. Each step kept Raft's rules, but Raft never deletes a log: a majority of the old voters is not two *surviving* copies. And voter 2, which had heard of the newer layout, did not take that as proof of commits that it lacked. |
+| 8 in 10,000 | The same thinning of copies again; this time the cluster noticed, and stopped. | The first fix made the leader ignore a leaving voter's acknowledgements. But the leaving voter can be *elected* with its own removal in its log, and a leader always counts itself. |
 | 1 in 1,000 | Acknowledged writes on one disk, not two. | A sync failed, and the process was killed before its retry. The next process read the tail from the page cache, synced it "successfully", and vouched for it. The retry handled a failed sync; start-up did not know that there had been one. It now rewrites the last segment. |
 | 1 in 300 | No leader, for ever, with every node up. | Voters that had promised a restarted peer not to vote in the next term dropped pre-votes for it in silence, and were abstaining themselves, so nobody moved on to the term after. Two safety rules, each live by itself. |
 | 1 in 800 | Panic inside raft-rs. | A follower stood for election while the snapshot that it had taken was stuck behind failing syncs. |
@@ -45,16 +46,27 @@ the faults were over. `World::kill` now always disarms it; the log's author chec
 My guess had been wrong answers from shard moves and query retries. There were none of those: nearly everything
 was in the additions to Raft for disks that forget, and in changing voters.
 
+## Runs
+
+The first 10,000 seeds passed at 8f5caa1, with the second bug above still there. No fault held a voter back for
+long without cutting it off. Slow disks, slow copies and a drain aimed beside a lagging voter brought it out at
+once; with only the fix added, those eight seeds pass. So a clean run says as much about the faults as the code,
+and the next bug is more likely to come from a new kind of fault than from more seeds.
+
+At a0bce0c, `HEXAD_SEEDS=0..20000 cargo test -p hexad-tests --test simulation promises -- --nocapture` passes,
+with 4.7 million answers checked and 4.0 million updates acknowledged. It ran in four parts of 5,000 seeds, each
+189 to 222 s on an 8-core VM.
+
 ## Can it fail?
 
-`tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds:
+`tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:
 
 | planted bug | seeds that catch it | how |
 | --- | --- | --- |
-| acknowledge before the sync | 51 | mostly a cluster that finds commits lost, and stays down |
-| no attempt check | 8 | missing and surplus rows |
-| vote on restart | 21 | ids without terms, once commits have been issued twice |
-| read before catching up | 158 | stale rows |
+| acknowledge before the sync | 35 | a commit number given twice, or a cluster that never recovers |
+| no attempt check | 6 | missing and surplus rows |
+| vote on restart | 18 | ids without terms, once commits have been issued twice |
+| read before catching up | 172 | stale rows |
 
 ## The wire decoder
 
