@@ -44,9 +44,10 @@ impl TemporaryTerms {
 
 pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithEpoch<Interned>> {
     let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
-    let (stored, known_by) = engine.read(request.target, read).await?;
     let state = engine.state(request.target.attempt)?;
     state.make_lasting();
+    let _alone = state.interning.lock().await;
+    let (stored, known_by) = engine.read(request.target, read).await?;
     let mut temporary = state.temporary_terms.lock();
     let ids = request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored));
     Ok((Interned { ids: ids.collect::<Result<_>>()?, known_by }, Some(state.epoch)))
@@ -85,4 +86,79 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
 
 fn lost(engine: &Engine) -> Error {
     engine.cannot("the terms that the query computed were lost")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::Relaxed;
+    use std::time::Duration;
+
+    use futures::future::BoxFuture;
+    use hexad_model::{BUCKETS, Bucket, Commit, Layout, ShardChanges, ShardId, Term};
+    use hexad_runtime::sim;
+    use hexad_store::{Cache, ShardStore};
+
+    use super::*;
+    use crate::protocol::Target;
+    use crate::{Host, Limits};
+
+    const SHARD: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
+
+    /// Its first reader loses its thread for a while, just after taking a snapshot.
+    struct SlowOnce {
+        store: Arc<ShardStore>,
+        was_read: AtomicBool,
+    }
+
+    impl Host for SlowOnce {
+        fn snapshot(&self, _: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+            Box::pin(async move {
+                let snapshot = self.store.snapshot(at);
+                if !self.was_read.swap(true, Relaxed) {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                snapshot
+            })
+        }
+
+        fn layout(&self, _: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
+            unreachable!("no task runs")
+        }
+
+        fn report_corrupt(&self, _: ShardId, error: &Error) {
+            panic!("{error}");
+        }
+    }
+
+    #[test]
+    fn a_term_that_is_written_while_two_tasks_compute_it_has_one_id() {
+        sim::run(0, async |world| {
+            let env = world.start(1);
+            let store = Arc::new(ShardStore::open(&env, "shard", SHARD, &Cache::new(&env.memory)).unwrap());
+            let limits = Limits {
+                operator_bytes: 0,
+                batch_rows: 1,
+                scramble_plans: false,
+                spill_bytes: 0,
+                long_tasks: 1,
+            };
+            let host = SlowOnce { store: store.clone(), was_read: false.into() };
+            let engine = Engine::start(&env, host, limits).unwrap();
+
+            let (term, target) =
+                (Term::iri("urn:new"), Target { attempt: engine.begin(), shard: SHARD, commit: 0 });
+            let terms: TermList = [term.as_ref()].into_iter().collect();
+            let compute =
+                async || intern(engine.clone(), Intern { target, terms: terms.clone() }).await.unwrap().0.ids;
+            let (first, second) = futures::join!(compute(), async {
+                let term_ids = vec![Id::stored(term.as_ref().kind(), term.as_ref().bucket(), 0)];
+                store
+                    .apply(1, &ShardChanges { term_ids, terms: terms.clone(), ..Default::default() })
+                    .unwrap();
+                compute().await
+            });
+            assert_eq!(first, second);
+        });
+    }
 }

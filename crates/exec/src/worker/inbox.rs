@@ -28,6 +28,9 @@ pub(crate) struct AttemptState {
     pub epoch: u64,
     pub started_at: Instant,
     pub temporary_terms: Mutex<TemporaryTerms>,
+    /// Held from reading the dictionary to giving out ids. Otherwise a call that read it before a term was
+    /// written could make up an id after a later call had given out the stored one.
+    pub interning: tokio::sync::Mutex<()>,
     /// The rows that each closure has reached.
     pub seen: Mutex<FxHashMap<Part, (Table, Grant)>>,
     inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
@@ -58,6 +61,7 @@ impl AttemptState {
             epoch,
             started_at: Instant::now(),
             temporary_terms: Mutex::new(TemporaryTerms::new(budget.grant())),
+            interning: tokio::sync::Mutex::default(),
             seen: Mutex::default(),
             inboxes: Mutex::default(),
             arrival: Notify::new(),
