@@ -52,7 +52,7 @@ impl Coordinator<'_> {
                 Kind::Select(select) if select.offset > 0 || select.limit.is_some() => Default::default(),
                 Kind::Construct { .. } => Default::default(),
                 Kind::Select(_) | Kind::Aggregate { .. } => (keys, VarSet::default()),
-                _ if shared.is_subset(&keys.union(&want.outer)) => {
+                _ if shared.is_subset(&keys.union(&want.outer)) && !draws_at_random(plan) => {
                     return self.evaluate(input, plan, want).await;
                 }
                 _ => (keys.union(&shared.intersection(&want.outer)), want.outer.clone()),
@@ -196,6 +196,11 @@ impl Coordinator<'_> {
         }
         Ok(graphs)
     }
+}
+
+/// Such a plan draws once for each of its own solutions, and so must not see the rows that they will join.
+fn draws_at_random(plan: &Plan) -> bool {
+    matches!(&plan.kind, Kind::Filter { formula, .. } | Kind::Extend { formula, .. } if !formula.expr.is_deterministic())
 }
 
 impl Want {

@@ -79,7 +79,7 @@ impl Metered {
 }
 
 /// A row that occurs twice gets two different random numbers.
-fn separately<'a>(context: &'a Context, expr: &Expr, mut input: Rows<'a>) -> Rows<'a> {
+pub(super) fn separately<'a>(context: &'a Context, expr: &Expr, mut input: Rows<'a>) -> Rows<'a> {
     if expr.is_deterministic() {
         return input;
     }

@@ -11,7 +11,7 @@ use hexad_model::Result;
 use hexad_plan::Var;
 use hexad_sparql::{Expr, sort_key};
 
-use super::formula::{Metered, Row};
+use super::formula::{Metered, Row, separately};
 use super::{Rows, SPILL_PARTS};
 use crate::budget::Grant;
 use crate::rows::{Batch, Buffer, Notes};
@@ -33,8 +33,9 @@ pub(super) fn with_keys<'a>(
     context: &'a Context,
     keys: &'a [(Expr, bool)],
     top: Option<usize>,
-    mut input: Rows<'a>,
+    input: Rows<'a>,
 ) -> Rows<'a> {
+    let mut input = keys.iter().fold(input, |input, (expr, _)| separately(context, expr, input));
     Box::pin(try_stream! {
         let prepare = |(expr, descending): &(Expr, bool)| {
             Ok(Key { metered: Metered::new(context, expr)?, vars: expr.columns(), descending: *descending })
