@@ -30,7 +30,9 @@ impl Coordinator<'_> {
                 while start < rows.len {
                     let mut terms = context.terms(&rows, &select.columns, start).await?;
                     start = terms.rows.end;
-                    sink.rows(answer_rows(&rows, &select.columns, &mut terms)).await?;
+                    context
+                        .stand_aside_for(sink.rows(answer_rows(&rows, &select.columns, &mut terms)))
+                        .await?;
                     context.pace(4 * terms.rows.len()).await?;
                 }
             }

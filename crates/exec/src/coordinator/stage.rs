@@ -111,6 +111,8 @@ impl Coordinator<'_> {
 
     async fn run_tasks(&mut self, mut tasks: Vec<RunTask>, output: RelationId) -> Result<Tally> {
         let (context, mut tally, mut usages) = (&self.context, Tally::default(), Vec::new());
+        // A task on this node may need the turn.
+        context.end_turn();
         // Other nodes are told first, so that they work while this one does.
         tasks.sort_by_key(|task| context.header.node(task.shard) == context.engine.env.node);
         let is_alone = tasks.len() == 1;

@@ -90,7 +90,8 @@ async fn request(
     let query =
         format!("{base}SELECT * {{ {}{{ {} }} }}", values_block(&keys, rows, terms, numbers), remote.pattern);
     let names = remote.columns.iter().map(|column| column.name.clone()).chain([ROW_NUMBER.into()]);
-    let answer = federation.select(endpoint, query, names.collect(), reserve).await?;
+    let answer =
+        context.stand_aside_for(federation.select(endpoint, query, names.collect(), reserve)).await?;
 
     let (mut ours, mut theirs) = (Vec::new(), Vec::new());
     let pairs = answer.rows * if keys.is_empty() { numbers.len() } else { 1 };

@@ -1,5 +1,7 @@
 //! What every operator of one task shares: the snapshot, the way to other shards, and its working memory.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -151,7 +153,20 @@ impl Context {
         Ok(())
     }
 
-    fn end_turn(&self) {
+    /// Waits for something that may take any time, or need a turn itself, without keeping this task's turn.
+    pub async fn stand_aside_for<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        poll_fn(|waker| {
+            let poll = future.as_mut().poll(waker);
+            if poll.is_pending() {
+                self.end_turn();
+            }
+            poll
+        })
+        .await
+    }
+
+    pub fn end_turn(&self) {
         if std::mem::take(&mut self.working.lock().has_turn) {
             self.engine.budget.long_task_turns.add_permits(1);
         }
