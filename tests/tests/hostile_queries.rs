@@ -1,6 +1,9 @@
 //! Queries that parse, but are as long, deep or wide as the parser allows. None may cost a node its life.
 
-use hexad_tests::Cluster;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use hexad_tests::{Cluster, NodeId};
 
 /// How a query starts, a piece in which `#` counts up and `@` is one more, how often, how it ends, and its status.
 const QUERIES: &[(&str, &str, usize, &str, u16)] = &[
@@ -16,8 +19,9 @@ const QUERIES: &[(&str, &str, usize, &str, u16)] = &[
     ("SELECT * {", "?v# <p> ?v@ .", 300, "}", 200),
     ("SELECT * { <n0> <p>", "/<p>", 900, "?b }", 200),
     ("SELECT * { ?a <v> ?v } ORDER BY", "?v", 3000, "", 200),
-    ("SELECT (CONCAT(''", ", SUM(?v + #)", 900, ") AS ?c) { ?a <v> ?v }", 400),
-    ("SELECT (CONCAT(''", ", SUM(?v + #)", 240, ") AS ?c) { ?a <v> ?v }", 200),
+    ("SELECT (CONCAT(''", ", SUM(?v + #)", 900, ") AS ?c) { ?a <v> ?v }", 200),
+    ("SELECT (CONCAT(''", ", SUM(DISTINCT ?v + #)", 900, ") AS ?c) { ?a <v> ?v }", 400),
+    ("SELECT (CONCAT(''", ", SUM(?v + # * RAND())", 240, ") AS ?c) { ?a <v> ?v }", 200),
     ("CONSTRUCT {", "?a <p> [] .", 1500, "} { ?a <v> ?v }", 400),
     ("SELECT * { BIND('aaaaaaaa' AS ?v0)", "BIND(CONCAT(?v#, ?v#) AS ?v@)", 40, "}", 422),
     ("SELECT (GROUP_CONCAT(?a0) AS ?all) {", "?a# <p> ?b# .", 9, "}", 422),
@@ -50,9 +54,62 @@ fn they_are_answered_or_refused() {
     let request = cluster.query_request(1, &format!("SELECT * {{ {graphs} {}", "}".repeat(31)));
     let status = request.parameter("timeout", "4").send().status;
     assert!([422, 504].contains(&status), "{status}");
-    let memory = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(1).unwrap())).unwrap();
-    let peak_kib = memory
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")?.parse::<u64>().ok());
-    assert!(peak_kib.unwrap() < 128 << 10, "{peak_kib:?}");
+    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+}
+
+fn peak_kib(cluster: &Cluster, node: NodeId) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(node).unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    peak.unwrap().parse().unwrap()
+}
+
+fn insert_numbers(cluster: &Cluster, count: usize) {
+    let triples: String = (0..count).map(|n| format!("<n{n}> <v> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+}
+
+/// One batch of 500 rows, each of which occurs 250,000 times, makes 500 strings of about 1 MB.
+#[test]
+fn groups_that_grow_within_one_batch_are_counted() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    insert_numbers(&cluster, 500);
+    let query = "SELECT ?s (GROUP_CONCAT(?v) AS ?all) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
+    assert_eq!(cluster.query(1, query).status, 422);
+    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+}
+
+/// With two threads, long queries have one turn between them.
+#[test]
+fn a_client_that_stops_reading_holds_up_no_other_query() {
+    let cluster = Cluster::builder().nodes(1).set("threads", "2").set("http.patience", "10min").start();
+    insert_numbers(&cluster, 1_500);
+    let pairs = "SELECT ?b ?d { ?a <v> ?b . ?c <v> ?d }";
+    let mut stalled = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    write!(
+        stalled,
+        "POST /sparql?stream=true&timeout=600 HTTP/1.1\r\nHost: {}\r\nContent-Type: application/sparql-query\r\n\
+         Content-Length: {}\r\n\r\n{pairs}",
+        stalled.peer_addr().unwrap(),
+        pairs.len(),
+    )
+    .unwrap();
+    // Far enough for the query to count as long, and well short of its end.
+    let read_bytes = std::io::copy(&mut (&stalled).take(120 << 20), &mut std::io::sink()).unwrap();
+    assert_eq!(read_bytes, 120 << 20);
+
+    let sum = "SELECT (SUM(?b * ?d) AS ?sum) { ?a <v> ?b . ?c <v> ?d }";
+    assert_eq!(cluster.select(1, sum), [[(1_499 * 750u64).pow(2).to_string()]]);
+}
+
+/// The subquery hands over 4,096 rows at once, and no key is large enough to be noticed alone.
+#[test]
+fn computed_sort_keys_are_counted() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    insert_numbers(&cluster, 4_096);
+    let query = format!(
+        "SELECT ?v {{ SELECT ?v {{ ?s <v> ?v }} LIMIT 4096 }} ORDER BY CONCAT('{}', STR(?v))",
+        "x".repeat(32_700)
+    );
+    assert_eq!(cluster.query(1, &query).status, 422);
+    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::formula::{Metered, Row, Values};
 use super::reshape::project;
 use super::{Parts, Rows, read, truth};
+use crate::budget::Grant;
 use crate::rows::{Batch, Notes, Table, add};
 use crate::worker::Context;
 
@@ -27,6 +28,10 @@ const PARTIAL_KEYS_MAX: usize = 256 << 10;
 /// cannot see repeats that are far apart, so only this many rows of a task are let through.
 const PASS_ROWS_MAX: usize = 128 << 10;
 const SAMPLE_ROWS: usize = 1_024;
+/// Accumulators may outgrow their reservation by this much before it is raised.
+const UNRESERVED_BYTES_MAX: usize = 64 << 10;
+/// Groups leave in batches with about this much in their notes, at most.
+const NOTES_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Reduce {
@@ -91,7 +96,7 @@ pub(super) fn reduce<'a>(
                 grant.need(groups.bytes_with(&batch), "grouping")?;
             }
             context.pace(batch.len).await?;
-            groups.add(context, &batch).await?;
+            groups.add(context, &batch, &mut grant).await?;
         }
         for range in groups.ranges(context) {
             match &mut parts {
@@ -144,7 +149,8 @@ impl<'a> Groups<'a> {
     }
 
     fn ranges(&self, context: &Context) -> impl Iterator<Item = Range<usize>> + use<> {
-        let (len, step) = (self.table.len(), context.batch_rows(self.table.len()));
+        let len = self.table.len();
+        let step = context.batch_rows(len).min(len * NOTES_BYTES_MAX / self.heap_bytes.max(1)).max(1);
         (0..len).step_by(step).map(move |start| start..len.min(start + step))
     }
 
@@ -158,7 +164,7 @@ impl<'a> Groups<'a> {
         numbers
     }
 
-    async fn add(&mut self, context: &Context, batch: &Batch) -> Result<()> {
+    async fn add(&mut self, context: &Context, batch: &Batch, grant: &mut Grant) -> Result<()> {
         let numbers = self.number(batch);
         let rows = numbers.iter().map(|&number| number as usize).enumerate();
         match &self.spec.fold {
@@ -196,7 +202,7 @@ impl<'a> Groups<'a> {
             }
             Fold::Aggregates(functions) => {
                 for position in (0..functions.len()).filter(|&position| functions[position].fed) {
-                    self.feed(context, batch, &numbers, position).await?;
+                    self.feed(context, batch, &numbers, position, grant).await?;
                 }
             }
         }
@@ -209,6 +215,7 @@ impl<'a> Groups<'a> {
         batch: &Batch,
         groups: &[u32],
         position: usize,
+        grant: &mut Grant,
     ) -> Result<()> {
         let (function, width) = (&self.functions()[position], self.functions().len());
         let slot = |row: usize| groups[row] as usize * width + position;
@@ -220,6 +227,7 @@ impl<'a> Groups<'a> {
         let vars =
             if function.kind.needs_terms() { argument.columns() } else { argument.columns_needing_terms() };
         let (mut metered, mut start) = (Metered::new(context, argument)?, 0);
+        let mut reserved_bytes = self.heap_bytes;
         while start < batch.len {
             let terms = context.terms(batch, &vars, start).await?;
             for row in terms.rows.clone() {
@@ -227,6 +235,11 @@ impl<'a> Groups<'a> {
                 let value = metered.evaluator.value(&fields)?;
                 let (id, term) = fields.spell(&value);
                 self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))?;
+                // A batch's size says nothing of how long its texts are, or how often each occurs.
+                if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
+                    grant.need(self.bytes_with(&Batch::default()), "grouping")?;
+                    reserved_bytes = self.heap_bytes;
+                }
                 metered.pay(context).await?;
             }
             start = terms.rows.end;

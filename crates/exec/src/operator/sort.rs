@@ -75,7 +75,7 @@ impl Key {
         grant: &mut Grant,
         held_bytes: usize,
     ) -> Result<Notes> {
-        let mut notes = Notes::default();
+        let (mut notes, mut reserved_bytes) = (Notes::default(), 0);
         while notes.ends.len() < rows.len {
             let terms = context.terms(rows, &self.vars, notes.ends.len()).await?;
             for row in terms.rows.clone() {
@@ -90,8 +90,9 @@ impl Key {
                     notes.bytes[start..].iter_mut().for_each(|byte| *byte = !*byte);
                 }
                 notes.end_note();
-                if notes.bytes.len() - start > RUN_PIECE_BYTES {
-                    grant.need(2 * (held_bytes + notes.bytes.len()), "sorting")?;
+                if notes.bytes.len() > reserved_bytes + RUN_PIECE_BYTES {
+                    reserved_bytes = notes.bytes.len();
+                    grant.need(2 * (held_bytes + reserved_bytes), "sorting")?;
                 }
             }
             grant.need(2 * (held_bytes + notes.bytes.len()), "sorting")?;
