@@ -2,8 +2,8 @@
 //!
 //! A query is admitted, gets a snapshot from the log, and is then attempted on one replica of each shard.
 //! An attempt either gives the whole answer or names a node that let it down. The next attempt starts from
-//! nothing, with a new sink, at the same snapshot, and without that node. No rows of two attempts ever
-//! meet, which is why retries cannot change an answer.
+//! nothing, with a new sink and without that node, and at a newer snapshot if replicas may have lost the old
+//! one. No rows of two attempts ever meet, which is why retries cannot change an answer.
 
 mod admission;
 mod routes;

@@ -1,0 +1,25 @@
+# What reading the engine found
+
+The differential tests compare answers on small graphs that hold still, and the simulation runs on one thread. So we
+read `exec` from top to bottom, asking only what those two cannot see. Each suspicion was made a failing test before it
+was fixed. Peaks are `VmHWM` of a node with a budget of 128 MiB, from `cargo test --workspace --test hostile_queries`.
+
+| bug | why it was there | why no test saw it |
+| --- | --- | --- |
+| `GROUP_CONCAT` over 500 groups peaked at 498 MiB. | Memory was reserved before each batch, from the batch's size. But a row carries a count, and one row of a few bytes can add megabytes. | The test of huge strings had one group, which the limit on one string stopped. |
+| 4,096 computed sort keys of 32,700 bytes peaked at 284 MiB. | The reservation was raised for one large key, or after a fetch of terms. These were each just too small, and fetched nothing. | Our first test passed too: a scan starts with a batch of 512 rows, which was refused in time. It took a subquery to hand over 4,096 at once. |
+| A streaming client that stopped reading stopped every other long query on its node. | The entry node kept its turn for long tasks while it waited for the client, as did a `SERVICE` call. A node with two threads has one turn. | The stalled query has to be long already, and so has its victim. |
+| A term could get two ids in one query, so that `DISTINCT` would keep it twice. | One call read the dictionary, a write added the term, a second call gave out the stored id, and the first then made up a temporary one. | It needs two threads and a write within one look-up. |
+| `VALUES (?s ?k) { (:a 1) (:a 2) } { ?s :name ?n BIND(UUID() AS ?u) }` gave two UUIDs for one solution. `ORDER BY RAND()` kept equal rows together. | Rows were passed into a nested pattern wherever scoping allowed, and rows with a count got one sort key. | No two engines draw the same values. |
+
+The first two have one lesson: reserve by what has been produced, not by what came in.
+
+For the two ids we also thought of retrying a look-up whose snapshot is older than one already used. Under steady writes
+nearly every pair of overlapping calls would retry, so an attempt's calls on one node simply take turns. We did not
+measure either.
+
+## Still so
+
+- A subquery with `LIMIT` and no total order, or one that draws random values, is evaluated twice if it is joined on a
+  variable that only some rows bind, once for each kind of row. The two may choose differently. We have not seen it happen.
+- Groups spill between batches, never within one. The first query above is refused, though it could have been answered.
