@@ -14,6 +14,11 @@ fn each_solution_draws_exactly_once() {
         for (pattern, values) in [
             ("?s <p> ?o { ?s <name> ?n BIND(BNODE() AS ?new) }", "1"),
             ("VALUES (?s ?o) { (<a> 1) (<a> 2) } { ?s <name> ?n BIND(UUID() AS ?new) }", "1"),
+            ("VALUES ?s { <a> UNDEF } { ?s <name> ?n BIND(UUID() AS ?new) }", "1"),
+            (
+                "{ VALUES ?s { <a> UNDEF } } { SELECT ?s (?o AS ?new) { ?s <p> ?o } ORDER BY RAND() LIMIT 1 }",
+                "1",
+            ),
             ("?s <p> ?o { SELECT (UUID() AS ?new) {} }", "1"),
             ("?s <p> ?o ; <name> ?n BIND(UUID() AS ?new)", "200"),
         ] {

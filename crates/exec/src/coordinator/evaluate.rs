@@ -41,7 +41,9 @@ impl Coordinator<'_> {
             }
             let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
             let keys = input.certain.intersection(&plan.certain);
-            if let Some(var) = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty()) {
+            // With no key that every row binds, the rows that do bind one are joined apart from the rest.
+            let partial_key = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty());
+            if let Some(var) = partial_key.filter(|_| !is_slice(plan) && !draws_at_random(plan)) {
                 let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
                 let bound = self.join(bound, plan, want).await?;
                 return Ok(Flow::union([bound, self.join(unbound, plan, want).await?]));
@@ -49,7 +51,7 @@ impl Coordinator<'_> {
 
             // These look at many rows at once, so they can take a set of keys, but not rows. A slice cannot even that.
             let (keys, outer) = match &plan.kind {
-                Kind::Select(select) if select.offset > 0 || select.limit.is_some() => Default::default(),
+                _ if is_slice(plan) => Default::default(),
                 Kind::Construct { .. } => Default::default(),
                 Kind::Select(_) | Kind::Aggregate { .. } => (keys, VarSet::default()),
                 _ if shared.is_subset(&keys.union(&want.outer)) && !draws_at_random(plan) => {
@@ -61,7 +63,12 @@ impl Coordinator<'_> {
             let inner = Want { outer, ..want.and(&shared) };
             let solutions =
                 if input.is_empty() { Flow::empty() } else { self.evaluate(seed, plan, &inner).await? };
-            self.join_flows(input, solutions, want).await
+            let Some(var) = partial_key else { return self.join_flows(input, solutions, want).await };
+            // Evaluated again, the plan could give other solutions.
+            let solutions = self.share(solutions, &inner).await?;
+            let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
+            let bound = self.join_flows(bound, solutions.clone(), want).await?;
+            Ok(Flow::union([bound, self.join_flows(unbound, solutions, want).await?]))
         })
     }
 
@@ -196,6 +203,10 @@ impl Coordinator<'_> {
         }
         Ok(graphs)
     }
+}
+
+fn is_slice(plan: &Plan) -> bool {
+    matches!(&plan.kind, Kind::Select(select) if select.offset > 0 || select.limit.is_some())
 }
 
 /// Such a plan draws once for each of its own solutions, and so must not see the rows that they will join.
