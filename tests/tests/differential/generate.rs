@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::templates::{AGGREGATES, BOOLEANS, NUMERICS, STRINGS, TERMS};
 use crate::world::{GRAPHS_ASKED_FOR, LINKS, World, pick};
 
 /// A comment that asks for the default graph to be the union of all graphs.
@@ -17,119 +18,6 @@ pub const SELF: &str = "<urn:self>";
 
 const NODES: &[&str] = &["?a", "?b", "?c", "?d"];
 const NUMBERS: &[&str] = &["?x", "?y"];
-
-/// In these templates a capital letter stands for a boolean, number, string or any term, and `V` for a variable.
-const BOOLEANS: &[&str] = &[
-    "( N < N )",
-    "( N <= N )",
-    "( N > N )",
-    "( N >= N )",
-    "( N = N )",
-    "( N != N )",
-    "( V = T )",
-    "( V != T )",
-    "( V = V )",
-    "( V != V )",
-    "( T < T )",
-    "( S < S )",
-    "( S = S )",
-    "sameTerm( V , T )",
-    "( B && B )",
-    "( B || B )",
-    "( B || B )",
-    "( ! B )",
-    "BOUND( V )",
-    "( ! BOUND( V ) )",
-    "isIRI( T )",
-    "isBlank( V )",
-    "isLiteral( T )",
-    "isNumeric( T )",
-    "( V IN ( T , T , T ) )",
-    "( V NOT IN ( T , T ) )",
-    "CONTAINS( S , S )",
-    "STRSTARTS( S , S )",
-    "STRENDS( STR( V ) , '1' )",
-    "REGEX( S , '^a.?$' )",
-    "REGEX( STR( V ) , 'N[0-3]' , 'i' )",
-    "LANGMATCHES( LANG( S ) , 'en' )",
-    "xsd:boolean( T )",
-    "COALESCE( T )",
-    "IF( B , B , B )",
-];
-const NUMERICS: &[&str] = &[
-    "( N + N )",
-    "( N - N - N )",
-    "( N * N )",
-    "( N / 4 * N )",
-    "( N / N )",
-    "( - N )",
-    "ABS( N )",
-    "ROUND( N )",
-    "FLOOR( N )",
-    "CEIL( N )",
-    "STRLEN( S )",
-    "xsd:integer( T )",
-    "xsd:decimal( N )",
-    "xsd:double( N )",
-    "xsd:float( N )",
-    "YEAR( ?u )",
-    "HOURS( ?u )",
-    "SECONDS( ?u )",
-    "IF( B , N , N )",
-    "COALESCE( N , N )",
-];
-const STRINGS: &[&str] = &[
-    "STR( T )",
-    "STR( V )",
-    "LANG( T )",
-    "UCASE( S )",
-    "LCASE( S )",
-    "CONCAT( S , S )",
-    "SUBSTR( S , 2 )",
-    "SUBSTR( S , 1 , 1 )",
-    "STRBEFORE( S , 'b' )",
-    "STRAFTER( S , S )",
-    "REPLACE( S , '(a)' , '$1$1' )",
-    "ENCODE_FOR_URI( S )",
-    "MD5( S )",
-    "SHA256( S )",
-    "TZ( ?u )",
-    "STRLANG( S , 'en' )",
-    "xsd:string( S )",
-];
-const TERMS: &[&str] = &[
-    "B",
-    "N",
-    "S",
-    "DATATYPE( T )",
-    "IRI( STR( ?a ) )",
-    "IRI( CONCAT( STR( ?b ) , '1' ) )",
-    "STRDT( S , :type )",
-    "STRDT( STR( N ) , xsd:decimal )",
-    "COALESCE( V , T )",
-    "IF( B , T , T )",
-    "TIMEZONE( ?u )",
-];
-const AGGREGATES: &[&str] = &[
-    "COUNT( * )",
-    "COUNT( * )",
-    "COUNT( DISTINCT * )",
-    "COUNT( V )",
-    "COUNT( DISTINCT V )",
-    "COUNT( T )",
-    "SUM( N )",
-    "SUM( DISTINCT N )",
-    "AVG( N )",
-    "AVG( DISTINCT N )",
-    "MIN( N )",
-    "MAX( N )",
-    "MIN( STR( V ) )",
-    "MAX( V )",
-    "SAMPLE( V )",
-    "STRLEN( GROUP_CONCAT( STR( V ) ) )",
-    "STRLEN( GROUP_CONCAT( DISTINCT STR( V ) ; SEPARATOR = '--' ) )",
-    "( SUM( N ) / COUNT( * ) )",
-];
 
 pub struct Generator<'a> {
     world: &'a World,

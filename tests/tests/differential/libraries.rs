@@ -1,6 +1,7 @@
 //! The second opinions: spareval, in this process, and Apache Jena, which has a parser of its own.
 
 use std::io::{BufRead, BufReader, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result, bail};
@@ -30,7 +31,8 @@ impl Libraries {
         [Library::Spareval].into_iter().chain(self.jena.as_ref().map(|_| Library::Jena)).collect()
     }
 
-    /// `None` if Jena throws, as it does on `TZ` of an IRI, and on `(?a + 1 AS ?a)` where `?a` is not in scope.
+    /// `None` if Jena throws, as it does on `TZ` of an IRI, and on `(?a + 1 AS ?a)` where `?a` is not in scope;
+    /// or if spareval panics, as its sort can on terms that its own order does not rank consistently.
     pub fn answer(
         &mut self,
         library: Library,
@@ -39,7 +41,7 @@ impl Libraries {
         store: &Dataset,
     ) -> Result<Option<Answer>> {
         match library {
-            Library::Spareval => spareval(query, store).map(Some),
+            Library::Spareval => catch_unwind(AssertUnwindSafe(|| spareval(query, store))).ok().transpose(),
             Library::Jena => self.jena.as_mut().context("Jena is not running")?.query(text, store),
         }
     }

@@ -15,6 +15,7 @@ mod generate;
 mod libraries;
 mod reference;
 mod shrink;
+mod templates;
 mod world;
 
 use std::collections::BTreeMap;

@@ -150,7 +150,8 @@ impl Lowering {
             return Ok((input, formula.expr, None));
         }
         let var = self.fresh();
-        Ok((Plan::new(Kind::Extend { input: Box::new(input), var, formula }), Expr::Column(var), Some(var)))
+        let input = shallow(Plan::new(Kind::Extend { input: Box::new(input), var, formula }))?;
+        Ok((input, Expr::Column(var), Some(var)))
     }
 }
 
