@@ -52,6 +52,8 @@ pub struct Measured {
 pub struct Run {
     pub offered_queries_per_s: Option<f64>,
     pub answered_queries_per_s: f64,
+    /// Answers whose last byte came within the window. Under overload, the others are only a backlog.
+    pub finished_queries_per_s: f64,
     pub seconds: f64,
     /// The p99 is under a second, and the writes reached their rate.
     pub kept_up: bool,
@@ -178,6 +180,11 @@ impl Measured {
         self.asked.iter().filter(|asked| asked.scheduled_s >= 0.0)
     }
 
+    fn finished(&self) -> usize {
+        let ends_s = self.asked.iter().map(|asked| asked.scheduled_s + wait_ms(asked) / 1000.0);
+        ends_s.filter(|end_s| (0.0..self.seconds).contains(end_s)).count()
+    }
+
     fn class(&self, class: Class) -> ClassFigures {
         let asked = || self.measured().filter(|asked| asked.class == class);
         let waits = Waits::of(asked().map(wait_ms));
@@ -241,6 +248,7 @@ impl Run {
         let kept_up = writes_kept_up && queries.p99_ms < P99_LIMIT.as_secs_f64() * 1000.0;
         Run {
             offered_queries_per_s: measured.rate,
+            finished_queries_per_s: measured.finished() as f64 / measured.seconds,
             answered_queries_per_s: (queries.count - queries.errors) as f64 / measured.seconds,
             seconds: measured.seconds,
             kept_up,

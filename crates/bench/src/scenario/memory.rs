@@ -74,14 +74,14 @@ pub async fn hogs(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<
 pub async fn overload(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<()> {
     let session = inspector.session;
     let steps = session.search().await?;
-    let kept_up = steps.iter().filter(|run| run.kept_up).map(|run| run.answered_queries_per_s);
+    let kept_up = steps.iter().filter(|run| run.kept_up).map(|run| run.finished_queries_per_s);
     let best = kept_up.reduce(f64::max).context("the cluster keeps up with no rate at all")?;
     findings.note("the highest rate served, queries/s", best);
 
     let run = session.measure(Some(3.0 * best), session.args.pace(), None, steps.len() as u64).await?;
     findings.at_least(
         "at three times that: % of it still served",
-        100.0 * run.answered_queries_per_s / best,
+        100.0 * run.finished_queries_per_s / best,
         80.0,
     );
     let unrefused = run.errors.iter().filter(|(_, reason)| !reason.contains("429")).map(|(count, _)| count);
