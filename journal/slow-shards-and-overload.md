@@ -1,0 +1,56 @@
+# Slow shards, hogs and overload
+
+The figures, their commands and the machines are in [docs/stress.md](../docs/stress.md).
+
+## Hedge, or fail early and run again
+
+With 100 shards in a zone, nearly every chain meets any one frozen node. Two remedies were built.
+
+**Fail early.** While a call is outstanding its peer is pinged. One that stays silent for about 100 ms fails the attempt,
+which runs again on other replicas, and later queries avoid that node.
+
+**Hedge** (088c122; removed since). A query that has taken longer than 95% of recent ones is started again in another
+zone, for at most one query in twenty, and the first to finish counts. An attempt is given up only after a second.
+
+On 300 nodes, the p99 with a frozen node in each zone was 452 ms when failing early and 1,149 ms when hedging; healthy,
+both were near 470. Hedging was ahead in no case by more than the noise. The likely reasons, which I did not measure
+apart: in a mix whose queries take from 1 to 500 ms, the slowest 5% are not the unlucky ones but the *large* ones, so the
+allowance is spent on them; a frozen node stalls far more than one query in twenty until it is noticed; and the hedge's zone
+has a frozen node too. A ping asks the right question, which is whether the peer is alive, and it names the culprit.
+
+Hedging single tasks, as the starting design had it, was not built. A task's input has been sent to one replica only, so
+the senders would have to keep their output and send it again.
+
+What remains: a node that runs one twentieth of the time answers a ping within 40 ms, which under load does not stand out.
+It stays in use, and the median query took three times as long with one in each zone.
+
+## What 300 nodes found
+
+**No ports left.** The first chain query failed with "address already in use". A node binds its own address before it
+dials, so that firewall rules can name it, and binding takes a port from the address's 28,000 *before* the kernel knows
+the peer. With an address for each node that never matters. With 100 nodes on one address, each dialling all the others
+on several lanes, it does at once. `IP_BIND_ADDRESS_NO_PORT` leaves the choice to `connect` (2d00d56).
+
+**Routes in every task.** Each task carried five bytes for every shard, so a stage's bytes grew with the square of the
+shards. They are now packed into a few bytes (9854432). I expected that to lift "gene to disease" over its target of ten
+times fewer bytes than a forward pipeline. It did not (9.1 before, 8.6 after, on a graph that had grown): the forward
+pipeline loses the same overhead, and the mean is made of the rows of popular diseases.
+
+RELAYS
+
+## Fifty hogs
+
+**They filled the disk.** Each node kept to its spill quota of 4 GiB, but twelve nodes shared one disk. Writes would have
+been refused for the sake of a query. Spills now stop while there is still room (e17cbf8).
+
+**Short queries waited a second.** Long tasks take turns on half of the threads, but a task became long only after two
+million rows, and so every stage of every hog began as a short one. Now any task of an attempt older than half a second is
+long from its start. The p99 of compound stars fell from 978 to 192 ms, though in that run two thirds of the hogs were also
+ended by the new disk limit. The target is 100. Twelve nodes on eight cores can run twelve long tasks, and spills are written
+on the threads that also answer short queries; I suspect both, and have shown neither.
+
+## A figure that was too good
+
+The overload scenario first reported that, at three times its best rate, the wide cluster served 245% of that rate. It was
+counting queries that *arrived* in a ten-second window and were answered at any time later, so it measured the depth of the
+queues. It now counts answers that were finished within the window.
