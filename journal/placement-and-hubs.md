@@ -66,4 +66,4 @@ that it writes to, at most twice a second.
 
 `hexad bench --triples 5M --mode peak-writes` on 6 nodes at b24ce20 took 24 µs of CPU for each triple, all three
 copies and their compaction included. That is 12 cores for 500,000 triples/s. The profile was flat: the top three
-were the store's column encoder (5.4%), its merge of runs (4.8%) and of deltas (4.3%); the term cache was 2%.
+were the store's column encoder (5.4%), its merge of runs (4.8%) and of deltas (4.3%); the term cache was 2%. On a quiet VM and a later build it took 15 µs, and 8 cores wrote 482,000 triples/s.

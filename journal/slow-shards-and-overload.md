@@ -13,7 +13,7 @@ which runs again on other replicas, and later queries avoid that node.
 zone, for at most one query in twenty, and the first to finish counts. An attempt is given up only after a second.
 
 On 300 nodes, the p99 with a frozen node in each zone was 452 ms when failing early and 1,149 ms when hedging; healthy,
-both were near 470. Hedging was ahead in no case by more than the noise. The likely reasons, which I did not measure
+both were near 470. With neither, it was 3,092 ms. Hedging was ahead in no case by more than the noise. The likely reasons, which I did not measure
 apart: in a mix whose queries take from 1 to 500 ms, the slowest 5% are not the unlucky ones but the *large* ones, so the
 allowance is spent on them; a frozen node stalls far more than one query in twenty until it is noticed; and the hedge's zone
 has a frozen node too. A ping asks the right question, which is whether the peer is alive, and it names the culprit.
@@ -36,7 +36,10 @@ shards. They are now packed into a few bytes (9854432). I expected that to lift 
 times fewer bytes than a forward pipeline. It did not (9.1 before, 8.6 after, on a graph that had grown): the forward
 pipeline loses the same overhead, and the mean is made of the rows of popular diseases.
 
-RELAYS
+**Relays are not optional.** Sent directly, a chain of 100,000 paths took 170 messages for each shard against 20, and
+the main job collapsed at a rate that it otherwise serves, even over loopback. Each further relay costs a message from every
+sender, so there are now fewer when senders are many. That saved 12% of the messages; the p99 was 5 to 9% lower in two pairs
+of runs, which is within the noise.
 
 ## Fifty hogs
 
