@@ -54,6 +54,8 @@ pub struct Run {
     pub answered_queries_per_s: f64,
     /// Answers whose last byte came within the window. Under overload, the others are only a backlog.
     pub finished_queries_per_s: f64,
+    /// Of the queries that failed, those that got a 429.
+    pub refused_queries: usize,
     pub seconds: f64,
     /// The p99 is under a second, and the writes reached their rate.
     pub kept_up: bool,
@@ -249,6 +251,10 @@ impl Run {
         Run {
             offered_queries_per_s: measured.rate,
             finished_queries_per_s: measured.finished() as f64 / measured.seconds,
+            refused_queries: measured
+                .measured()
+                .filter(|asked| asked.answer.as_ref().is_err_and(|why| why.starts_with("429")))
+                .count(),
             answered_queries_per_s: (queries.count - queries.errors) as f64 / measured.seconds,
             seconds: measured.seconds,
             kept_up,

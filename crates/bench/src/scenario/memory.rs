@@ -84,8 +84,8 @@ pub async fn overload(inspector: &Inspector<'_>, findings: &mut Findings) -> Res
         100.0 * run.finished_queries_per_s / best,
         80.0,
     );
-    let unrefused = run.errors.iter().filter(|(_, reason)| !reason.contains("429")).map(|(count, _)| count);
-    findings.exactly("at three times that: failures other than 429", unrefused.sum::<usize>() as f64, 0.0);
+    let unrefused = run.queries.errors - run.refused_queries;
+    findings.exactly("at three times that: failures other than 429", unrefused as f64, 0.0);
     run.writes
         .iter()
         .for_each(|writes| findings.note("at three times that: triples/s written", writes.triples_per_s));
