@@ -149,6 +149,10 @@ impl Flow {
 
     /// Adds an operator. Call it after [`Flow::binds`], so that the operator's output is counted in the width.
     pub fn then(mut self, op: Op) -> Self {
+        // A reduction gives a column for each key, even one that no row binds.
+        if let Op::Reduce(reduce) = &op {
+            self.vars.extend(reduce.keys.iter().copied());
+        }
         let (width, mut ops) = (self.vars.iter().count(), std::iter::repeat_n(op, self.branches.len()));
         for branch in &mut self.branches {
             let is_long = branch.ops.len() > PIPELINE_OPS_MAX;
