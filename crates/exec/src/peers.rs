@@ -28,7 +28,6 @@ const PROBES: usize = 5;
 /// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
 const SHARDS_PER_STEP: usize = 32;
 const STEPS_MAX: usize = 8;
-const PATIENCE_STEPS_MAX: u32 = 4;
 
 pub struct Peers {
     env: Env,
@@ -61,7 +60,7 @@ impl Peers {
     pub fn patience(&self, shards: usize) -> Duration {
         let mut state = self.state.lock();
         state.shards = shards;
-        (PATIENCE_MIN * state.steps().min(PATIENCE_STEPS_MAX)).max(state.usual_ping * 2 * SLOW_FACTOR)
+        (PATIENCE_MIN * state.steps()).max(state.usual_ping * 2 * SLOW_FACTOR)
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {

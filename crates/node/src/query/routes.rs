@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hexad_model::{Error, Member, NodeId, Placement, Result, Shard};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 /// How long a query goes on trying a shard all of whose replicas have failed it.
@@ -13,6 +13,8 @@ const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Giving up early on a replica is of no use if there is no other to go to.
 const LAST_RESORT_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
+const SHARDS_PER_BIAS: usize = 8;
+const LARGE_SHARDS: usize = 192;
 
 /// Counts this node's running queries by the zone that they run in.
 ///
@@ -43,7 +45,9 @@ impl Zones {
                 running.push((zone.to_owned(), 0));
             }
         }
-        let load = |(name, count): &&mut (String, usize)| count + if name == own { 0 } else { self.own_bias };
+        // Going abroad takes a new connection to every shard, which a large cluster cannot afford in a burst.
+        let bias = self.own_bias + placement.shards().len() / SHARDS_PER_BIAS;
+        let load = |(name, count): &&mut (String, usize)| count + if name == own { 0 } else { bias };
         let (name, count) = running.iter_mut().min_by_key(load).expect("the own zone is listed");
         *count += 1;
         InZone { zones: self, name: name.clone() }
@@ -67,6 +71,8 @@ impl Drop for InZone<'_> {
 #[derive(Default)]
 pub(super) struct Failures {
     counts: FxHashMap<NodeId, u32>,
+    /// Those that share a machine with one of them.
+    neighbours: FxHashSet<NodeId>,
     attempts: u32,
     cornered_since: Option<Instant>,
 }
@@ -101,6 +107,13 @@ impl Failures {
         is_avoided: impl Fn(NodeId) -> bool,
     ) -> Result<Vec<NodeId>> {
         let is_far = |node| placement.member(node).is_none_or(|member| member.zone != zone);
+        // When many machines of a large zone seem to be down, they are more likely busy. Going around them
+        // would take tens of thousands of new connections, and make the rest as busy.
+        let near = placement.shards().iter().flat_map(serving).filter(|&node| !is_far(node));
+        let shards = placement.shards().len();
+        let is_overloaded =
+            shards >= LARGE_SHARDS && near.filter(|&node| is_avoided(node)).count() > shards / 6;
+        let is_avoided = |node| self.neighbours.contains(&node) || (!is_overloaded && is_avoided(node));
         let best = |shard: &Shard| {
             let usual =
                 serving(shard).find(|&node| !is_far(node) && self.count(node) == 0 && !is_avoided(node));
@@ -131,6 +144,7 @@ impl Failures {
     /// Gives the time to wait before the next attempt, or fails if a shard is out of reach.
     pub fn add(&mut self, placement: &Placement, node: NodeId, reason: &str) -> Result<Duration> {
         self.attempts += 1;
+        self.neighbours.extend(neighbours(placement, node));
         *self.counts.entry(node).or_default() += 1;
         let is_lost = |shard: &&Shard| {
             serving(shard).any(|other| other == node) && serving(shard).all(|other| self.count(other) > 0)

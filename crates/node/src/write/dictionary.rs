@@ -19,6 +19,9 @@ use crate::{Health, Replicas};
 /// How long a replica has before the next one is asked as well, and how much longer for each term.
 const HEDGE_DELAY: Duration = Duration::from_millis(60);
 const HEDGE_DELAY_PER_TERM: Duration = Duration::from_micros(50);
+/// A write meets the slowest of many shards, and a replica that is outrun is avoided by queries too.
+const SHARDS_PER_HEDGE_DELAY: usize = 32;
+const HEDGE_DELAYS_MAX: usize = 8;
 /// How long a shard may go on failing on every replica before the caller is told.
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -199,7 +202,9 @@ impl Dictionary {
 
     /// Asks the replicas in turn, without waiting long for any, and takes the first answer.
     async fn ask(&self, replicas: Vec<NodeId>, request: LookUp) -> Result<LookedUp> {
-        let hedge_delay = HEDGE_DELAY + HEDGE_DELAY_PER_TERM * request.terms.len() as u32;
+        let steps =
+            (self.log.layout().placement.shards().len() / SHARDS_PER_HEDGE_DELAY).clamp(1, HEDGE_DELAYS_MAX);
+        let hedge_delay = HEDGE_DELAY * steps as u32 + HEDGE_DELAY_PER_TERM * request.terms.len() as u32;
         let mut calls = FuturesUnordered::new();
         let mut untried = replicas.iter().copied().enumerate();
         let mut failures = Vec::new();
