@@ -11,7 +11,7 @@ was fixed. Peaks are `VmHWM` of a node with a budget of 128 MiB, from `cargo tes
 | A streaming client that stopped reading stopped every other long query on its node. | The entry node kept its turn for long tasks while it waited for the client, as did a `SERVICE` call. A node with two threads has one turn. | The stalled query has to be long already, and so has its victim. |
 | A term could get two ids in one query, so that `DISTINCT` would keep it twice. | One call read the dictionary, a write added the term, a second call gave out the stored id, and the first then made up a temporary one. | It needs two threads and a write within one look-up. |
 | `VALUES (?s ?k) { (:a 1) (:a 2) } { ?s :name ?n BIND(UUID() AS ?u) }` gave two UUIDs for one solution. `ORDER BY RAND()` kept equal rows together. | Rows were passed into a nested pattern wherever scoping allowed, and rows with a count got one sort key. | No two engines draw the same values. |
-| A pattern that draws at random, or a `LIMIT` subquery, could give one solution to some rows and another to the rest. | If only some rows bound the join's variable, the pattern was evaluated once for them and again for the others. | The same. |
+| A pattern that draws at random, or a `LIMIT` subquery, could give one solution to some rows and another to the rest. | If only some rows bound the join's variable, the pattern was evaluated once for them and again for the others. Our first fix looked only at the top of the pattern, and missed a draw under its `OPTIONAL`. | The same. |
 
 The first two have one lesson: reserve by what has been produced, not by what came in.
 
@@ -21,6 +21,4 @@ measure either.
 
 ## Still so
 
-- A `LIMIT` or a random draw that lies deeper in a nested pattern, as under its `OPTIONAL`, can still be evaluated twice
-  for a join on a variable that only some rows bind.
 - Groups spill between batches, never within one. The first query above is refused, though it could have been answered.

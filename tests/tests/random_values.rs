@@ -19,6 +19,10 @@ fn each_solution_draws_exactly_once() {
                 "{ VALUES ?s { <a> UNDEF } } { SELECT ?s (?o AS ?new) { ?s <p> ?o } ORDER BY RAND() LIMIT 1 }",
                 "1",
             ),
+            (
+                "VALUES (?s ?z) { (<a> 1) (UNDEF 1) } { ?s <name> ?n BIND(UUID() AS ?new) OPTIONAL { ?s <r> ?z } }",
+                "1",
+            ),
             ("?s <p> ?o { SELECT (UUID() AS ?new) {} }", "1"),
             ("?s <p> ?o ; <name> ?n BIND(UUID() AS ?new)", "200"),
         ] {

@@ -344,6 +344,30 @@ impl Plan {
         }
     }
 
+    /// Whether evaluating it twice at one snapshot could give different solutions.
+    pub fn may_vary(&self) -> bool {
+        let varies = |formula: &Formula| {
+            !formula.expr.is_deterministic() || formula.tests.iter().any(|(_, pattern)| pattern.may_vary())
+        };
+        match &self.kind {
+            Kind::Values { .. } | Kind::Closure(_) => false,
+            // An endpoint may change, and `SAMPLE`, `GROUP_CONCAT` and sums of doubles depend on the order of rows.
+            Kind::Service(_) | Kind::Aggregate { .. } => true,
+            Kind::Group(Group { members: plans, .. }) | Kind::Union(plans) => {
+                plans.iter().any(Self::may_vary)
+            }
+            Kind::Optional { left, right, condition } => {
+                left.may_vary() || right.may_vary() || condition.iter().any(varies)
+            }
+            Kind::Minus { left, right } => left.may_vary() || right.may_vary(),
+            Kind::Filter { input, formula } | Kind::Extend { input, formula, .. } => {
+                varies(formula) || input.may_vary()
+            }
+            Kind::Select(select) => select.offset > 0 || select.limit.is_some() || select.input.may_vary(),
+            Kind::EachGraph { inner: input, .. } | Kind::Construct { input, .. } => input.may_vary(),
+        }
+    }
+
     /// Whether every solution matches a triple of the active graph, which shows that the graph exists.
     pub(crate) fn needs_data(&self, graph: Graph) -> bool {
         match &self.kind {

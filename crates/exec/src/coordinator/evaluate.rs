@@ -43,7 +43,7 @@ impl Coordinator<'_> {
             let keys = input.certain.intersection(&plan.certain);
             // With no key that every row binds, the rows that do bind one are joined apart from the rest.
             let partial_key = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty());
-            if let Some(var) = partial_key.filter(|_| !is_slice(plan) && !draws_at_random(plan)) {
+            if let Some(var) = partial_key.filter(|_| !plan.may_vary()) {
                 let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
                 let bound = self.join(bound, plan, want).await?;
                 return Ok(Flow::union([bound, self.join(unbound, plan, want).await?]));

@@ -81,7 +81,12 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
         }
         Ok(Some(terms))
     };
-    Ok((engine.read(request.target, read).await?, state.as_ref().map(|state| state.epoch)))
+    let terms = engine.read(request.target, read).await.map_err(|error| match error {
+        // Before a restart, this replica may have given out the id of a term that is newer than the snapshot.
+        Error::Internal(missing) => engine.cannot(missing),
+        error => error,
+    })?;
+    Ok((terms, state.as_ref().map(|state| state.epoch)))
 }
 
 fn lost(engine: &Engine) -> Error {
