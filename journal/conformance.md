@@ -62,6 +62,18 @@ eight entries and deltas are flushed five times a second, all through the run.
 One run also got a 503, when the machine's load was over 200 and the log lost its leader. That is a permitted
 answer, so the harness now says so and sends the request again, five times at most.
 
+## The long run
+
+At 5967adc, `HEXAD_FUZZ_QUERIES=6250 cargo test -p hexad-tests --test differential -- _node spilling`, with
+`HEXAD_FUZZ_SEED` at 20000, 20100, 30000 and 30100, found no difference in **100,687 queries and 11,479 updates**: a
+quarter each on 1, 3 and 12 nodes and spilling. Half the answers had rows, and 72,279 were also put to spareval. A
+further 4,343 queries were generated but not run, as too large for the reference or left open by the specification.
+
+These are mostly the seeds on which the last two bugs were found, so the run shows that those are fixed, not that no
+more remain: the last one needed over 200,000 queries. At f3ccd93, with `HEXAD_FUZZ_QUERIES=2000` and `HEXAD_JENA` set,
+6,732 of the queries on clusters were also put to Jena, with no difference. New seeds still turn up a new departure
+of Jena's now and then, mostly in the spelling of a number.
+
 ## Repeatability
 
 Graphs and requests follow from the seed alone. Plans, and when hubs form and runs are compacted, do not. So a run

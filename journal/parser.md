@@ -62,7 +62,7 @@ grammar.
 - The W3C's three CSV tests failed: spargebra sorts the columns of `SELECT *` by name. They now keep the query's order.
 
 `crates/sparql/fuzz` ran 2,932,041 inputs in ten minutes on one core, starting from the W3C's queries, with no panic
-and no input over five seconds.
+and no input over five seconds; and 921,316 more in another ten, after the limits on expressions were added.
 
 ## What is refused although it is valid
 
