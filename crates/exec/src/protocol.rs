@@ -44,6 +44,11 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub fn target(&self, shard: ShardIndex) -> Target {
+        let Self { id: attempt, commit, patience_ms, .. } = *self;
+        Target { attempt, shard: self.routes[usize::from(shard)].0, commit, patience_ms }
+    }
+
     pub fn node(&self, shard: ShardIndex) -> NodeId {
         self.routes.get(usize::from(shard)).map_or(self.id.entry, |(_, node)| *node)
     }
@@ -181,6 +186,7 @@ pub(crate) struct Target {
     pub attempt: AttemptId,
     pub shard: ShardId,
     pub commit: Commit,
+    pub patience_ms: u32,
 }
 
 /// Answered with `None` if the terms take more than `max_bytes`.

@@ -47,7 +47,11 @@ async fn read_all(
         }
     };
     let not_gzip = |error| Problem::bad_request(format!("the body is not whole gzip: {error}"));
-    let too_slow = |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
+    let too_slow = |_| match Instant::now() < deadline {
+        true => Problem::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"),
+        // The node may have been the slow one.
+        false => Problem::from(hexad_model::Error::Timeout("before the body was read".into())),
+    };
     let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
     // A form could be either, and is a query far more often.
     let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default();

@@ -158,7 +158,7 @@ impl Coordinator<'_> {
             (
                 shard,
                 Estimate {
-                    target: self.context.target(shard),
+                    target: self.context.header.target(shard),
                     prefixes: ranges.iter().map(prefix).collect(),
                 },
             )

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::{AttemptState, Engine};
 use crate::budget::Grant;
-use crate::protocol::{Header, Input, RelationId, ShardIndex, Target, Transfer, Usage};
+use crate::protocol::{Header, Input, RelationId, ShardIndex, Transfer, Usage};
 use crate::rows::Buffer;
 
 /// Every task is sure of batches this large. Larger ones are faster, and are granted if there is room.
@@ -185,14 +185,6 @@ impl Context {
 
     pub fn count_spill(&self, buffer: &Buffer) {
         self.usage.lock().spilled_bytes += buffer.spilled_bytes();
-    }
-
-    pub fn target(&self, shard: ShardIndex) -> Target {
-        Target {
-            attempt: self.header.id,
-            shard: self.header.routes[usize::from(shard)].0,
-            commit: self.header.commit,
-        }
     }
 
     pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {

@@ -151,8 +151,10 @@ mod tests {
             let host = SlowOnce { store: store.clone(), was_read: false.into() };
             let engine = Engine::start(&env, host, limits).unwrap();
 
-            let (term, target) =
-                (Term::iri("urn:new"), Target { attempt: engine.begin(), shard: SHARD, commit: 0 });
+            let (term, target) = (
+                Term::iri("urn:new"),
+                Target { attempt: engine.begin(), shard: SHARD, commit: 0, patience_ms: 1_000 },
+            );
             let terms: TermList = [term.as_ref()].into_iter().collect();
             let compute =
                 async || intern(engine.clone(), Intern { target, terms: terms.clone() }).await.unwrap().0.ids;

@@ -49,8 +49,9 @@ impl Drop for Running {
 
 async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     let RunTask { header, shard, task, overlay, source, inputs, pipeline } = task;
-    let snapshot = engine.host.snapshot(header.routes[usize::from(shard)].0, header.commit).await?;
-    let hubs = engine.host.layout(header.layout_version).await?.hubs.clone();
+    let target = header.target(shard);
+    let snapshot = engine.catch_up(target, engine.host.snapshot(target.shard, target.commit)).await?;
+    let hubs = engine.catch_up(target, engine.host.layout(header.layout_version)).await?.hubs.clone();
 
     // The source and the exchange each hold a batch too.
     let cells = (pipeline.width + 1) * (pipeline.ops.len() + 2)

@@ -104,7 +104,7 @@ impl Context {
                     let ids = Batch::blank(ids.len()).bind([(0, ids)]);
                     (
                         shard as ShardIndex,
-                        TermsOf { target: self.target(shard as ShardIndex), ids, max_bytes: share },
+                        TermsOf { target: self.header.target(shard as ShardIndex), ids, max_bytes: share },
                     )
                 })
                 .collect(),
@@ -140,7 +140,7 @@ impl Context {
             found.push((inline.unwrap_or_default(), 0));
         }
         let calls = requests.iter_mut().map(|(&shard, (terms, _))| {
-            (shard, Intern { target: self.target(shard), terms: std::mem::take(terms) })
+            (shard, Intern { target: self.header.target(shard), terms: std::mem::take(terms) })
         });
         for (shard, (interned, epoch)) in self.call_each(calls.collect()).await? {
             self.note_epoch(shard, epoch);

@@ -71,7 +71,7 @@ impl Drop for InZone<'_> {
 #[derive(Default)]
 pub(super) struct Failures {
     counts: FxHashMap<NodeId, u32>,
-    /// Those that share a machine with one of them.
+    /// Those that share a machine with one of them, or a zone that may be cut off.
     neighbours: FxHashSet<NodeId>,
     attempts: u32,
     cornered_since: Option<Instant>,
@@ -146,6 +146,14 @@ impl Failures {
         self.attempts += 1;
         self.neighbours.extend(neighbours(placement, node));
         *self.counts.entry(node).or_default() += 1;
+        // A query cannot wait for each node of a lost zone in turn. But leaving a large zone takes many new
+        // connections, so that needs a second sign.
+        let zone_of = |node| placement.member(node).map(|member| &member.zone);
+        let failed_in_zone = self.counts.keys().filter(|&&other| zone_of(other) == zone_of(node)).count();
+        if failed_in_zone > 1 || placement.shards().len() < LARGE_SHARDS {
+            let zone = placement.members().iter().filter(|member| Some(&member.zone) == zone_of(node));
+            self.neighbours.extend(zone.map(|member| member.id));
+        }
         let is_lost = |shard: &&Shard| {
             serving(shard).any(|other| other == node) && serving(shard).all(|other| self.count(other) > 0)
         };
