@@ -57,3 +57,13 @@ on the threads that also answer short queries; I suspect both, and have shown ne
 The overload scenario first reported that, at three times its best rate, the wide cluster served 245% of that rate. It was
 counting queries that *arrived* in a ten-second window and were answered at any time later, so it measured the depth of the
 queues. It now counts answers that were finished within the window.
+
+## Two stalls that pings cannot see
+
+The [independent check](independent-check.md) found reads stopping for 2 to 3 s where writes were back within one (fixed in e763cd7).
+
+- **A replica that answers, but whose feed is cut.** It passed every ping, and each task waited a fixed 2 s for it to reach
+  the snapshot. That wait had been chosen for copying and writing, and queries inherited it. A task now waits three times the
+  attempt's patience, which is 300 ms at first, and longer only when no other replica is left.
+- **A zone that is cut off, tried a node at a time.** Patience doubles with each failure, so five nodes took 3.1 s. Our tests
+  of losing a zone had two nodes in it, or exercised only the log. After a failure a query now leaves that node's whole zone.

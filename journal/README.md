@@ -1,0 +1,34 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, what we chose, and where we were wrong. Many
+figures come from a machine that was busy with other work, or from single runs on VMs; each entry says which.
+
+**Storage**
+- [Term ids](ids.md), [the index format](index-format.md) and [the dictionary](dictionary.md)
+- [Seeking](seeking.md): the merge join of keys with a run
+- [Deltas, versions and compaction](compaction.md)
+- [Bulk loads](bulk-load.md): the client builds the files
+
+**Commits**
+- [The commit path](commit-path.md), and [which Raft](consensus-library.md)
+- [Restarts](restarts.md): a voter that cannot trust its disk
+- [Bringing commits to a thousand replicas](fan-out.md)
+- [What an update has read](update-conflicts.md)
+
+**Queries**
+- [Exchange](exchange.md): stages that do not overlap
+- [Join order](join-order.md), against a forward pipeline and full semijoin reduction
+- [Where a query's time goes](query-profile.md), and [writing answers](result-writers.md)
+- [Guarding the parser](parser.md), [values and expressions](expressions.md), [SERVICE](federation.md)
+- [Slow shards, hogs and overload](slow-shards-and-overload.md)
+
+**The cluster**
+- [Placement, health and hubs](placement-and-hubs.md)
+- [Catch-up and repair](catch-up-and-repair.md), and [moving and splitting shards](moving-shards.md)
+- [The transport](transport.md), [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
+- [The workbench, and who may do what](workbench-and-access.md)
+
+**How we know**
+- [The seeded simulation](simulation.md) and [the independent check](independent-check.md), with the bugs that each found
+- [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)
+- The benchmark's [graph](benchmark-graph.md) and [oracle](benchmark-oracle.md)
