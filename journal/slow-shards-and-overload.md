@@ -58,7 +58,7 @@ The overload scenario first reported that, at three times its best rate, the wid
 counting queries that *arrived* in a ten-second window and were answered at any time later, so it measured the depth of the
 queues. It now counts answers that were finished within the window.
 
-## Two stalls that pings cannot see
+## Stalls that pings cannot see
 
 The [independent check](independent-check.md) found reads stopping for 2 to 3 s where writes were back within one (fixed in e763cd7).
 
@@ -67,3 +67,7 @@ The [independent check](independent-check.md) found reads stopping for 2 to 3 s 
   attempt's patience, which is 300 ms at first, and longer only when no other replica is left.
 - **A zone that is cut off, tried a node at a time.** Patience doubles with each failure, so five nodes took 3.1 s. Our tests
   of losing a zone had two nodes in it, or exercised only the log. After a failure a query now leaves that node's whole zone.
+- **Patience carried from one fault into the next.** The repeat of the check still found 2.3 and 2.5 s, in queries that had begun
+  during the previous fault. They had doubled their patience, and preferred untried nodes of the dead zone to healthy ones that had
+  failed them earlier. Patience now grows past 300 ms only when every other replica has failed twice, and the latest failure's zone
+  counts against its nodes. We have not measured what this does to a cluster that is merely overloaded.

@@ -19,7 +19,7 @@ use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex};
 use crate::rows::{Buffer, Table};
 
 /// A sender reports a batch as soon as it is queued, and it may be queued behind other queries' rows.
-const BATCH_PATIENCE_FACTOR: u32 = 4;
+const BATCH_DELAY: Duration = Duration::from_millis(200);
 
 /// One shard's part of a relation.
 type Part = (RelationId, ShardIndex);
@@ -120,7 +120,7 @@ impl AttemptState {
         input: &Input,
     ) -> Result<Arc<Buffer>> {
         let inbox = self.inbox(budget, input.relation, shard);
-        let patience = Duration::from_millis(header.patience_ms.into()) * BATCH_PATIENCE_FACTOR;
+        let patience = Duration::from_millis(header.patience_ms.into()) * 2 + BATCH_DELAY;
         loop {
             let mut arrival = pin!(self.arrival.notified());
             arrival.as_mut().enable();

@@ -12,6 +12,8 @@ const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Giving up early on a replica is of no use if there is no other to go to.
 const LAST_RESORT_PATIENCE: Duration = Duration::from_secs(1);
+/// Failures alone raise the patience no further, or a query that has met one fault would be slow to leave the next.
+const GROWN_PATIENCE_MAX: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
 const SHARDS_PER_BIAS: usize = 8;
 const LARGE_SHARDS: usize = 192;
@@ -73,6 +75,8 @@ pub(super) struct Failures {
     counts: FxHashMap<NodeId, u32>,
     /// Those that share a machine with one of them, or a zone that may be cut off.
     neighbours: FxHashSet<NodeId>,
+    /// The zone that was last suspected as a whole. Older failures may be of a fault that has since healed.
+    last_zone: FxHashSet<NodeId>,
     attempts: u32,
     cornered_since: Option<Instant>,
 }
@@ -120,8 +124,11 @@ impl Failures {
             let best = usual.or_else(|| {
                 // Shards differ in their second choice, so that two zones share a failed machine's work.
                 let lot = |node: NodeId| (node ^ u32::from(shard.id.start) << 12).wrapping_mul(0x9E37_79B9);
-                serving(shard)
-                    .min_by_key(|&node| (self.count(node), is_avoided(node), is_far(node), lot(node)))
+                serving(shard).min_by_key(|&node| {
+                    let is_suspected = self.last_zone.contains(&node);
+                    let failures = self.count(node) + u32::from(is_suspected);
+                    (failures, is_suspected, is_avoided(node), is_far(node), lot(node))
+                })
             });
             best.ok_or_else(|| Error::Unavailable(format!("shard {} has no replica", shard.id)))
         };
@@ -131,14 +138,15 @@ impl Failures {
     /// Grows with every failure, so that a cluster that is merely overloaded is waited for.
     pub fn patience(&self, first: Duration, placement: &Placement, chosen: &[NodeId]) -> Duration {
         let has_spare = |(shard, chosen): (&Shard, &NodeId)| {
-            serving(shard).any(|node| node != *chosen && self.count(node) == 0)
+            serving(shard).any(|node| node != *chosen && self.count(node) < 2)
         };
-        let least = if placement.shards().iter().zip(chosen).all(has_spare) {
-            first
+        let doubled = first * 2u32.pow(self.attempts.min(4));
+        let patience = if placement.shards().iter().zip(chosen).all(has_spare) {
+            doubled.min(GROWN_PATIENCE_MAX).max(first)
         } else {
-            first.max(LAST_RESORT_PATIENCE)
+            doubled.max(LAST_RESORT_PATIENCE)
         };
-        (first * 2u32.pow(self.attempts.min(4))).max(least).min(PATIENCE_MAX)
+        patience.min(PATIENCE_MAX)
     }
 
     /// Gives the time to wait before the next attempt, or fails if a shard is out of reach.
@@ -152,7 +160,8 @@ impl Failures {
         let failed_in_zone = self.counts.keys().filter(|&&other| zone_of(other) == zone_of(node)).count();
         if failed_in_zone > 1 || placement.shards().len() < LARGE_SHARDS {
             let zone = placement.members().iter().filter(|member| Some(&member.zone) == zone_of(node));
-            self.neighbours.extend(zone.map(|member| member.id));
+            self.last_zone = zone.map(|member| member.id).collect();
+            self.neighbours.extend(&self.last_zone);
         }
         let is_lost = |shard: &&Shard| {
             serving(shard).any(|other| other == node) && serving(shard).all(|other| self.count(other) > 0)
