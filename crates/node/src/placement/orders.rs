@@ -30,6 +30,11 @@ impl Node {
                 let point = self.log().read_commit().await?;
                 let layout = self.log().layout_at_least(point.layout_version).await?;
                 let placement = order.applied_to(&layout.placement)?;
+                if let Some(reason) = order.obstacle(&layout.placement) {
+                    refusal = reason;
+                    sleep(RETRY_GAP_MAX).await;
+                    continue;
+                }
                 if placement == *layout.placement {
                     return Ok(layout.version);
                 }
@@ -50,6 +55,17 @@ impl Node {
 }
 
 impl PlacementOrder {
+    /// Something that will pass, and that the order must wait for.
+    fn obstacle(&self, placement: &Placement) -> Option<String> {
+        let Self::Split(id) = self else { return None };
+        let shard = placement.shards().iter().find(|shard| shard.id == *id)?;
+        shard
+            .replicas
+            .iter()
+            .any(|replica| !replica.serving)
+            .then(|| format!("shard {id} is still being moved"))
+    }
+
     fn applied_to(&self, placement: &Placement) -> Result<Placement> {
         let mut draft = Draft::of(placement);
         match self {
@@ -101,12 +117,11 @@ fn drain(draft: &mut Draft, node: NodeId) -> Result<(), String> {
 }
 
 fn split(draft: &mut Draft, shard: ShardId) -> Result<(), String> {
-    let replicas = draft.shards.get(&shard).ok_or(format!("there is no shard {shard}"))?;
+    if !draft.shards.contains_key(&shard) {
+        return Err(format!("there is no shard {shard}"));
+    }
     if shard.halves().is_none() {
         return Err(format!("shard {shard} is a single bucket"));
-    }
-    if replicas.iter().any(|replica| !replica.serving) {
-        return Err(format!("shard {shard} is being moved; try again when it has arrived"));
     }
     draft.splitting.insert(shard);
     Ok(())
