@@ -1,0 +1,87 @@
+# The independent check
+
+The simulation was written by the engine's authors, and shares their picture of what can go wrong. This check was
+written from the promises alone. [docs/checker.md](../docs/checker.md) says how to run it, and has the verdicts.
+
+## How to know the right answer
+
+| option | why not, or why |
+| --- | --- |
+| Search for a serial order, as linearizability checkers do | Exponential in the writes that are in doubt, and a run leaves up to 200. It says nothing about joins. |
+| Infer dependency cycles from lists that are appended to | Finds anomalies without trusting commit numbers, but again checks no join. |
+| Replay the writes into a second store, by commit number | A write that timed out has no number, so every later answer has many right values. |
+| **Lanes and tickets** | Chosen; the others were not built. |
+
+A lane has one writer, and its triples are a function of its version. Every query also returns the versions that it
+read. So the check splits in two: are these the right versions for that commit, and are these the right rows for those
+versions? A writer whose step stays in doubt abandons its lane, so doubt never piles up. Nothing is sampled.
+
+Lanes never conflict, so they cannot show lost updates or write skew. Tickets do: each draw writes down how many came
+before it. Commit numbers are the system's own claim, and are held against real time and against the tickets.
+
+`INSERT DATA` is idempotent by nature, which would hide a key that is applied twice. Each step therefore inserts a blank node.
+
+## Bugs that it found
+
+None was a wrong row. The causes are inferred from the nodes' logs and the fixes' descriptions, not from the code.
+
+**1. After `hexad recover`, writes were acknowledged from one zone while every node said `ready`.** Seeds 25 and 26.
+The shuffle put another fault straight after a recovery. The emptied zones had joined, and in seed 25 already served
+every shard, but votes were handed back one at a time, seconds later. The hard case then rolled back the only voter:
+*the commits from 1283 on are lost or damaged on every voter*. Acknowledged writes were gone, and the cluster with
+them. In seed 26 the nodes were ready before they held anything, so the next recovery found no data in their zone.
+*Why it was there:* `ready` meant "holds all that is assigned to it", which is true of a node that has been assigned
+nothing; and "a majority is two zones" is true only once there is a second voter. Earlier recoveries had passed,
+because no disk was harmed so soon after. Fixed by `ced1d2b` (writes wait while a second zone has a member but no vote) and `a0bce0c`
+(a node is ready once its zone votes and serves every shard). Both seeds pass since.
+
+**2. A leader that could call out but not be called stopped a healthy node for 2.54 s.** Seed 24, on an idle machine; the
+limit is 2 s. Other seeds took 1.3 to 1.6 s for that fault, and a plain kill, pause or cut 0.6 to 1.1 s. *Why:* its
+heartbeats still arrived, so the followers began to time out only after it had itself timed out and stepped down. Dropping
+packets in one direction does not show this, because TCP then stalls both ways; dropping the connections dialled in one
+direction does. Fixed by `b2c1ff3`: the leader tells a follower to stand. The seed passes since.
+
+**3. Bulk loads could starve a split for ever.** Seed 1, on two cores of a busy machine: *no shard splits while a load is
+open*, after 60 s. A killed load stays open until it times out, and by then the client had killed another. *Why:* the
+split waited for a gap, and nothing made one. Idle machines had shown waits of 26 and 38 s, which I saw and let pass.
+Fixed by `2dc1daf`: a shard that waits to split holds back new loads.
+
+**4. Reads stopped for up to 3 s after a cut, when writes were back within 1 s.** Seeds 41, 46 and 47, on idle machines. The first
+few timed runs had passed; it took repeating the one-way faults, and 15 nodes. There were three causes, each found from the
+log of a slow query:
+
+- An attempt chose a replica that answered pings but had lost its feed, and waited a fixed 2 s for it to catch up.
+- With five nodes in a zone, a query tried the cut zone's nodes one by one, with twice the patience each time.
+- After those were fixed (`e763cd7`), seeds 46 and 47 still failed once each, as did the new seed 104. In the two that I traced, a
+  query that began during the *previous* fault had carried its doubled patience, of up to 4 s, into the next (`d764961`).
+
+*Why:* the limit had been tested on the log alone, where it held. Writes never broke it by these causes. All three seeds pass on `d764961`, with 1.29 s at worst.
+
+**5. A request whose own `timeout` ran out while its body was being read got a 408.** Seed 51, on two cores, once. The client had
+sent everything at once, so a slow node blamed the client; the interface says 504. Fixed by `e763cd7`.
+
+**6. A split that was asked for during a move was refused with a 400.** Seed 205. A node had just returned from being dead,
+all were `ready`, and its shard was on the move. Nothing was lost, but the command says that it waits, and the request was not at
+fault. Fixed by `6802428`; the seed passes since.
+
+**Seen, and not a broken promise:** if only the link between the leader's zone and one other is cut, the nodes of one zone
+serve nothing until it heals, though the third zone hears both. The other two zones go on.
+
+## The checker's own mistakes
+
+Somebody else reviewed both corrections.
+
+- It counted a retired node as one that had stopped serving (seed 23; all 494 reads of that node had failed, and
+  seven of some 3,700 to the others), and with every disk full it timed no node at all. `5b8e453` names the nodes that should
+  serve. The reviewer saw that it had also, by waiting, lost the overlap of a retirement with the newcomers' catching up;
+  `cd24df7` put that back.
+- It took a 413 for an update of over 3 MB, at a budget of 128 MiB, as a violation (seed 14). The interface allows it.
+  `d49fba2` allows it too, for those updates alone.
+
+## Do the faults bite?
+
+Killing a process keeps the page cache, so it says nothing about `fsync`. As a control, `fsync` and `fdatasync` were made to
+do nothing, by `LD_PRELOAD`. One power cut of all six machines then gave 2,487 violations of durability (seed 34). On one
+machine, `fail-sync:all` left a cluster that could not start again (seed 15). The real binary passes both.
+
+My wrong guess: I expected the first violations from the hard case, corrupt logs and failing syncs. On their own they found nothing.
