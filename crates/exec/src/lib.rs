@@ -21,7 +21,6 @@
 mod budget;
 mod coordinator;
 mod operator;
-mod peers;
 mod protocol;
 mod routes;
 mod rows;
@@ -30,5 +29,4 @@ mod worker;
 pub use budget::Limits;
 pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
 pub use operator::Federation;
-pub use peers::Peers;
 pub use worker::{Engine, Host};

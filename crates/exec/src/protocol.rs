@@ -229,9 +229,6 @@ pub(crate) struct Finish {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct IsRunning(pub AttemptId);
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Ping;
-
 /// A reply, with the epoch of the attempt's state if it was used.
 pub(crate) type WithEpoch<T> = (T, Option<u64>);
 
@@ -254,5 +251,4 @@ messages! {
     Estimate on Query -> Vec<(u64, u64)>, cancellable: true;
     Finish on Query -> (), cancellable: false;
     IsRunning on Control -> bool, cancellable: false;
-    Ping on Control -> (), cancellable: false;
 }

@@ -16,7 +16,7 @@ use hexad_store::{Matches, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
-use crate::health::Probe;
+use hexad_runtime::Probe;
 
 /// No object with fewer entries is worth a visit to every shard whenever it is read.
 const ENTRIES_MIN: u64 = 2048;

@@ -8,13 +8,12 @@
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
 //! - `hubs` finds objects that have outgrown their shard, and spreads them.
 //! - `placement` decides where shards live, and moves them as nodes come and go.
-//! - `health` remembers which peers not to wait for; `status` says how this node is doing.
+//! - `status` says how this node is doing.
 //!
 //! [`testing`] runs whole clusters of these in one thread.
 
 mod config;
 mod hand_over;
-mod health;
 mod hubs;
 mod identity;
 pub mod load;
@@ -29,7 +28,6 @@ mod update;
 mod write;
 
 pub use config::{NodeConfig, Settings};
-pub use health::Health;
 pub use hexad_exec::{AnswerSink, Explain, Federation, Overlay};
 pub use identity::Identity;
 pub use node::Node;

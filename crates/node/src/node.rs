@@ -6,16 +6,13 @@ use std::time::Duration;
 
 use hexad_log::{Log, LogConfig, ReadPoint};
 use hexad_model::{Error, Layout, Result};
-use hexad_runtime::Env;
+use hexad_runtime::{Env, Health, Probe};
 use tokio::time::{Instant, sleep};
 
-use crate::health::Probe;
 use crate::query::Queries;
 use crate::status::AskStatus;
 use crate::write::Dictionary;
-use crate::{
-    Health, Identity, NodeConfig, PlacementOrder, Replicas, Settings, hubs, initial_placement, placement,
-};
+use crate::{Identity, NodeConfig, PlacementOrder, Replicas, Settings, hubs, initial_placement, placement};
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_RETRY_GAP: Duration = Duration::from_millis(250);
@@ -53,9 +50,9 @@ impl Node {
         let log = Log::start(env.clone(), LogConfig { retained_bytes, segment_bytes, ..log_config }).await?;
 
         let zone = &config.me.zone;
-        let health = Health::new(env.clone());
+        let health = Health::start(&env);
         let replicas = Replicas::start(&env, zone, &config.settings, &log, &health).await?;
-        let queries = Queries::start(&env, &config.settings, &log, &replicas)?;
+        let queries = Queries::start(&env, &config.settings, &log, &health, &replicas)?;
         let dictionary = Dictionary::start(&env, zone, &log, &health, &replicas);
         let node = Arc::new(Self {
             env,

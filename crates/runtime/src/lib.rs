@@ -6,6 +6,7 @@
 
 mod disk;
 mod env;
+mod health;
 mod memory;
 mod network;
 mod random;
@@ -14,6 +15,7 @@ mod tasks;
 
 pub use disk::{Disk, File};
 pub use env::{Env, EnvConfig};
+pub use health::{Health, Probe};
 pub use memory::{Memory, Pool, Reservation};
 pub use network::{Lane, MAX_MESSAGE_BYTES, Message, Network, PeerTls, Traffic, was_never_sent};
 pub use random::Random;

@@ -24,11 +24,13 @@ mod triple;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use hexad_model::{
     AnswerRows, Commit, GraphTarget, Id, Inline, Layout, NodeId, Quad, Result, ShardChanges, Term,
 };
 use hexad_plan::{Program, Slot, Var};
 use hexad_runtime::{Env, Pool, Reservation};
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -42,6 +44,10 @@ use crate::worker::{Context, Engine};
 /// The part of the query memory that remembers the ids of constants.
 const CONSTANTS_SHARE: usize = 64;
 const CONSTANT_OVERHEAD_BYTES: usize = 96;
+/// A stage is wide if it has this many tasks, and one for every few shards. On fewer shards than that, the entry
+/// nodes are few as well, and their own admission is enough.
+const WIDE_TASKS_MIN: f64 = 16.0;
+const SHARDS_PER_WIDE_TASK: usize = 4;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Explain {
@@ -75,6 +81,8 @@ pub struct Attempt<'a> {
     pub replicas: Vec<NodeId>,
     /// How long a peer may stay silent.
     pub patience: Duration,
+    /// Awaited before the first stage that runs on much of a large cluster.
+    pub gate: BoxFuture<'a, Result<()>>,
     pub union_default_graph: bool,
     pub overlay: Option<&'a Overlay>,
     pub explain: Explain,
@@ -131,10 +139,11 @@ impl Engine {
         });
         let mut ending = Ending { engine: self, header: &header, touched: None };
         let cells = 4 * (attempt.program.select.columns.len() + 1);
+        let Attempt { union_default_graph, explain, .. } = attempt;
         let mut coordinator =
-            Coordinator::new(Context::new(self.clone(), header.clone(), ENTRY, 0, cells)?, &attempt);
-        coordinator.resolve_constants(attempt.union_default_graph).await?;
-        let explanation = match attempt.explain {
+            Coordinator::new(Context::new(self.clone(), header.clone(), ENTRY, 0, cells)?, attempt);
+        coordinator.resolve_constants(union_default_graph).await?;
+        let explanation = match explain {
             Explain::No => coordinator.answer(sink).await.map(|()| None)?,
             Explain::Plan => Some(coordinator.explain().await?),
             Explain::Analyze => Some(coordinator.analyze(sink).await?),
@@ -182,11 +191,13 @@ struct Coordinator<'a> {
     epochs: FxHashMap<NodeId, u64>,
     /// The parts of relations that shards still hold.
     unread: FxHashSet<(RelationId, ShardIndex)>,
+    /// `None` once it has been passed. The lock only makes it `Sync`.
+    gate: Mutex<Option<BoxFuture<'a, Result<()>>>>,
     trace: Trace,
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(context: Context, attempt: &Attempt<'a>) -> Self {
+    fn new(context: Context, attempt: Attempt<'a>) -> Self {
         let layout = attempt.layout.clone();
         let overlay = attempt.overlay.map_or_else(Vec::new, |Overlay { clears, deletes, inserts }| {
             let slices =
@@ -213,6 +224,7 @@ impl<'a> Coordinator<'a> {
             truncated: false,
             epochs: FxHashMap::default(),
             unread: FxHashSet::default(),
+            gate: Mutex::new(Some(attempt.gate)),
             trace: Trace::default(),
         }
     }
@@ -246,6 +258,13 @@ impl<'a> Coordinator<'a> {
         self.default_graphs = self.program.dataset.default.as_ref().map_or(own_default, among);
         self.named_graphs = self.program.dataset.named.as_ref().map_or(Graphs::Named, among);
         Ok(())
+    }
+
+    async fn pass_gate_if_wide(&mut self, tasks: usize) -> Result<()> {
+        let is_wide =
+            tasks as f64 >= self.tuned(WIDE_TASKS_MIN) && tasks >= self.shards() / SHARDS_PER_WIDE_TASK;
+        let Some(gate) = self.gate.get_mut().take_if(|_| is_wide) else { return Ok(()) };
+        self.context.stand_aside_for(gate).await
     }
 
     fn shards(&self) -> usize {

@@ -44,6 +44,7 @@ impl Coordinator<'_> {
             let part = (input.relation, shard);
             let _ = if input.last_use { self.unread.remove(&part) } else { self.unread.insert(part) };
         }
+        self.pass_gate_if_wide(task_count).await?;
         let tally = self.run_tasks(tasks, output).await?;
         if let Some(steps) = steps {
             self.trace.add_stage(steps, task_count, flow.rows, tally.rows, started_at.elapsed());

@@ -149,7 +149,7 @@ mod tests {
                 long_tasks: 1,
             };
             let host = SlowOnce { store: store.clone(), was_read: false.into() };
-            let engine = Engine::start(&env, host, limits).unwrap();
+            let engine = Engine::start(&env, &hexad_runtime::Health::start(&env), host, limits).unwrap();
 
             let (term, target) = (
                 Term::iri("urn:new"),

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::{Env, Message};
+use hexad_runtime::{Env, Health, Message};
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -27,7 +27,6 @@ pub(crate) use self::terms::Terms;
 use crate::budget::{Budget, Limits};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
-use crate::peers::Peers;
 use crate::protocol::{AttemptId, Finish, IsRunning, Push, Target};
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
@@ -52,7 +51,7 @@ pub struct Engine {
     pub(crate) env: Env,
     pub(crate) budget: Arc<Budget>,
     pub(crate) caches: Caches,
-    pub peers: Arc<Peers>,
+    pub(crate) health: Health,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
     host: Box<dyn Host>,
@@ -70,12 +69,12 @@ struct Attempts {
 }
 
 impl Engine {
-    pub fn start(env: &Env, host: impl Host, limits: Limits) -> Result<Arc<Self>> {
+    pub fn start(env: &Env, health: &Health, host: impl Host, limits: Limits) -> Result<Arc<Self>> {
         let engine = Arc::new(Self {
             env: env.clone(),
             budget: Budget::new(env, limits)?,
             caches: Caches::new(env),
-            peers: Peers::new(env),
+            health: health.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),
             attempts: Mutex::default(),

@@ -1,17 +1,16 @@
-//! Decides when a query may start.
+//! Decides when a query may start on this node.
 //!
-//! More queries at once than a few for each thread finish no sooner, so the rest wait here, where they hold
-//! no memory and can still be refused cheaply. A query that runs for long moves to a second set of places, so
-//! that it does not keep short ones out. While others wait, one client gets no more than its share of the queue.
+//! More queries at once than a few for each thread finish no sooner, so the rest wait in a [`Queue`]. A query
+//! that runs for long moves to a second set of places, so that it does not keep short ones out.
 
 use std::pin::Pin;
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
+
+use super::queue::Queue;
 
 const PLACES_PER_THREAD: usize = 4;
 const PLACES_MIN: usize = 16;
@@ -21,31 +20,18 @@ const WAIT_MAX: Duration = Duration::from_millis(600);
 const WAITING_MAX: usize = 1_024;
 
 pub(super) struct Admission {
-    short: Semaphore,
+    short: Queue,
     long: Semaphore,
-    /// By client.
-    waiting: Mutex<FxHashMap<String, usize>>,
 }
 
-struct Waiting<'a> {
-    admission: &'a Admission,
-    client: &'a str,
-}
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        let mut waiting = self.admission.waiting.lock();
-        match waiting.get_mut(self.client) {
-            Some(count) if *count > 1 => *count -= 1,
-            _ => drop(waiting.remove(self.client)),
-        }
-    }
+/// How many queries are worth running at once.
+pub(super) fn places(threads: usize) -> usize {
+    (threads * PLACES_PER_THREAD).max(PLACES_MIN)
 }
 
 impl Admission {
     pub fn new(threads: usize) -> Self {
-        let places = (threads * PLACES_PER_THREAD).max(PLACES_MIN);
-        Self { short: Semaphore::new(places), long: Semaphore::new(LONG_PLACES), waiting: Mutex::default() }
+        Self { short: Queue::new(places(threads), WAITING_MAX, WAIT_MAX), long: Semaphore::new(LONG_PLACES) }
     }
 
     pub async fn run<T>(
@@ -53,7 +39,8 @@ impl Admission {
         client: &str,
         mut query: Pin<Box<impl Future<Output = Result<T>>>>,
     ) -> Result<T> {
-        let place = self.enter(client).await?;
+        let refusal = || Error::Overloaded("too many queries are waiting on this node".into());
+        let place = self.short.enter(client).await.ok_or_else(refusal)?;
         if let Ok(outcome) = timeout(LONG_AFTER, &mut query).await {
             return outcome;
         }
@@ -65,21 +52,5 @@ impl Admission {
                 query.await
             }
         }
-    }
-
-    async fn enter(&self, client: &str) -> Result<SemaphorePermit<'_>> {
-        if let Ok(place) = self.short.try_acquire() {
-            return Ok(place);
-        }
-        let overloaded = || Error::Overloaded("too many queries are waiting on this node".into());
-        let _waiting = {
-            let mut waiting = self.waiting.lock();
-            if waiting.get(client).is_some_and(|count| *count >= WAITING_MAX / waiting.len()) {
-                return Err(overloaded());
-            }
-            *waiting.entry(client.to_owned()).or_default() += 1;
-            Waiting { admission: self, client }
-        };
-        timeout(WAIT_MAX, self.short.acquire()).await.ok().and_then(Result::ok).ok_or_else(overloaded)
     }
 }

@@ -6,6 +6,8 @@
 //! one. No rows of two attempts ever meet, which is why retries cannot change an answer.
 
 mod admission;
+mod gate;
+mod queue;
 mod routes;
 
 use std::sync::Arc;
@@ -16,11 +18,12 @@ use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits,
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Commit, Error, Layout, Result, ShardId};
 use hexad_plan::Program;
-use hexad_runtime::Env;
+use hexad_runtime::{Env, Health};
 use hexad_store::Snapshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::admission::Admission;
+use self::gate::{Gate, Ticket};
 use self::routes::{Failures, Zones};
 use crate::{Node, Replicas, Settings};
 
@@ -71,7 +74,13 @@ impl Host for NodeHost {
 }
 
 impl Queries {
-    pub fn start(env: &Env, settings: &Settings, log: &Log, replicas: &Replicas) -> Result<Self> {
+    pub fn start(
+        env: &Env,
+        settings: &Settings,
+        log: &Log,
+        health: &Health,
+        replicas: &Replicas,
+    ) -> Result<Self> {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let limits = Limits {
             operator_bytes: settings.operator_bytes_max,
@@ -80,7 +89,9 @@ impl Queries {
             spill_bytes: settings.spill_bytes_max,
             long_tasks: threads / 2,
         };
-        let engine = Engine::start(env, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
+        let engine =
+            Engine::start(env, health, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
+        Gate::start(env, admission::places(threads));
         Ok(Self { engine, admission: Admission::new(threads), zones: Zones::new(threads) })
     }
 }
@@ -132,7 +143,7 @@ impl Node {
         program: &Program,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
-        let Queries { engine, zones, .. } = &self.queries;
+        let (Queries { engine, zones, .. }, health) = (&self.queries, self.health());
         let read_point = async || match request.at {
             Some(point) => Ok(point),
             None => self.log().read_commit().await,
@@ -143,18 +154,22 @@ impl Node {
         let (zone, mut failures) =
             (zones.enter(&layout.placement, &self.config().me.zone), Failures::default());
         loop {
-            let is_avoided = |node| engine.peers.is_shunned(node) || self.health().is_suspect(node);
-            let replicas = failures.choose(&layout.placement, zone.name(), is_avoided)?;
+            let replicas = failures.choose(&layout.placement, zone.name(), |node| health.is_suspect(node))?;
+            let shards = replicas.len();
+            let patience = failures.patience(health.patience(shards), &layout.placement, &replicas);
+            let (gate, mut ticket) = (routes::gate(&layout.placement, &replicas), None);
+            let pass_gate = async {
+                ticket =
+                    Some(Ticket::take(self.env(), health, gate, &request.client, patience, shards).await?);
+                Ok(())
+            };
             let attempt = Attempt {
                 query_id: request.id,
                 program,
                 commit: point.commit,
                 layout: layout.clone(),
-                patience: failures.patience(
-                    engine.peers.patience(replicas.len()),
-                    &layout.placement,
-                    &replicas,
-                ),
+                patience,
+                gate: Box::pin(pass_gate),
                 replicas,
                 union_default_graph: request.union_default_graph,
                 overlay: request.overlay.as_deref(),
@@ -169,15 +184,13 @@ impl Node {
             };
             tracing::info!(node, reason, commit = point.commit, "an attempt failed");
             // Whole machines fail, and a query cannot wait for each of their nodes in turn.
-            engine.peers.shun(node);
-            routes::neighbours(&layout.placement, node).for_each(|neighbour| engine.peers.shun(neighbour));
-            self.health().report_failure(node);
+            routes::machine_of(&layout.placement, node).for_each(|node| health.report_failure(node));
             if watched.has_rows && !request.restartable {
                 return Err(Error::Unavailable(format!(
                     "node {node} failed while the answer was being sent: {reason}"
                 )));
             }
-            drop(watched);
+            drop((watched, ticket));
             let pause: Duration = failures.add(&layout.placement, node, &reason)?;
             if !pause.is_zero() {
                 sleep(pause).await;

@@ -1,5 +1,6 @@
 //! Which replica of each shard an attempt uses.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hexad_model::{Error, Member, NodeId, Placement, Result, Shard};
@@ -85,8 +86,18 @@ fn serving(shard: &Shard) -> impl Iterator<Item = NodeId> {
     shard.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node)
 }
 
-/// The nodes on the same machine as `node`.
-pub(super) fn neighbours(placement: &Placement, node: NodeId) -> impl Iterator<Item = NodeId> {
+/// The first of `replicas` in the zone that has most of them.
+pub(super) fn gate(placement: &Placement, replicas: &[NodeId]) -> NodeId {
+    let zone_of = |node| placement.member(node).map(|member| &member.zone);
+    let mut zones = BTreeMap::new();
+    for &node in replicas {
+        zones.entry(zone_of(node)).or_insert((0, node)).0 += 1;
+    }
+    zones.into_values().max().expect("there is a shard").1
+}
+
+/// The nodes on the same machine as `node`, with itself.
+pub(super) fn machine_of(placement: &Placement, node: NodeId) -> impl Iterator<Item = NodeId> {
     fn machine(member: &Member) -> Option<(&str, &str)> {
         Some((&member.zone, member.peer_address.rsplit_once(':')?.0))
     }
@@ -152,7 +163,7 @@ impl Failures {
     /// Gives the time to wait before the next attempt, or fails if a shard is out of reach.
     pub fn add(&mut self, placement: &Placement, node: NodeId, reason: &str) -> Result<Duration> {
         self.attempts += 1;
-        self.neighbours.extend(neighbours(placement, node));
+        self.neighbours.extend(machine_of(placement, node));
         *self.counts.entry(node).or_default() += 1;
         // A query cannot wait for each node of a lost zone in turn. But leaving a large zone takes many new
         // connections, so that needs a second sign.

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use hexad_log::Log;
 use hexad_model::{Commit, Error, Id, Result, ShardId};
-use hexad_runtime::{Env, Task};
+use hexad_runtime::{Env, Health, Task};
 use hexad_store::{Cache, ShardStore, Snapshot};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
@@ -36,7 +36,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::folders::FOLDER;
 use self::replica::{Replica, Role};
-use crate::{Health, ReplicaState, ReplicaStatus, Settings};
+use crate::{ReplicaState, ReplicaStatus, Settings};
 
 /// How long a read waits for its commit on a replica that is current, and on one that is catching up.
 const CURRENT_WAIT_MAX: Duration = Duration::from_secs(2);

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use hexad_log::Log;
 use hexad_model::{Commit, Error, Id, NodeId, Placement, Result, ShardId, TermList};
-use hexad_runtime::{Env, Lane, Message};
+use hexad_runtime::{Env, Health, Lane, Message};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::WriteRequest;
 use super::cache::TermCache;
-use crate::{Health, Replicas};
+use crate::Replicas;
 
 /// How long a replica has before the next one is asked as well, and how much longer for each term.
 const HEDGE_DELAY: Duration = Duration::from_millis(60);

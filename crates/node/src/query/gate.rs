@@ -1,0 +1,171 @@
+//! Bounds the wide queries that run at once in a zone.
+//!
+//! A node's own admission sees only the queries that it coordinates. With hundreds of entry nodes each sees one
+//! or two, while every wide query loads all the shards. So before its first wide stage, an attempt takes a place
+//! at its zone's *gate*: the first node of that zone among its replicas, which it was about to need anyway.
+//!
+//! A backlog then waits in one line, and the queries that run stay fast. That is also what tames clients who
+//! repeat a slow request: the copy stands behind the original, and is withdrawn before it has cost anything.
+//!
+//! Nothing but speed depends on a gate, so it keeps no lasting state, and needs no election.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId, Result};
+use hexad_runtime::{Env, Health, Lane, Message, Task};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::queue::Queue;
+
+/// A place is taken back after this long, so that neither a long query nor a dead node keeps others out.
+const LEASE: Duration = Duration::from_millis(500);
+/// Those beyond this are refused at once. The last in line waits for this many leases at worst.
+const WAITING_PER_PLACE: u32 = 8;
+
+/// Answered when the ticket has a place.
+#[derive(Serialize, Deserialize)]
+struct Enter {
+    ticket: u64,
+    client: String,
+}
+
+impl Message for Enter {
+    const NAME: &'static str = "gate.enter";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+    type Reply = ();
+}
+
+#[derive(Serialize, Deserialize)]
+struct Leave {
+    ticket: u64,
+}
+
+impl Message for Leave {
+    const NAME: &'static str = "gate.leave";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+pub(super) struct Gate {
+    env: Env,
+    queue: Queue,
+    /// By ticket. Each task holds a place, and frees it when it is dropped.
+    leases: Mutex<FxHashMap<u64, Task<()>>>,
+}
+
+impl Gate {
+    /// Any node may be asked to be a gate.
+    pub fn start(env: &Env, places: usize) {
+        let queue = Queue::new(places, places * WAITING_PER_PLACE as usize, LEASE * WAITING_PER_PLACE);
+        let gate = Arc::new(Self { env: env.clone(), queue, leases: Mutex::default() });
+        let this = gate.clone();
+        env.net.handle(move |_, enter| this.clone().admit(enter));
+        env.net.handle(move |_, Leave { ticket }| {
+            gate.take_back(ticket);
+            std::future::ready(Ok(()))
+        });
+    }
+
+    async fn admit(self: Arc<Self>, Enter { ticket, client }: Enter) -> Result<()> {
+        let refusal = || Error::Overloaded("too many wide queries are waiting in this zone".into());
+        let place = self.queue.enter(&client).await.ok_or_else(refusal)?;
+        let gate = self.clone();
+        let lease = self.env.tasks.spawn(async move {
+            let _place = place;
+            sleep(LEASE).await;
+            gate.take_back(ticket);
+        });
+        self.leases.lock().insert(ticket, lease);
+        Ok(())
+    }
+
+    fn take_back(&self, ticket: u64) {
+        self.leases.lock().remove(&ticket);
+    }
+}
+
+/// A place at a gate, which is given back when this is dropped.
+pub(super) struct Ticket {
+    env: Env,
+    gate: NodeId,
+    number: u64,
+}
+
+impl Ticket {
+    pub async fn take(
+        env: &Env,
+        health: &Health,
+        gate: NodeId,
+        client: &str,
+        patience: Duration,
+        shards: usize,
+    ) -> Result<Self> {
+        // Made first, in case the caller gives up while the place is on its way.
+        let ticket = Self { env: env.clone(), gate, number: env.random.u64() };
+        health.call(gate, Enter { ticket: ticket.number, client: client.into() }, patience, shards).await?;
+        Ok(ticket)
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.env.net.send(self.gate, Leave { ticket: self.number });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use hexad_runtime::sim;
+    use tokio::time::{Instant, timeout};
+
+    use super::*;
+
+    const PLACES: usize = 2;
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    /// Node 1 is the gate.
+    fn visitor(world: &sim::World) -> impl AsyncFn(&str) -> Result<Ticket> {
+        let (gate, env) = (world.start(1), world.start(2));
+        Health::start(&gate);
+        Gate::start(&gate, PLACES);
+        let health = Health::start(&env);
+        async move |client| Ticket::take(&env, &health, 1, client, PATIENCE, 1).await
+    }
+
+    #[test]
+    fn a_place_comes_back_with_its_ticket_or_at_the_end_of_its_lease() {
+        sim::run(1, async |world| {
+            let (take, began) = (visitor(&world), Instant::now());
+            let (first, _kept) = (take("a").await.unwrap(), take("a").await.unwrap());
+            assert!(timeout(LEASE / 4, take("a")).await.is_err());
+            drop(first);
+            let _third = take("a").await.unwrap();
+            assert!(began.elapsed() < LEASE, "the one that gave up has left the line");
+            take("a").await.unwrap();
+            assert!(began.elapsed() >= LEASE);
+        });
+    }
+
+    #[test]
+    fn a_flood_is_refused_at_once_and_leaves_room_for_another_client() {
+        sim::run(1, async |world| {
+            let (take, began) = (visitor(&world), Instant::now());
+            let flood = join_all((0..100).map(async |_| (take("flood").await, began.elapsed())));
+            let other = async {
+                sleep(LEASE * 3 / 2).await;
+                take("other").await
+            };
+            let (flood, other) = tokio::join!(flood, other);
+            let refusals = flood.iter().filter(|(ticket, _)| matches!(ticket, Err(Error::Overloaded(_))));
+            let at_once = refusals.filter(|(_, after)| *after < LEASE).count();
+            assert_eq!(at_once, 100 - PLACES * (1 + WAITING_PER_PLACE as usize));
+            assert!(other.is_ok());
+        });
+    }
+}

@@ -1,0 +1,198 @@
+//! Tells a peer that is busy from one that is frozen, cut off or slow, and remembers which to avoid.
+//!
+//! There are no heartbeats between nodes, which would grow with the square of their number. A node learns of
+//! a failure by meeting it. A call may rightly take minutes, so it has no timeout; instead its peer is pinged
+//! while it is outstanding, and a call of ordinary length sends no ping at all.
+//!
+//! A peer that fails, or is much slower than the rest, is *suspect* until it answers some probes promptly. It is
+//! probed only while something keeps asking about it, so an idle node sends nothing. Suspicion only orders the
+//! choice of replicas: it never decides an answer, and a suspect is still tried when nobody else is left.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId, Placement, Result, Shard};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Env, Lane, Message};
+
+/// How long a call may be outstanding before its peer is pinged, and the time between pings.
+const QUIET: Duration = Duration::from_millis(25);
+const PATIENCE_MIN: Duration = Duration::from_millis(100);
+const SLOW_MIN: Duration = Duration::from_millis(20);
+/// A ping is slow at this multiple of the usual time. When all peers are overloaded, none stands out.
+const SLOW_FACTOR: u32 = 8;
+const PROBE_GAP_MIN: Duration = Duration::from_millis(500);
+const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
+/// A suspect must answer this many in a row, since one that runs only now and then is sometimes prompt.
+const PROBES: usize = 5;
+/// The least times above grow by one step for this many shards. A stage on hundreds of them takes longer than
+/// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
+const SHARDS_PER_STEP: usize = 32;
+const STEPS_MAX: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+impl Message for Ping {
+    const NAME: &'static str = "health.ping";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+/// Asks a node whether the replicas that it is meant to serve are current. The node supplies the handler.
+#[derive(Serialize, Deserialize)]
+pub struct Probe;
+
+impl Message for Probe {
+    const NAME: &'static str = "health.probe";
+    const LANE: Lane = Lane::Control;
+    type Reply = bool;
+}
+
+#[derive(Clone)]
+pub struct Health {
+    env: Env,
+    state: Arc<Mutex<State>>,
+}
+
+/// Each map has at most one entry for each member.
+#[derive(Default)]
+struct State {
+    heard_at: FxHashMap<NodeId, Instant>,
+    suspects: FxHashMap<NodeId, Suspect>,
+    /// A moving average over all peers that are not suspect.
+    usual_ping: Duration,
+    /// As of the last attempt that this node took part in.
+    shards: usize,
+}
+
+struct Suspect {
+    /// `None` while it is being probed.
+    next_probe: Option<Instant>,
+    probe_gap: Duration,
+}
+
+impl State {
+    fn steps(&self) -> u32 {
+        (self.shards / SHARDS_PER_STEP).clamp(1, STEPS_MAX) as u32
+    }
+}
+
+impl Health {
+    pub fn start(env: &Env) -> Self {
+        env.net.handle(|_, Ping| async { Ok(()) });
+        Self { env: env.clone(), state: Arc::default() }
+    }
+
+    /// How long to wait for a ping, if there is another replica to go to.
+    pub fn patience(&self, shards: usize) -> Duration {
+        let mut state = self.state.lock();
+        state.shards = shards;
+        (PATIENCE_MIN * state.steps()).max(state.usual_ping * 2 * SLOW_FACTOR)
+    }
+
+    /// Notes that `node` failed a call, or was outrun by another replica.
+    pub fn report_failure(&self, node: NodeId) {
+        let suspect = Suspect { next_probe: Some(Instant::now() + PROBE_GAP_MIN), probe_gap: PROBE_GAP_MIN };
+        self.state.lock().suspects.entry(node).or_insert(suspect);
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        let mut state = self.state.lock();
+        let Some(suspect) = state.suspects.get_mut(&node) else { return false };
+        if suspect.next_probe.take_if(|due| *due <= Instant::now()).is_some() {
+            self.env.tasks.spawn(self.clone().probe(node)).detach();
+        }
+        true
+    }
+
+    /// The nodes that serve `shard`, best first: those that are not suspect, and of them the one in `zone`.
+    pub fn preferred_replicas(&self, placement: &Placement, shard: &Shard, zone: &str) -> Vec<NodeId> {
+        let serving = shard.replicas.iter().filter(|replica| replica.serving);
+        let mut nodes: Vec<NodeId> = serving.map(|replica| replica.node).collect();
+        // Nodes differ in their second choice, so that a failed replica's load is shared.
+        let turn = self.env.node as usize % nodes.len().max(1);
+        nodes.rotate_left(turn);
+        let is_far = |node| placement.member(node).is_none_or(|member| member.zone != zone);
+        nodes.sort_by_cached_key(|&node| (self.is_suspect(node), is_far(node)));
+        nodes
+    }
+
+    /// As [`crate::Network::call`], but it fails once `node` has left a ping unanswered for `patience`.
+    pub async fn call<M: Message>(
+        &self,
+        node: NodeId,
+        message: M,
+        patience: Duration,
+        shards: usize,
+    ) -> Result<M::Reply> {
+        if node == self.env.node {
+            return self.env.net.call(node, message).await;
+        }
+        tokio::select! {
+            biased;
+            reply = self.env.net.call(node, message) => reply,
+            error = self.fall_silent(node, patience, shards) => Err(error),
+        }
+    }
+
+    async fn fall_silent(&self, node: NodeId, patience: Duration, shards: usize) -> Error {
+        let quiet = {
+            let mut state = self.state.lock();
+            state.shards = shards;
+            QUIET * state.steps()
+        };
+        loop {
+            sleep(quiet).await;
+            if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
+                continue;
+            }
+            let sent_at = Instant::now();
+            if timeout(patience, self.env.net.call(node, Ping)).await != Ok(Ok(())) {
+                return Error::Unreachable {
+                    node,
+                    reason: format!("silent for {} ms", patience.as_millis()),
+                };
+            }
+            let took = sent_at.elapsed();
+            if took > self.slow() {
+                self.report_failure(node);
+            }
+            let mut state = self.state.lock();
+            state.heard_at.insert(node, Instant::now());
+            if !state.suspects.contains_key(&node) {
+                state.usual_ping = (state.usual_ping * 15 + took) / 16;
+            }
+        }
+    }
+
+    fn slow(&self) -> Duration {
+        let state = self.state.lock();
+        (SLOW_MIN * state.steps()).max(state.usual_ping * SLOW_FACTOR)
+    }
+
+    async fn probe(self, node: NodeId) {
+        let is_well = self.answers_promptly(node).await;
+        let suspects = &mut self.state.lock().suspects;
+        if is_well {
+            suspects.remove(&node);
+        } else if let Some(suspect) = suspects.get_mut(&node) {
+            suspect.probe_gap = (suspect.probe_gap * 2).min(PROBE_GAP_MAX);
+            suspect.next_probe = Some(Instant::now() + suspect.probe_gap);
+        }
+    }
+
+    async fn answers_promptly(&self, node: NodeId) -> bool {
+        for _ in 0..PROBES {
+            if timeout(self.slow(), self.env.net.call(node, Probe)).await != Ok(Ok(true)) {
+                return false;
+            }
+            sleep(QUIET).await;
+        }
+        true
+    }
+}
