@@ -1,16 +1,27 @@
 # The workbench, and who may do what
 
-## Not YASGUI
+## Getting YASGUI into the binary
 
-The plan was YASGUI, built into the binary, with no Node.js in the build and no third party's files in the repository.
-That needs a crate that ships it. We found one, `oxigraph-cli`, but it is a program without a library, so cargo will not
-make it a dependency. A build script could have cargo download it and reach into the cache, but then the build would
-depend on the network and on a file that the lock does not cover.
+YASGUI is published for Node.js. Our build must not need that, and the repository holds no third party's files.
 
-So the editor is ours, and small: a text area over a coloured copy of its text, completion from the store's own classes
-and predicates, and a mark where the node says that the syntax is wrong. It lacks YASGUI's tabs, checking as you type,
-and sortable tables. YASGUI hosted anywhere can still be pointed at `/sparql`, which allows CORS. The plan and the
-cluster would have been our pages in any case.
+| way | |
+| --- | --- |
+| an editor of our own (commit f6f012b) | worked, but lacked tabs, checking as you type, and sortable tables |
+| `rdf-fusion-web` | a library, but its package has no YASGUI in it |
+| `oxigraph-cli` as an ordinary dependency | has the files, but is a program, which cargo will not build for us; its library compiles RocksDB |
+| the same under `cfg(any())`, located by `cargo metadata` | metadata leaves out a package that has no library |
+| **the same, downloaded by `cargo info` and found in cargo's folder** | 21 more entries in the lock, none of them compiled |
+
+We first rejected the last way, believing that the lock could not cover a package that is never built. It can: a
+dependency for no target is locked, and `cargo fetch` brings it, so an offline build works. The price is that
+`build.rs` knows where cargo unpacks packages; `YASGUI_DIR` overrides that.
+
+Reading YASGUI's source before wiring it in found three traps. The browser test has a step for each.
+
+- It runs the text in a link's `#query=` at once, updates too. The request comes from our own origin, so any page
+  could have written to a local cluster by linking to it (with YASGUI's defaults, ours did). A link now only opens a tab.
+- It takes `{{name}}` in a literal for a template, and shows a value that the store does not hold.
+- It shows a JSON error as `[object Object]`. So we send the requests, and it only edits and draws.
 
 The vocabulary comes from a sample of 200,000 triples, so that opening the page is not a scan of the store. Rare
 predicates can be missed. `/.well-known/void` counts exactly, as an ordinary query, and may time out on a large store.

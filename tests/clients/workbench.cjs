@@ -14,7 +14,13 @@ async function main(url, screenshots) {
   const browser = await chromium.launch({ executablePath, args: FLAGS });
   const page = await browser.newPage({ viewport: { width: 1400, height: 800 } });
   const photograph = (name) => screenshots && page.screenshot({ path: `${screenshots}/${name}.png` });
-  const summary = (text) => page.locator("#summary", { hasText: text }).waitFor();
+  const shown = (selector, hasText) => page.locator(`.tabPanel.active ${selector}`, { hasText }).first().waitFor();
+  const editor = page.locator(".tabPanel.active .yasqe .CodeMirror");
+  const text = () => editor.evaluate(({ CodeMirror }) => CodeMirror.getValue());
+  const write = (value) => editor.evaluate(({ CodeMirror }, it) => (CodeMirror.setValue(it), CodeMirror.focus()), value);
+  const start = () => page.click(".tabPanel.active .yasqe_queryButton");
+  const committed = () => page.locator("#commit", { hasText: /commit \d+/ }).waitFor();
+  const run = async (query) => (await write(query), start());
   const faults = [];
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (message) => message.text().includes("Content Security") && faults.push(message.text()));
@@ -25,48 +31,58 @@ async function main(url, screenshots) {
   await page.locator("#examples option", { hasText: "What is said of a" }).first().waitFor({ state: "attached" });
   for (const label of (await page.locator("#examples option").allTextContents()).slice(1)) {
     await page.selectOption("#examples", { label });
-    await page.click("#run");
-    await summary(/commit \d+/);
+    await start();
+    await committed();
   }
 
-  // Completion finds a predicate of the store's, and declares its prefix.
-  await page.fill("#text", "");
-  await page.locator("#text").pressSequentially("SELECT * { ?gene enco");
-  await page.keyboard.press("Tab");
-  await page.locator("#text").pressSequentially("?protein } LIMIT 7");
-  const [, namespace] = (await page.inputValue("#text")).match(/^PREFIX \w+: <(.*)>\nSELECT \* { \?gene \w+:encodes /);
+  // Completion finds a predicate and a class of the store's, and declares their prefix.
+  const complete = async (typed, candidate) => {
+    await page.keyboard.type(typed);
+    await page.locator(".CodeMirror-hint-active", { hasText: candidate }).waitFor();
+    await page.keyboard.press("Tab");
+  };
+  await write("");
+  await complete("SELECT * { ?gene enco", ":encodes");
+  await complete(" ?protein . ?protein a Prot", ":Protein");
+  await page.keyboard.type(" } LIMIT 7");
+  const [, namespace] = (await text()).match(/^PREFIX \w+: <(.*)>\nSELECT \* { \?gene \w+:encodes /);
   await page.keyboard.press("Control+Enter");
-  await summary("7 rows");
-  await page.locator("#answer a").first().click();
-  await page.locator("#answer th", { hasText: "?predicate" }).waitFor();
+  await shown(".yasr_response_chip", "7 results");
 
-  await page.fill("#text", "SELECT * {\n  ?s nope:p ?o\n}");
-  await page.click("#run");
-  assert.equal(await page.locator(".mistake").textContent(), "nope:p");
+  await run("SELECT * {\n  ?s nope:p ?o\n}");
+  await shown(".errorMessage", "line 2");
+  await run("SELECT ('<img src=x> {{braces}}' AS ?literal) {}");
+  await shown("td", "<img src=x> {{braces}}");
+  await run("ASK { ?s ?p ?o }");
+  await shown(".booleanResult", "True");
+  await run("CONSTRUCT WHERE { ?s ?p ?o } LIMIT 3");
+  await shown(".yasr_response_chip", "3 results");
 
-  await page.fill("#text", "SELECT ('<img src=x>' AS ?markup) {}");
-  await page.click("#run");
-  await summary("1 row");
-  assert.equal(await page.locator("#answer td").textContent(), "<img src=x>");
-
-  await page.fill("#text", chain(namespace));
-  await page.click("#run");
-  await summary("20 rows");
+  await run(chain(namespace));
+  await shown(".yasr_response_chip", "20 results");
   await page.click("#analyze");
-  await summary("Analyzed");
+  await shown(".stages", "Shipped");
   assert((await page.locator(".stages tr").count()) > 2);
   await photograph("workbench");
 
   // A query is seen on the cluster's page, and cancelled from there.
-  await page.fill("#text", SLOW);
-  await page.click("#run");
+  await run(SLOW);
   await page.click("#cluster-link");
   await page.locator("#requests code", { hasText: "SHA512" }).waitFor();
   assert.deepEqual([await page.locator(".zone").count(), await page.locator(".node").count()], [3, 6]);
   await photograph("workbench-cluster");
   await page.click("#requests button");
   await page.click("#query-link");
-  await page.locator("#answer", { hasText: "cancelled" }).waitFor();
+  await shown(".errorMessage", "cancelled");
+
+  // A link opens its text in a tab and does not run it: any page can make a browser follow a link.
+  const planted = "{ <urn:link> <urn:wrote> 1 }";
+  await page.goto("about:blank");
+  await page.goto(`${url}/#${new URLSearchParams({ query: `INSERT DATA ${planted}`, endpoint: `${url}/sparql` })}`);
+  await shown(".CodeMirror", "urn:link");
+  await page.waitForLoadState("networkidle");
+  await run(`ASK ${planted}`);
+  await shown(".booleanResult", "False");
 
   assert.deepEqual(faults, []);
   await browser.close();

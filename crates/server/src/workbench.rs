@@ -1,5 +1,6 @@
-//! The workbench at `/`: plain files from `../workbench`, built into the binary. They load nothing from
-//! elsewhere, and the policy below has the browser hold them to it. They hold no data, so they need no token.
+//! The workbench at `/`: our files from `../workbench`, and YASGUI's, which `build.rs` finds, all built into
+//! the binary. They load nothing from elsewhere, and the policy below has the browser hold them to it. They
+//! hold no data, so they need no token.
 
 use std::sync::Arc;
 
@@ -10,18 +11,28 @@ use axum::routing::get;
 use crate::Server;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 9] = [
+const STYLE: &str = "text/css; charset=utf-8";
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../workbench/index.html")),
-    ("/workbench/style.css", "text/css; charset=utf-8", include_str!("../workbench/style.css")),
+    ("/workbench/style.css", STYLE, include_str!("../workbench/style.css")),
     ("/workbench/main.js", SCRIPT, include_str!("../workbench/main.js")),
     ("/workbench/page.js", SCRIPT, include_str!("../workbench/page.js")),
-    ("/workbench/editor.js", SCRIPT, include_str!("../workbench/editor.js")),
+    ("/workbench/query.js", SCRIPT, include_str!("../workbench/query.js")),
     ("/workbench/vocabulary.js", SCRIPT, include_str!("../workbench/vocabulary.js")),
-    ("/workbench/answer.js", SCRIPT, include_str!("../workbench/answer.js")),
+    ("/workbench/completion.js", SCRIPT, include_str!("../workbench/completion.js")),
     ("/workbench/plan.js", SCRIPT, include_str!("../workbench/plan.js")),
     ("/workbench/cluster.js", SCRIPT, include_str!("../workbench/cluster.js")),
+    ("/workbench/yasgui.min.js", SCRIPT, include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.js"))),
+    ("/workbench/yasgui.min.css", STYLE, include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.css"))),
+    (
+        "/workbench/yasgui.min.js.LICENSE.txt",
+        "text/plain; charset=utf-8",
+        include_str!(concat!(env!("YASGUI_DIR"), "/yasgui.min.js.LICENSE.txt")),
+    ),
 ];
-const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
+/// YASGUI's table writes styles of its own.
+const POLICY: &str =
+    "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; frame-ancestors 'none'";
 
 pub fn routes() -> Router<Arc<Server>> {
     FILES.into_iter().fold(Router::new(), |routes, (path, content_type, text)| {

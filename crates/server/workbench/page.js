@@ -13,7 +13,7 @@ export const span = (className, text) => element("span", { className }, text);
 
 export function table(className, headings, rows) {
   const row = (tag, cells) => element("tr", {}, cells.map((cell) => element(tag, {}, cell)));
-  return element("table", { className }, row("th", headings), rows.map((cells) => row("td", cells)));
+  return element("table", { className: `listing ${className}` }, row("th", headings), rows.map((cells) => row("td", cells)));
 }
 
 export function bar(part, whole) {
@@ -31,7 +31,7 @@ export function bytes(number) {
   return `${(number / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-/** A refusal is thrown as an Error with the fields of its problem: `status`, `line` and `column`. */
+/** A refusal is thrown as an Error with the fields of its problem: `status`, `title`, `line` and `column`. */
 export async function ask(path, { headers, ...options } = {}) {
   const token = byId("token").value.trim();
   headers = { ...headers, ...(token && { Authorization: `Bearer ${token}` }) };

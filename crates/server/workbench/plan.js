@@ -1,11 +1,25 @@
 // What `explain=analyze` measured: the totals, then each stage in turn with bars for its rows, bytes and time.
 
 import { bar, bytes, count, element, span, table } from "./page.js";
-import { declaredIn, shorten } from "./vocabulary.js";
+import { shorten } from "./vocabulary.js";
 
-export function drawPlan(analysis, query) {
+/** Draws an analysis among YASGUI's views of an answer. */
+export class PlanView {
+  priority = 15; // Above the raw response, below an error.
+  hideFromSelection = true;
+  constructor(yasr) {
+    this.yasr = yasr;
+  }
+  canHandleResults() {
+    return Boolean(this.yasr.results?.getData()?.totals);
+  }
+  draw() {
+    this.yasr.resultsEl.append(drawPlan(this.yasr.results.getData(), this.yasr.getPrefixes()));
+  }
+}
+
+function drawPlan(analysis, declared) {
   const { totals, stages = [], time_ms } = analysis;
-  const declared = declaredIn(query);
   const figure = (value, label) => element("div", {}, element("b", {}, value), span("faint", label));
   const measure = (stage, field, write) =>
     [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field])))];
@@ -27,8 +41,7 @@ export function drawPlan(analysis, query) {
       figure(count(totals.rows_shipped), "rows shipped"),
       figure(bytes(totals.bytes_shipped), "shipped"),
       figure(bytes(totals.spilled_bytes), "spilled")),
-    table("stages", ["Stage", "Each shard", "Rows", "Shipped", "Time"], stages.map(row)),
-    element("details", {}, element("summary", {}, "As JSON"), element("pre", {}, JSON.stringify(analysis, null, 2))));
+    table("stages", ["Stage", "Each shard", "Rows", "Shipped", "Time"], stages.map(row)));
 }
 
 const milliseconds = (number) => `${number.toFixed(1)} ms`;

@@ -21,16 +21,13 @@ export const prefixes = new Map([
 /** Each is { iri, kind }, the commonest first. */
 export const terms = [];
 
-export function declaredIn(text) {
-  return new Map([...text.matchAll(/PREFIX\s+([\w.-]*):\s*<([^>]*)>/gi)].map(([, name, iri]) => [iri, name]));
-}
-
-/** Gives { short, declaration }; the declaration is empty if `declared` makes it needless. */
+/** Gives { short, declaration }; the declaration is empty if `declared`, from prefix to namespace, makes it needless. */
 export function shorten(iri, declared) {
   const [, namespace, local] = iri.match(/^(.*[#/:])(\w[\w-]*)$/) ?? [];
-  if (declared.has(namespace)) return { short: `${declared.get(namespace)}:${local}`, declaration: "" };
+  const known = Object.keys(declared).find((name) => declared[name] === namespace);
+  if (known !== undefined) return { short: `${known}:${local}`, declaration: "" };
   const name = prefixes.get(namespace);
-  if (!name || [...declared.values()].includes(name)) return { short: `<${iri}>`, declaration: "" };
+  if (!name || Object.hasOwn(declared, name)) return { short: `<${iri}>`, declaration: "" };
   return { short: `${name}:${local}`, declaration: `PREFIX ${name}: <${namespace}>\n` };
 }
 
@@ -59,7 +56,7 @@ export async function learnVocabulary() {
 /** Pairs of a title and a query. */
 export function examples() {
   const about = (iri, title, write) => {
-    const { short, declaration } = shorten(iri, new Map());
+    const { short, declaration } = shorten(iri, {});
     return [title.replace("$", () => short), `${declaration}\n${write(short)}\n`.trimStart()];
   };
   const some = (kind) => terms.filter((term) => term.kind === kind && term.iri !== RDF_TYPE).slice(0, 3);
