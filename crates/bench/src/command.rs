@@ -50,6 +50,9 @@ pub struct BenchArgs {
     /// The processes on this machine that the scenario slow-shards stops and starts.
     #[arg(long, value_name = "PID", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(2..))]
     pub victims: Vec<i32>,
+    /// A search goes on to find the highest rate at which no query fails and every class keeps its own limit.
+    #[arg(long)]
+    pub within_limits: bool,
     /// Queries a second.
     #[arg(long, value_name = "N", default_value_t = 200.0)]
     pub rate: f64,

@@ -79,22 +79,37 @@ impl Session {
         Ok(Report::new(&self.args, runs))
     }
 
-    /// Doubles the rate until a step fails, and then bisects.
+    /// Finds the highest rate that keeps up, and then, if asked, the highest that is within all limits.
     pub async fn search(&self) -> Result<Vec<Run>> {
-        let (mut passed, mut failed) = (0.0, f64::INFINITY);
-        let (mut rate, mut runs) = (self.args.rate, Vec::new());
-        for step in 0..SEARCH_STEPS {
-            let run = self.measure(Some(rate), self.args.pace(), Some(P99_LIMIT), step).await?;
-            eprintln!("{}", run.in_one_line());
-            *(if run.kept_up { &mut passed } else { &mut failed }) = rate;
-            runs.push(run);
-            rate = if failed.is_finite() { (passed + failed) / 2.0 } else { passed * 2.0 };
-            if failed <= passed * SEARCH_PRECISION || rate < 1.0 {
-                break;
-            }
-            self.cool_down().await;
+        let mut runs = Vec::new();
+        self.search_for(|run| run.kept_up, &mut runs).await?;
+        if self.args.within_limits {
+            self.search_for(|run| run.within_limits, &mut runs).await?;
         }
         Ok(runs)
+    }
+
+    /// Adds steps to `runs`: it doubles the rate until a step fails, and then bisects.
+    async fn search_for(&self, passes: fn(&Run) -> bool, runs: &mut Vec<Run>) -> Result<()> {
+        for _ in 0..SEARCH_STEPS {
+            let rates = |passing: bool| {
+                runs.iter()
+                    .filter(move |run| passes(run) == passing)
+                    .filter_map(|run| run.offered_queries_per_s)
+            };
+            let passed = rates(true).fold(0.0, f64::max);
+            let rate = match rates(false).filter(|&rate| rate > passed).reduce(f64::min) {
+                Some(failed) if failed <= passed * SEARCH_PRECISION || failed < 2.0 => break,
+                Some(failed) => (passed + failed) / 2.0,
+                None if runs.is_empty() => self.args.rate,
+                None => passed * 2.0,
+            };
+            self.cool_down().await;
+            let run = self.measure(Some(rate), self.args.pace(), Some(P99_LIMIT), runs.len() as u64).await?;
+            eprintln!("{}", run.in_one_line());
+            runs.push(run);
+        }
+        Ok(())
     }
 
     /// A store may go on with queries that we hung up on. Waits until lookups are prompt again.

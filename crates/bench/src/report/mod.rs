@@ -32,6 +32,8 @@ pub struct Report {
     pub is_void: bool,
     /// The outcome of a search, if any step kept up.
     pub highest_queries_per_s: Option<f64>,
+    /// The highest of its steps that was within all limits as well.
+    pub highest_within_limits_per_s: Option<f64>,
     /// One, or one for each step of a search.
     pub runs: Vec<Run>,
 }
@@ -119,7 +121,10 @@ pub struct Period {
 
 impl Report {
     pub fn new(args: &BenchArgs, runs: Vec<Run>) -> Report {
-        let passed = runs.iter().filter(|run| run.kept_up).filter_map(|run| run.offered_queries_per_s);
+        let highest = |passes: fn(&Run) -> bool| {
+            let passed = runs.iter().filter(|run| args.mode == Mode::Search && passes(run));
+            passed.filter_map(|run| run.offered_queries_per_s).reduce(f64::max)
+        };
         let is_void = runs.iter().any(|run| run.verdict.wrong > 0);
         Report {
             mode: args.mode,
@@ -130,7 +135,8 @@ impl Report {
             cores: args.cores,
             warm_up_s: args.warm_up().as_secs_f64(),
             is_void,
-            highest_queries_per_s: passed.reduce(f64::max).filter(|_| args.mode == Mode::Search),
+            highest_queries_per_s: highest(|run| run.kept_up),
+            highest_within_limits_per_s: highest(|run| run.within_limits),
             runs,
         }
     }

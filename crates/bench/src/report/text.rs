@@ -33,7 +33,11 @@ impl Display for Report {
         match (self.mode, self.highest_queries_per_s) {
             (Mode::Search, Some(rate)) => {
                 let void = if self.is_void { " (VOID)" } else { "" };
-                writeln!(f, "highest rate with p99 under 1 s: {rate:.0} queries/s{void}")
+                writeln!(f, "highest rate with p99 under 1 s: {rate:.0} queries/s{void}")?;
+                match self.highest_within_limits_per_s {
+                    Some(rate) => writeln!(f, "highest step within all limits: {rate:.0} queries/s{void}"),
+                    None => writeln!(f, "no step was within all limits"),
+                }
             }
             (Mode::Search, None) => writeln!(f, "no rate passed"),
             (Mode::Serial, _) => writeln!(f, "geometric mean over the mix: {:.3} ms", run.geometric_mean_ms),
