@@ -59,8 +59,8 @@ eight entries and deltas are flushed five times a second, all through the run.
 | the fuzzer | `xsd:decimal` of the float 2^59 was 576460750000000000 | The cast went through the shortest spelling, so that 0.1 would stay 0.1. Whole numbers are now exact. Fractions still take the shortest spelling, where XPath would keep 18 digits of the binary value. |
 | the fuzzer | `FROM NAMED` of a graph without triples; `=` on dates | the reference was wrong, and the engine right |
 
-One run also got a 503, when the machine's load was over 200 and the log lost its leader. That is a permitted
-answer, so the harness now says so and sends the request again, five times at most.
+One run also got a 503, when the machine's load was over 200 and the log lost its leader. For a while the harness
+therefore sent such a request again. That [could hide a bug](independent-check.md#a-test-that-was-too-kind), and it no longer does.
 
 ## The long run
 

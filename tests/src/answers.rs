@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use oxrdf::{GraphName, GraphNameRef, Quad, QuadRef, Term};
@@ -16,7 +15,6 @@ pub type Solution = BTreeMap<String, Term>;
 
 /// Rounds of telling blank nodes apart by their neighbours.
 const REFINEMENTS: usize = 4;
-const RESENDS_MAX: usize = 5;
 
 /// Every form of answer is a list of solutions. `ASK` has one empty solution or none, and a graph has one for
 /// each triple.
@@ -122,21 +120,10 @@ impl Endpoint {
         Self { url: url.to_owned(), parameters: "" }
     }
 
-    /// A 503 says that nothing was done, and a machine that is busy enough can cost the log its leader. That is no
-    /// fault in an answer, so the request is sent again, a few times and not silently.
+    /// Sent once. These clusters suffer no faults, so even a 503 is a failure.
     pub fn post(&self, content_type: &str, accept: &str, text: &str) -> Reply {
         let url = format!("{}/sparql?{}", self.url, self.parameters);
-        let send = || Request::new("POST", &url).header("Accept", accept).body(content_type, text).send();
-        let mut reply = send();
-        for _ in 0..RESENDS_MAX {
-            if reply.status != 503 {
-                break;
-            }
-            println!("sending again after {}", reply.text());
-            std::thread::sleep(Duration::from_secs(1));
-            reply = send();
-        }
-        reply
+        Request::new("POST", &url).header("Accept", accept).body(content_type, text).send()
     }
 
     pub fn fetch(&self, query: &str, accept: &str) -> Result<Reply> {
