@@ -22,6 +22,12 @@ pub enum Event {
     Write(Write),
     Read(Read),
     Window(Window),
+    /// What one of the main job's writes does to the graph, by its text.
+    Effect {
+        key: u64,
+        deleted: Digest,
+        inserted: Digest,
+    },
     /// Something that the recorder looked at or waited for, outside any request.
     Observed {
         promise: Promise,
@@ -55,8 +61,17 @@ pub enum Promise {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Change {
-    Step { lane: Lane, version: u64 },
-    Draw { ticket: u64 },
+    Step {
+        lane: Lane,
+        version: u64,
+    },
+    Draw {
+        ticket: u64,
+    },
+    /// One of the main job's, by the hash of its idempotency key.
+    Job {
+        key: u64,
+    },
 }
 
 /// When a request was made, and to whom.
@@ -182,7 +197,11 @@ impl Recorder {
     }
 
     pub fn now_us(&self) -> u64 {
-        self.began.elapsed().as_micros() as u64
+        self.us_at(Instant::now())
+    }
+
+    pub fn us_at(&self, time: Instant) -> u64 {
+        time.duration_since(self.began).as_micros() as u64
     }
 
     pub fn add(&self, event: &Event) {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const NAMESPACE: &str = "urn:check:";
+pub const PREDICATES: [&str; 8] = ["version", "receipt", "on", "link", "in", "kind", "at", "text"];
 pub const PLACES: u64 = 24;
 pub const KINDS: u64 = 16;
 const LINKS_PER_PLACE: u64 = 2;

@@ -1,15 +1,11 @@
 //! The checker's command line. Exit status 0: no violation; 1: some; 2: nothing was checked.
 
 use std::path::PathBuf;
-use std::process::{Command, ExitCode};
-use std::time::Duration;
+use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Parser;
-use hexad_checker::history::{self, NodeId, Promise, Recorder};
-use hexad_checker::record::client::Endpoint;
-use hexad_checker::record::{self, Clients, memory};
-use hexad_checker::{check, local};
+use hexad_checker::{check, history, local, machines};
 
 /// Checks hexad against its promises while nodes fail under load. See docs/checker.md.
 #[derive(Parser)]
@@ -22,28 +18,21 @@ enum Action {
         #[arg(long)]
         timed: bool,
     },
-    /// Record an empty cluster that somebody else runs and breaks, and mends before the time is up
+    /// On each of several machines: run its nodes, watch them, and break them by the timetable. Needs root
+    Host {
+        #[command(flatten)]
+        options: machines::Options,
+        /// This machine, as it is spelled in --hosts
+        #[arg(long)]
+        host: String,
+        /// The nodes' folder. After a power cut, run the same command again
+        #[arg(long)]
+        data: PathBuf,
+    },
+    /// On one more machine: record the clients of those, with the same options
     Record {
         #[command(flatten)]
-        options: record::Options,
-        #[arg(long)]
-        seconds: u64,
-        #[arg(long)]
-        history: PathBuf,
-        /// Every node's base URL, in the order of their ids
-        #[arg(required = true)]
-        urls: Vec<String>,
-    },
-    /// Run one node, and record its memory and whether it ends by itself
-    Watch {
-        #[arg(long)]
-        node: NodeId,
-        #[arg(long)]
-        memory_mib: u64,
-        #[arg(long)]
-        history: PathBuf,
-        #[arg(required = true, last = true)]
-        command: Vec<String>,
+        options: machines::Options,
     },
     /// Check the histories of one run
     Check {
@@ -73,27 +62,8 @@ fn act(action: Action) -> Result<bool> {
             println!("seed {}, faults {}", options.clients.seed, options.faults);
             return check_files(&[options.history()], timed);
         }
-        Action::Record { options, seconds, history, urls } => {
-            let recorder = Recorder::create(&history)?;
-            let endpoints = (1..).zip(urls).map(|(node, url)| Endpoint { node, url }).collect();
-            Clients::new(&recorder, &options, endpoints).run(|| {
-                std::thread::sleep(Duration::from_secs(seconds));
-                Ok(())
-            })?;
-        }
-        Action::Watch { node, memory_mib, history, command } => {
-            let recorder = Recorder::create(&history)?;
-            let mut child =
-                Command::new(&command[0]).args(&command[1..]).spawn().context("starting the node")?;
-            memory::watch(&recorder, node, child.id(), memory_mib << 20);
-            let status = child.wait()?;
-            let was_killed = std::os::unix::process::ExitStatusExt::signal(&status) == Some(9);
-            recorder.observe(
-                Promise::Memory,
-                format!("node {node} runs until it is killed ({status})"),
-                was_killed,
-            );
-        }
+        Action::Host { options, host, data } => machines::host(&options, &host, &data)?,
+        Action::Record { options } => machines::record(&options)?,
         Action::Check { timed, histories } => return check_files(&histories, timed),
     }
     Ok(true)

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::lane::{Lane, NAMESPACE, kind_iri};
+use crate::lane::{Lane, NAMESPACE, PREDICATES, kind_iri};
 use crate::ticket::{COUNT_OF_TICKETS, SUM_OF_COUNTERS};
 
 pub const COLUMNS: &str = "key,number,a,b,c";
@@ -37,6 +37,10 @@ pub enum Question {
     Tally,
     /// Every ticket and its number.
     Tickets,
+    /// Any query of the main job. `hexad bench` writes it, and its oracle judges the rows.
+    Job,
+    /// Every triple that is not a lane's, as N-Triples.
+    Export,
 }
 
 /// Whose versions an answer gives.
@@ -47,6 +51,7 @@ pub enum Scope {
     /// It reads only the base lane, which never changes.
     Base,
     Draws,
+    MainJob,
 }
 
 impl Question {
@@ -57,19 +62,27 @@ impl Question {
             Kind(_) | Receipts | Everything => Scope::All,
             Point(_) | Sorted | Concatenated | Explosion => Scope::Base,
             Tally | Tickets => Scope::Draws,
+            Job | Export => Scope::MainJob,
         }
     }
 
-    pub fn text(self) -> String {
+    /// If the lanes share the graph with the main job, they are told from it by their predicates.
+    pub fn text(self, is_graph_shared: bool) -> String {
         let versions = match self.scope() {
             Scope::One(lane) => {
                 format!("{{ <{}> :version ?number BIND({} AS ?key) }} UNION", lane.iri(), lane.0)
             }
             Scope::All => "{ ?key :version ?number } UNION".into(),
             Scope::Base | Scope::Draws => String::new(),
+            Scope::MainJob => return "CONSTRUCT WHERE { ?s ?p ?o }".into(),
         };
         let order = if self == Self::Sorted { "ORDER BY DESC(?a) ?b" } else { "" };
-        let pattern = self.pattern();
+        let pattern = match self {
+            Self::Everything if is_graph_shared => {
+                format!("VALUES ?b {{ :{} }} ?a ?b ?c", PREDICATES.join(" :"))
+            }
+            _ => self.pattern(),
+        };
         format!(
             "PREFIX : <{NAMESPACE}> SELECT ?key ?number ?a ?b ?c {{ {versions} {{ {pattern} }} }} {order}"
         )
@@ -96,7 +109,7 @@ impl Question {
                 format!("SELECT ?a (COUNT(*) AS ?b) {{ ?r :kind <{}>; :in ?a }} GROUP BY ?a", kind_iri(kind))
             }
             Self::Receipts => "SELECT ?a (COUNT(*) AS ?b) { ?r :receipt ?a } GROUP BY ?a".into(),
-            Self::Everything => "?a ?b ?c".into(),
+            Self::Everything | Self::Export | Self::Job => "?a ?b ?c".into(),
             Self::Point(index) => {
                 format!("SELECT (COUNT(*) AS ?a) {{ <{}> ?p ?o }}", Lane::BASE.record(1, index).iri)
             }

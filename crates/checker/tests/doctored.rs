@@ -7,6 +7,7 @@ use hexad_checker::check::check;
 use hexad_checker::check::model::Model;
 use hexad_checker::history::{Answer, Call, Change, Due, Event, Failure, Promise, Read, Window, Write};
 use hexad_checker::lane::Lane;
+use hexad_checker::main_job::triples;
 use hexad_checker::question::{Question, Scope};
 
 const LANE: Lane = Lane(1);
@@ -71,7 +72,7 @@ impl Store {
         let numbers = match question.scope() {
             Scope::One(lane) => versions.filter(|&(key, _)| key == lane.0).collect(),
             Scope::All => versions.collect(),
-            Scope::Base => Vec::new(),
+            Scope::Base | Scope::MainJob => Vec::new(),
             Scope::Draws if question == Question::Tally => vec![(0, count), (1, count)],
             Scope::Draws => self.tickets.clone(),
         };
@@ -363,4 +364,45 @@ fn a_run_that_proves_nothing_fails() {
     for events in [Vec::new(), Store::new().events] {
         assert_eq!(check(&events, false).violations.into_keys().collect::<Vec<_>>(), [Promise::Evidence]);
     }
+}
+
+/// The main job inserts two triples, and then deletes one of them.
+fn run_main_job(store: &mut Store) {
+    let updates = ["INSERT DATA {\n<a> <p> <b> .\n<a> <p> <c> .\n}\n", "DELETE DATA {\n<a> <p> <b> .\n};\n"];
+    for (key, update) in (1..).zip(updates) {
+        let [deleted, inserted] = triples::deleted_and_inserted(update);
+        store.events.push(Event::Effect { key, deleted, inserted });
+        store.commit += 1;
+        store.reply(Change::Job { key }, Ok(store.commit));
+    }
+}
+
+#[test]
+fn an_export_must_be_exactly_what_the_main_job_wrote() {
+    let export = |text: &str| {
+        broken(|store| {
+            run_main_job(store);
+            let rows = triples::digest(text.as_bytes()).unwrap();
+            store.read_doctored(Question::Export, |answer| answer.rows = rows);
+        })
+    };
+    assert_eq!(export("<a> <p> <c> .\n<urn:check:x> <urn:check:link> <y> .\n"), []);
+    assert_eq!(export(""), [Promise::Durable]);
+    assert_eq!(export("<a> <p> <b> .\n"), [Promise::Exact]);
+    assert_eq!(export("<a> <p> <c> .\n<a> <p> <c> .\n"), [Promise::Exact]);
+    assert_eq!(broken(run_main_job), [Promise::Evidence]);
+}
+
+#[test]
+fn the_main_job_is_held_to_what_the_lanes_were_told() {
+    let stale = |store: &mut Store| store.read_doctored(Question::Job, |answer| answer.commit -= 1);
+    assert_eq!(broken(stale), [Promise::Snapshot]);
+}
+
+#[test]
+fn a_request_of_the_main_job_that_fails_for_one_lost_zone_is_caught() {
+    let fail =
+        |due| broken(|store| store.during(due, |store| store.tell(Question::Job, Err(status(503, "")))));
+    assert_eq!(fail(Due::Service), [Promise::Available]);
+    assert_eq!(fail(Due::Nothing), []);
 }

@@ -33,7 +33,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 
     let mut model = Model::default();
-    for (read, answer) in history.answers().filter(|(read, _)| read.question.scope() != Scope::Draws) {
+    let is_of_lanes = |read: &Read| !matches!(read.question.scope(), Scope::Draws | Scope::MainJob);
+    for (read, answer) in history.answers().filter(|(read, _)| is_of_lanes(read)) {
         if let Err((promise, what)) = check_answer(history, &mut lanes, &mut model, read, answer) {
             verdict.broken(
                 promise,

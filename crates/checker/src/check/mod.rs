@@ -3,6 +3,7 @@
 
 mod answers;
 mod draws;
+mod exports;
 pub mod model;
 mod order;
 mod service;
@@ -67,13 +68,15 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
             Event::Observed { promise, what, held: false } => {
                 verdict.broken(*promise, format!("not so: {what}"))
             }
-            Event::Observed { .. } | Event::Memory { .. } => {}
+            Event::Observed { promise: Promise::Evidence, what, .. } => verdict.notes.push(what.clone()),
+            Event::Observed { .. } | Event::Memory { .. } | Event::Effect { .. } => {}
         }
     }
     history.fates = fates(&history.writes, &mut verdict);
     order::check(&history, &mut verdict);
     answers::check(&history, &mut verdict);
     draws::check(&history, &mut verdict);
+    exports::check(&history, events, &mut verdict);
     service::check(&history, timed, &mut verdict);
     check_failures(&history, &mut verdict);
     check_memory(events, &mut verdict);
@@ -103,10 +106,13 @@ fn fates(writes: &[&Write], verdict: &mut Verdict) -> BTreeMap<Change, Fate> {
 fn check_failures(history: &History, verdict: &mut Verdict) {
     let writes = history.writes.iter().map(|write| {
         let is_large = matches!(write.change, Change::Step { lane, .. } if lane.style() == Style::Bulk);
-        ("writes", write.reply.as_ref().err(), is_large, write as &dyn fmt::Debug)
+        let kind = if matches!(write.change, Change::Job { .. }) { "main job's writes" } else { "writes" };
+        (kind, write.reply.as_ref().err(), is_large, write as &dyn fmt::Debug)
     });
-    let reads =
-        history.reads.iter().map(|read| ("reads", read.reply.as_ref().err(), false, read as &dyn fmt::Debug));
+    let reads = history.reads.iter().map(|read| {
+        let kind = if read.question == Question::Job { "main job's reads" } else { "reads" };
+        (kind, read.reply.as_ref().err(), false, read as &dyn fmt::Debug)
+    });
     let mut counts = BTreeMap::<&str, BTreeMap<String, u64>>::new();
     for (kind, failure, is_large, request) in writes.chain(reads) {
         let (name, is_allowed) = match failure {
@@ -163,15 +169,15 @@ fn check_evidence(history: &History, verdict: &mut Verdict) {
     let committed =
         || history.fates.iter().filter(|(_, fate)| fate.commit.is_some()).map(|(change, _)| change);
     let draws = committed().filter(|change| matches!(change, Change::Draw { .. })).count();
-    let steps = committed().count() - draws;
+    let steps = committed().filter(|change| matches!(change, Change::Step { .. })).count();
     if steps < 2 || draws < 2 {
         verdict.broken(Promise::Evidence, "next to nothing was written".into());
     }
     let unknown =
         history.fates.values().filter(|fate| fate.commit.is_none() && fate.possible_from_us.is_some());
     verdict.notes.push(format!(
-        "{steps} steps and {draws} draws acknowledged, {} of them again; {} never resolved; {} triples at most",
-        history.acknowledgements().count() - steps - draws,
+        "{steps} steps and {draws} draws acknowledged; {} writes acknowledged again; {} never resolved; {} triples at most",
+        history.acknowledgements().count() - committed().count(),
         unknown.count(),
         (history.answers().filter(|(read, _)| read.question == Question::Everything))
             .fold(0, |most, (_, answer)| answer.rows.count.max(most)),

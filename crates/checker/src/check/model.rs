@@ -58,7 +58,7 @@ impl Model {
                 single(BULK_RECORDS * PLACES * Lane::BASE.record(1, 0).text.len() as u64)
             }
             Question::Explosion => single(BULK_RECORDS * BULK_RECORDS),
-            Question::Tally | Question::Tickets => Digest::default(),
+            Question::Tally | Question::Tickets | Question::Job | Question::Export => Digest::default(),
         }
     }
 

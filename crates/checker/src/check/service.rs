@@ -4,14 +4,15 @@
 //! which one of the nodes that should serve answered none of them, nor anybody else.
 
 use super::{History, Verdict};
-use crate::history::{Call, Due, Failure, NodeId, Promise, Window};
+use crate::history::{Call, Change, Due, Failure, NodeId, Promise, Window};
 use crate::question::{Question, Scope};
 
 const OUTAGE_MAX_US: u64 = 2_000_000;
 
 pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
     // A point query may be answered while most of the graph is out of reach, so it does not end an outage.
-    let joins = history.answers().filter(|(read, _)| read.question.scope() != Scope::Base);
+    let joins =
+        history.answers().filter(|(read, _)| !matches!(read.question.scope(), Scope::Base | Scope::MainJob));
     let reads: Vec<Call> = joins.map(|(read, _)| read.call).collect();
     let writes: Vec<Call> = history.acknowledgements().map(|(write, _)| write.call).collect();
 
@@ -20,14 +21,20 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             |served| window.serving.iter().map(|&node| outage_us(window, node, served)).max().unwrap_or(0);
         let (reads_us, writes_us) = (outage_us(&reads), outage_us(&writes));
         let note = format!(
-            "{:7.1} s {} {:?} for {:.1} s: reads stopped {:.2} s, writes {:.2} s",
+            "{:7.1} s {} {} for {:.1} s: reads stopped {:.2} s, writes {:.2} s",
             seconds(window.start_us),
             window.fault,
-            window.struck,
+            match window.struck.len() {
+                0..=5 => format!("{:?}", window.struck),
+                many => format!("[{many} nodes]"),
+            },
             seconds(window.end_us - window.start_us),
             seconds(reads_us),
             seconds(writes_us)
         );
+        if window.due == Due::Service && timed {
+            check_none_fails(history, window, verdict);
+        }
         match &window.due {
             Due::Service if timed && reads_us.max(writes_us) > OUTAGE_MAX_US => {
                 verdict.broken(Promise::Available, note.clone());
@@ -50,6 +57,21 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             _ => {}
         }
         verdict.notes.push(note);
+    }
+}
+
+/// The main job allows each request a minute, so whatever loses a replica can be finished on another.
+fn check_none_fails(history: &History, window: &Window, verdict: &mut Verdict) {
+    let reads = history.reads.iter().filter(|read| read.question == Question::Job);
+    let writes = history.writes.iter().filter(|write| matches!(write.change, Change::Job { .. }));
+    let reads = reads.map(|read| (read.call, read.reply.as_ref().err()));
+    for (call, failure) in reads.chain(writes.map(|write| (write.call, write.reply.as_ref().err()))) {
+        if let Some(failure @ Failure::Status { code: 503 | 504, .. }) = failure
+            && window.serving.contains(&call.node)
+            && (window.start_us..=window.end_us).contains(&call.end_us)
+        {
+            verdict.broken(Promise::Available, format!("during {}, {call:?} got {failure:?}", window.fault));
+        }
     }
 }
 

@@ -61,24 +61,9 @@ struct Process {
 }
 
 impl Cluster {
-    pub fn create(
-        binary: &Path,
-        dir: PathBuf,
-        nodes: usize,
-        budget_mib: u64,
-        recorder: Arc<Recorder>,
-    ) -> Result<Self> {
+    pub fn new(binary: &Path, dir: PathBuf, budget_mib: u64, recorder: Arc<Recorder>) -> Self {
         let budget_bytes = budget_mib << 20;
-        let mut cluster = Self {
-            binary: binary.into(),
-            dir,
-            budget_bytes,
-            recorder,
-            nodes_ever: 0,
-            living: Arc::default(),
-        };
-        cluster.grow(nodes, &[&SETTINGS[..], &[&format!("--memory={budget_mib}MiB")]].concat())?;
-        Ok(cluster)
+        Self { binary: binary.into(), dir, budget_bytes, recorder, nodes_ever: 0, living: Arc::default() }
     }
 
     pub fn grow(&mut self, more: usize, flags: &[&str]) -> Result<()> {
@@ -167,7 +152,7 @@ impl Cluster {
         run(self.hexad().args(["cluster", verb, "--dir"]).arg(&self.dir).args(flags))
     }
 
-    fn watch_new_processes(&self) -> Result<()> {
+    pub fn watch_new_processes(&self) -> Result<()> {
         for node in self.nodes()? {
             let Some(pid) = node.pid else { continue };
             if self.living.lock().get(&node.id).is_some_and(|process| process.pid == pid) {

@@ -3,10 +3,10 @@
 //! It happens in network, mount and process namespaces of its own. So its firewall rules and file systems
 //! touch nobody else, any number of runs can share a machine, and no node outlives its run.
 
-mod cluster;
+pub(crate) mod cluster;
 mod disk;
 mod faults;
-mod network;
+pub(crate) mod network;
 mod plan;
 
 use std::path::{Path, PathBuf};
@@ -16,9 +16,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 
-use self::cluster::{Cluster, Node};
+use self::cluster::{Cluster, Node, SETTINGS};
 use self::faults::Nemesis;
 use crate::history::{Promise, Recorder};
+use crate::main_job::MainJob;
 use crate::record::{self, Clients, PATIENCE, eventually};
 
 const INSIDE: &str = "HEXAD_CHECKER_INSIDE";
@@ -30,7 +31,7 @@ pub struct Options {
     /// A new folder, for the history and the nodes' logs
     #[arg(long)]
     pub dir: PathBuf,
-    /// Sets (short, outages, disks, changes, all) or single faults (kill:leader, hard-case …), with commas
+    /// Sets (short, outages, disks, changes, all, large) or single faults (kill:leader, hard-case …), with commas
     #[arg(long, default_value = "all")]
     pub faults: String,
     #[arg(long, default_value_t = 6)]
@@ -38,6 +39,9 @@ pub struct Options {
     /// Each node's budget
     #[arg(long, default_value_t = 256)]
     pub memory_mib: u64,
+    /// For `hexad cluster up`, such as --shards=16; a setting here replaces the checker's own
+    #[arg(last = true)]
+    pub flags: Vec<String>,
 }
 
 impl Options {
@@ -71,18 +75,20 @@ pub fn record(options: &Options) -> Result<()> {
     let (dir, images) = (options.dir.join("cluster"), options.dir.join("images"));
     disk::mount(&images)?;
     let recorder = Arc::new(Recorder::create(&options.history())?);
-    let cluster = Cluster::create(
-        &options.clients.binary,
-        dir.clone(),
-        options.nodes,
-        options.memory_mib,
-        recorder.clone(),
-    )?;
+    let mut cluster =
+        Cluster::new(&options.clients.binary, dir.clone(), options.memory_mib, recorder.clone());
+    let memory = format!("--memory={}MiB", options.memory_mib);
+    let flags = SETTINGS.into_iter().chain([&*memory]).chain(options.flags.iter().map(String::as_str));
+    cluster.grow(options.nodes, &flags.collect::<Vec<_>>())?;
     let clients =
         Clients::new(&recorder, &options.clients, cluster.nodes()?.iter().map(Node::endpoint).collect());
 
     let mut nemesis = Nemesis { cluster, clients: &clients, recorder: &recorder, random, images };
-    if let Err(error) = clients.run(|| nemesis.run(&plan)) {
+    let outcome = clients.run(|| match MainJob::new(&clients, &options.dir) {
+        Some(job) => nemesis.run_under(&job, &plan),
+        None => nemesis.run(&plan),
+    });
+    if let Err(error) = outcome {
         recorder.observe(Promise::Repairs, format!("{error:#}"), false);
     } else {
         let nodes = nemesis.cluster.nodes()?;
@@ -95,7 +101,7 @@ pub fn record(options: &Options) -> Result<()> {
     Ok(())
 }
 
-fn look_for_panics(recorder: &Recorder, logs: &Path) {
+pub(crate) fn look_for_panics(recorder: &Recorder, logs: &Path) {
     for path in disk::files(logs) {
         let log = std::fs::read_to_string(&path).unwrap_or_default();
         if let Some(line) = log.lines().find(|line| line.contains("panicked")) {

@@ -1,5 +1,6 @@
 //! Cuts between nodes, by nftables. Clients still reach every node, as they use other addresses.
 
+use std::ops::RangeInclusive;
 use std::process::Command;
 
 use anyhow::Result;
@@ -28,6 +29,18 @@ pub fn cut(from: &[Node], to: &[Node], how: Cut) -> Result<()> {
     let rule =
         format!("ip saddr {{ {} }} ip daddr {{ {} }} {condition} drop", addresses(from), addresses(to));
     nft(&format!("table ip checker {{ chain cuts {{ type filter hook input priority 0; {rule}; }}; }}"))
+}
+
+/// Cuts this machine's nodes off from those on other machines. Clients use other ports.
+pub fn cut_machine(peer_ports: RangeInclusive<u32>, how: Cut) -> Result<()> {
+    let ports = format!("{}-{}", peer_ports.start(), peer_ports.end());
+    let (calls, replies) = (format!("iif != lo tcp dport {ports}"), format!("iif != lo tcp sport {ports}"));
+    let rules = match how {
+        Cut::Packets => format!("{calls} drop; {replies} drop"),
+        Cut::Calls => format!("{calls} drop"),
+        Cut::Lossy => format!("{calls} numgen random mod 5 == 0 drop"),
+    };
+    nft(&format!("table ip checker {{ chain cuts {{ type filter hook input priority 0; {rules}; }}; }}"))
 }
 
 pub fn heal() -> Result<()> {

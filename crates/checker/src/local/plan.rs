@@ -52,6 +52,8 @@ pub enum Kind {
     Split,
     /// A split in the middle of a storm.
     StormySplit,
+    /// A node stays dead, and while its replicas move, a storm hits their holders and the voters.
+    StormyMove,
     /// Many queries at once that each want more than the memory budget.
     Hogs,
     /// Two zones are lost for good.
@@ -87,14 +89,18 @@ const DISKS: &str = "wipe:node,wipe:leader,wipe:zone,roll-back:node,roll-back:le
     fail-sync:leader-zone,fail-sync:all,disk-storm:zone,disk-storm:leader-zone";
 const CHANGES: &str =
     "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,empty-majority,storm";
+/// Some of each, for clusters so large that all of them would take too long.
+const LARGE: &str = "kill:leader-zone,pause:node,pause:zone,cut:leader,cut:leader-zone,no-calls-in:zone,mute:node,\
+    kill:all,wipe:zone,corrupt:node,hard-case,lose-shard,stormy-split,stormy-move,disk-storm:zone,storm";
 
-/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes` and `all`. The seed shuffles them.
+/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all` and `large`. The seed shuffles them.
 pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
     let sets = names.split(',').flat_map(|name| match name {
         "short" => vec![SHORT],
         "outages" => vec![OUTAGES],
         "disks" => vec![DISKS],
         "changes" => vec![CHANGES],
+        "large" => vec![LARGE],
         "all" => vec![OUTAGES, DISKS, CHANGES],
         _ => vec![name],
     });

@@ -7,6 +7,7 @@ use ureq::http::Response;
 use ureq::{Agent, Body};
 
 use crate::history::{Answer, Call, Change, Digest, Event, Failure, NodeId, Read, Recorder, Write};
+use crate::main_job::triples;
 use crate::question::{COLUMNS, Question};
 use crate::ticket;
 
@@ -22,12 +23,13 @@ pub struct Endpoint {
 pub struct Client<'a> {
     recorder: &'a Recorder,
     agent: Agent,
+    is_graph_shared: bool,
 }
 
 impl<'a> Client<'a> {
-    pub fn new(recorder: &'a Recorder) -> Self {
+    pub fn new(recorder: &'a Recorder, is_graph_shared: bool) -> Self {
         let config = Agent::config_builder().http_status_as_error(false).proxy(None).max_idle_connections(32);
-        Self { recorder, agent: config.build().into() }
+        Self { recorder, agent: config.build().into(), is_graph_shared }
     }
 
     pub fn write(
@@ -42,6 +44,7 @@ impl<'a> Client<'a> {
                 (lane.step(version).as_update(), format!("step-{}-{version}", lane.0))
             }
             Change::Draw { ticket } => (ticket::draw(ticket), format!("draw-{ticket}")),
+            Change::Job { .. } => unreachable!("the main job sends its own writes"),
         };
         let mut headers = vec![("Content-Type", "application/sparql-update")];
         headers.extend(keyed.then_some(("Idempotency-Key", key.as_str())));
@@ -62,11 +65,20 @@ impl<'a> Client<'a> {
         stream: bool,
         timeout: Duration,
     ) -> Result<(), Failure> {
-        let headers = [("Content-Type", "application/sparql-query"), ("Accept", "text/csv")];
+        let is_export = question == Question::Export;
+        let accept = if is_export { "application/n-triples" } else { "text/csv" };
+        let headers = [("Content-Type", "application/sparql-query"), ("Accept", accept)];
+        let text = question.text(self.is_graph_shared);
         let start_us = self.recorder.now_us();
-        let response =
-            self.post(to, if stream { "&stream=true" } else { "" }, &headers, &question.text(), timeout);
-        let reply = response.and_then(|(commit, body)| parse(commit, BufReader::new(body.into_reader())));
+        let response = self.post(to, if stream { "&stream=true" } else { "" }, &headers, &text, timeout);
+        let reply = response.and_then(|(commit, body)| {
+            let body = BufReader::new(body.into_reader());
+            if !is_export {
+                return parse(commit, body);
+            }
+            let rows = triples::digest(body).map_err(|error| Failure::Lost(error.to_string()))?;
+            Ok(Answer { commit, numbers: Vec::new(), rows })
+        });
         let outcome = reply.as_ref().map(|_| ()).map_err(Failure::clone);
         self.recorder.add(&Event::Read(Read { call: self.call(to, start_us), question, reply }));
         outcome

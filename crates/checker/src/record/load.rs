@@ -44,7 +44,7 @@ pub fn load(
     Ok(committed)
 }
 
-fn outcome(output: &Output) -> Result<u64, Failure> {
+pub fn outcome(output: &Output) -> Result<u64, Failure> {
     let said = String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
     match output.status.code() {
         Some(0) => {

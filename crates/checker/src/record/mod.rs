@@ -4,11 +4,12 @@
 //! another. Each node also has a reader and a writer that stay with it, whatever happens to it.
 
 pub mod client;
-mod load;
+pub mod load;
 pub mod memory;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use rand::prelude::*;
 use self::client::{Client, Endpoint};
 use crate::history::{Change, Failure, NodeId, Promise, Recorder};
 use crate::lane::{BULK_RECORDS, KINDS, Lane, Style};
+use crate::main_job;
 use crate::question::Question;
 
 /// For what must happen in the end. It is long enough for any machine: it tells "never" from "slowly".
@@ -48,11 +50,16 @@ pub struct Options {
     /// Clients that ask joins, up to 25 a second each
     #[arg(long, default_value_t = 6)]
     pub readers: usize,
+    /// Each client's rest between requests. Every node has two clients, so a large cluster needs more
+    #[arg(long, default_value_t = 40)]
+    pub rest_ms: u64,
+    #[command(flatten)]
+    pub main_job: main_job::Options,
 }
 
 pub struct Clients<'a> {
-    recorder: &'a Recorder,
-    options: &'a Options,
+    pub recorder: &'a Arc<Recorder>,
+    pub options: &'a Options,
     pub endpoints: Mutex<Vec<Endpoint>>,
     /// Roaming clients mostly keep away from a node that has just failed them, or the load would collapse.
     failed_at: Mutex<BTreeMap<NodeId, Instant>>,
@@ -64,7 +71,7 @@ pub struct Clients<'a> {
 }
 
 impl<'a> Clients<'a> {
-    pub fn new(recorder: &'a Recorder, options: &'a Options, endpoints: Vec<Endpoint>) -> Self {
+    pub fn new(recorder: &'a Arc<Recorder>, options: &'a Options, endpoints: Vec<Endpoint>) -> Self {
         Self {
             recorder,
             options,
@@ -127,7 +134,7 @@ impl<'a> Clients<'a> {
         thread::scope(|scope| {
             let asked: Vec<_> = (nodes.iter().cycle().zip(questions))
                 .map(|(to, &question)| {
-                    scope.spawn(move || Client::new(self.recorder).read(to, question, false, timeout).is_ok())
+                    scope.spawn(move || self.client().read(to, question, false, timeout).is_ok())
                 })
                 .collect();
             asked.into_iter().map(|asked| usize::from(asked.join().expect("clients do not panic"))).sum()
@@ -140,7 +147,7 @@ impl<'a> Clients<'a> {
             for _ in 0..LARGE_UPDATES {
                 let lane = Lane::new(self.serial.fetch_add(1, Relaxed), Style::Bulk);
                 let change = Change::Step { lane, version: 1 };
-                scope.spawn(move || Client::new(self.recorder).write(to, change, true, timeout).ok());
+                scope.spawn(move || self.client().write(to, change, true, timeout).ok());
             }
         });
     }
@@ -151,7 +158,7 @@ impl<'a> Clients<'a> {
         thread::scope(|scope| {
             for to in &endpoints {
                 scope.spawn(move || {
-                    let client = Client::new(self.recorder);
+                    let client = self.client();
                     let whole = [Question::Everything, Question::Tickets, Question::Receipts];
                     for question in whole.into_iter().chain((0..KINDS).map(Question::Kind)) {
                         if !eventually(patience, || client.read(to, question, true, patience).is_ok()) {
@@ -164,8 +171,12 @@ impl<'a> Clients<'a> {
         });
     }
 
+    pub fn client(&self) -> Client<'a> {
+        Client::new(self.recorder, self.options.main_job.triples.is_some())
+    }
+
     fn user(&self, seed: u64, home: Option<Endpoint>) -> User<'_> {
-        User { all: self, client: Client::new(self.recorder), random: StdRng::seed_from_u64(seed), home }
+        User { all: self, client: self.client(), random: StdRng::seed_from_u64(seed), home }
     }
 }
 
@@ -348,7 +359,7 @@ impl User<'_> {
     }
 
     fn goes_on(&self) -> bool {
-        sleep(PAUSE);
+        sleep(Duration::from_millis(self.all.options.rest_ms));
         let is_member = |home: &Endpoint| self.all.endpoints.lock().iter().any(|to| to.node == home.node);
         !self.all.stopped.load(Relaxed) && self.home.as_ref().is_none_or(is_member)
     }

@@ -8,7 +8,7 @@ mod storm;
 
 use std::path::PathBuf;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
@@ -20,6 +20,7 @@ use super::network::{self, Cut};
 use super::plan::{Fault, Kind, Target};
 use super::run;
 use crate::history::{Due, Event, Promise, Recorder, Window};
+use crate::main_job::MainJob;
 use crate::question::Question;
 use crate::record::{Clients, PATIENCE, eventually};
 
@@ -62,13 +63,46 @@ impl Blow {
 impl Nemesis<'_> {
     pub fn run(&mut self, plan: &[Fault]) -> Result<()> {
         self.take_images(&self.cluster.wait_until_ready()?, "first")?;
-        for &fault in plan {
-            let blow = self.aim(fault, self.settle()?);
-            let struck: Vec<_> = blow.struck.iter().map(|node| node.id).collect();
-            eprintln!("{:7.1} s {fault} {struck:?}", self.recorder.now_us() as f64 / 1e6);
-            self.strike(&blow).and_then(|()| self.settle()).with_context(|| format!("{fault} {struck:?}"))?;
-            sleep(CALM);
-        }
+        plan.iter().try_for_each(|&fault| self.inflict(fault))
+    }
+
+    /// The main job's graph is loaded while a node is killed and another frozen. The plan then repeats for as
+    /// long as the job runs.
+    pub fn run_under(&mut self, job: &MainJob, plan: &[Fault]) -> Result<()> {
+        self.take_images(&self.cluster.wait_until_ready()?, "first")?;
+        let witnesses: Vec<_> = self.settle()?.iter().take(3).map(Node::endpoint).collect();
+        thread::scope(|scope| {
+            let loading = scope.spawn(|| job.load(&witnesses));
+            sleep(HOLD);
+            for kind in [Kind::Kill, Kind::Pause] {
+                self.inflict(Fault { kind, target: Target::Node })?;
+            }
+            loading.join().expect("loading does not panic")
+        })?;
+        job.run(|end| {
+            sleep(2 * HOLD);
+            let mut count = 0;
+            for &fault in plan.iter().cycle().take_while(|_| Instant::now() + 5 * HOLD < end) {
+                self.inflict(fault)?;
+                count += 1;
+            }
+            let what = format!("all {} faults began under the main job: {count} did", plan.len());
+            self.recorder.observe(Promise::Evidence, what, count >= plan.len());
+            Ok(())
+        })?;
+        let mut zones = self.settle()?;
+        zones.sort_by(|left, right| left.zone.cmp(&right.zone));
+        zones.dedup_by(|left, right| left.zone == right.zone);
+        job.export(&zones.iter().map(Node::endpoint).collect::<Vec<_>>());
+        Ok(())
+    }
+
+    fn inflict(&mut self, fault: Fault) -> Result<()> {
+        let blow = self.aim(fault, self.settle()?);
+        let struck: Vec<_> = blow.struck.iter().map(|node| node.id).collect();
+        eprintln!("{:7.1} s {fault} {struck:?}", self.recorder.now_us() as f64 / 1e6);
+        self.strike(&blow).and_then(|()| self.settle()).with_context(|| format!("{fault} {struck:?}"))?;
+        sleep(CALM);
         Ok(())
     }
 
@@ -130,6 +164,7 @@ impl Nemesis<'_> {
             Kind::HardCase | Kind::HardCaseEmpty => self.hard_case(blow),
             Kind::LoseShard => self.lose_shard(blow),
             Kind::Storm | Kind::DiskStorm => self.storm(blow),
+            Kind::StormyMove => self.stormy_move(blow),
             Kind::Grow => self.cluster.grow(1, &[]),
             Kind::Split | Kind::StormySplit => self.split_shard(blow),
             Kind::Hogs => self.hogs(blow),

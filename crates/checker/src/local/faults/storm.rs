@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
 
@@ -12,18 +12,42 @@ use crate::local::cluster::Node;
 use crate::local::disk;
 use crate::local::network::{self, Cut};
 use crate::local::plan::Kind;
+use crate::record::{PATIENCE, eventually};
 
 const STORM_BLOWS: usize = 14;
 
 impl Nemesis<'_> {
     pub(super) fn storm(&mut self, blow: &Blow) -> Result<()> {
-        let (all, has_disks) = (&blow.all, blow.fault.kind == Kind::DiskStorm);
+        self.storm_among(blow, &blow.all, &blow.all)
+    }
+
+    pub(super) fn stormy_move(&mut self, blow: &Blow) -> Result<()> {
+        let (dead, ask) = (&blow.struck[0], blow.spared.first().context("a node is spared")?);
+        let mut held = self.cluster.shards(ask)?;
+        held.retain(|(_, holders)| holders.contains(&dead.id));
+        self.cluster.kill(&blow.struck)?;
+        let has_begun =
+            || self.cluster.shards(ask).is_ok_and(|now| !held.iter().all(|old| now.contains(old)));
+        ensure!(held.is_empty() || eventually(PATIENCE, has_begun), "a dead node's replicas begin to move");
+        let mut touched = self.cluster.shards(ask)?;
+        touched.retain(|(name, _)| held.iter().any(|(old, _)| old == name));
+        let (involved, _) = split(&blow.spared, |node| {
+            node.voter || touched.iter().any(|(_, holders)| holders.contains(&node.id))
+        });
+        self.storm_among(blow, &blow.spared, &involved)?;
+        self.cluster.start(&blow.struck)
+    }
+
+    /// Each blow hits up to three of the `victims`, or a quarter of them if that is more.
+    fn storm_among(&mut self, blow: &Blow, all: &[Node], victims: &[Node]) -> Result<()> {
+        let has_disks = blow.fault.kind == Kind::DiskStorm;
         if has_disks {
             self.take_images(&blow.struck, "storm")?;
         }
         for _ in 0..STORM_BLOWS * if has_disks { 2 } else { 1 } {
-            let count = self.random.random_range(1..=3);
-            let chosen: Vec<_> = all.choose_multiple(&mut self.random, count).map(|node| node.id).collect();
+            let count = self.random.random_range(1..=(victims.len() / 4).max(3));
+            let chosen: Vec<_> =
+                victims.choose_multiple(&mut self.random, count).map(|node| node.id).collect();
             let (some, rest) = split(all, |node| chosen.contains(&node.id));
             match self.random.random_range(0..if has_disks { 13 } else { 8 }) {
                 0 => self.cluster.kill(&some)?,
