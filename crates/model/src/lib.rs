@@ -4,6 +4,7 @@
 mod answer;
 mod change;
 mod error;
+mod groups;
 mod hubs;
 mod id;
 mod inline;
@@ -15,6 +16,7 @@ mod token;
 pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
 pub use error::{Error, Result};
+pub use groups::Group;
 pub use hubs::{Hub, HubState, Hubs};
 pub use id::{BUCKETS, Bucket, Id, TermKind};
 pub use inline::Inline;

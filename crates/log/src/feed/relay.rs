@@ -1,14 +1,14 @@
 //! Relays: ordinary nodes that fetch for a group of neighbouring shards, and serve their replicas in one zone.
 //!
-//! With `s` shards a group has about `√s`, so neither a voter nor a relay answers more than that many. Who
-//! relays follows from the layout alone. A relay starts when it is first asked and ends when it no longer is,
-//! and it keeps only the last moments: a replica that is further behind goes to a voter.
+//! The relay is the deputy of a [`hexad_model::Group`], so who relays follows from the layout alone. A relay
+//! starts when it is first asked and ends when it no longer is, and it keeps only the last moments: a replica
+//! that is further behind goes to a voter.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, NodeId, Placement, Result, ShardId};
+use hexad_model::{Commit, Result, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -20,18 +20,6 @@ use crate::entry::{Slice, overlap};
 use crate::voter::messages::News;
 
 const IDLE_AFTER: Duration = Duration::from_secs(10);
-
-/// The relay of `range` in `zone`, and its group.
-pub(super) fn relay_for(placement: &Placement, zone: &str, range: ShardId) -> Option<(NodeId, ShardId)> {
-    let shards = placement.shards();
-    let group_size = shards.len().isqrt();
-    let group = shards.chunks(group_size).nth(placement.index_of(range.start) / group_size)?;
-    let buckets = ShardId { start: group.first()?.id.start, end: group.last()?.id.end };
-    let holders =
-        group.iter().flat_map(|shard| &shard.replicas).filter_map(|replica| placement.member(replica.node));
-    let relay = holders.into_iter().find(|member| member.zone == zone && !member.voter)?;
-    buckets.covers(range).then_some((relay.id, buckets))
-}
 
 /// The relays that this node runs, by group.
 #[derive(Default)]

@@ -3,25 +3,33 @@
 //! Silence alone means nothing, since the log may be idle. But queries tell a node of commits, and a source
 //! that has not delivered a commit that is known to exist is late. So an idle feed sends almost nothing, and
 //! a wanted one leaves a frozen source within a fraction of a second.
+//!
+//! On busy machines every source is late, and a thousand replicas must not answer that by turning to the voters.
+//! So a feed that keeps meeting lateness grows patient, and goes back to a source as soon as that has caught up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Commit, NodeId, ShardId};
+use hexad_runtime::Task;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::relay::relay_for;
 use super::{Batch, Fetch, FetchReply, HOLD};
 use crate::client::Shared;
 use crate::record::Trimmed;
 
-/// How long a source may take over a commit that is known to exist.
+/// How long a replica's source may take over a commit that is known to exist.
 const LATE_AFTER: Duration = Duration::from_millis(150);
-/// The same for a source that was late before, so that trying it again costs little if it still is.
-const TRIAL_LATE_AFTER: Duration = Duration::from_millis(30);
-/// How long a source that stood in for a better one is kept, before that one gets another chance.
-const STAND_IN_FOR: Duration = Duration::from_secs(3);
+/// The same for a relay's, which must be left before the replicas leave the relay.
+const RELAY_LATE_AFTER: Duration = Duration::from_millis(50);
+/// Each fetch that is late doubles the patience, until none has been for [`CALM_AFTER`].
+const DOUBLINGS_MAX: u32 = 3;
+const CALM_AFTER: Duration = Duration::from_secs(5);
+/// The pauses between the questions to a source that was left.
+const RECHECK_GAP_MIN: Duration = Duration::from_millis(50);
+const RECHECK_GAP_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct Source {
@@ -32,26 +40,35 @@ struct Source {
 
 pub(super) struct Upstream {
     range: ShardId,
-    may_use_relay: bool,
+    is_relay: bool,
     /// Whether it has caught up with a source, and has not been told since that it is behind.
     is_current: bool,
     /// The sources, best first, and the layout version that they follow from.
     ranking: (Commit, Vec<Source>),
-    /// A source that did better than the best, and since when.
-    stand_in: Option<(Source, Instant)>,
+    /// Sources that are asked last, each until its task has seen it catch up.
+    left: Vec<(Source, Task<()>)>,
+    /// When a fetch was last late, and how often the patience has been doubled.
+    late: Option<(Instant, u32)>,
 }
 
 impl Upstream {
     pub fn of_replica(range: ShardId) -> Self {
-        Self { range, may_use_relay: true, is_current: false, ranking: (0, Vec::new()), stand_in: None }
+        Self {
+            range,
+            is_relay: false,
+            is_current: false,
+            ranking: (0, Vec::new()),
+            left: Vec::new(),
+            late: None,
+        }
     }
 
     pub fn of_relay(group: ShardId) -> Self {
-        Self { may_use_relay: false, ..Self::of_replica(group) }
+        Self { is_relay: true, ..Self::of_replica(group) }
     }
 
     /// The next batch after `after`, from whichever source has it first.
-    pub async fn fetch(&mut self, shared: &Shared, after: Commit) -> Result<Batch, Trimmed> {
+    pub async fn fetch(&mut self, shared: &Arc<Shared>, after: Commit) -> Result<Batch, Trimmed> {
         loop {
             if let Some(batch) = self.race(shared, after).await? {
                 self.is_current = batch.is_current();
@@ -63,92 +80,86 @@ impl Upstream {
     }
 
     /// Asks each source at most once. `None` if none of them had anything to say.
-    async fn race(&mut self, shared: &Shared, after: Commit) -> Result<Option<Batch>, Trimmed> {
-        let mut sources = self.sources(shared);
-        let best = sources.first().copied();
-        let mut on_trial = false;
-        if let Some((stand_in, since)) = self.stand_in.filter(|(stand_in, _)| sources.contains(stand_in)) {
-            sources.retain(|&source| source != stand_in);
-            on_trial = since.elapsed() >= STAND_IN_FOR && !sources.is_empty();
-            sources.insert(usize::from(on_trial), stand_in);
-        }
-
+    async fn race(&mut self, shared: &Arc<Shared>, after: Commit) -> Result<Option<Batch>, Trimmed> {
+        let sources = self.sources(shared);
         let (range, wait) = (self.range, self.is_current);
-        let ask = |source: Source| async move {
+        let ask = |(rank, source): (usize, Source)| async move {
             let fetch = Fetch { range, after, wait, group: source.group };
-            (source, shared.env.net.call(source.node, fetch).await)
+            (rank, shared.env.net.call(source.node, fetch).await)
         };
-        let mut sources = sources.into_iter();
-        let mut calls: FuturesUnordered<_> = sources.next().map(ask).into_iter().collect();
-        let mut patience = if on_trial { TRIAL_LATE_AFTER } else { LATE_AFTER };
+        let mut untried = sources.iter().copied().enumerate();
+        let mut calls: FuturesUnordered<_> = untried.next().map(ask).into_iter().collect();
+        let doublings = self.late.filter(|(at, _)| at.elapsed() < CALM_AFTER).map_or(0, |(_, count)| count);
+        let patience = if self.is_relay { RELAY_LATE_AFTER } else { LATE_AFTER } * (1 << doublings);
         let mut is_gone = false;
         while !calls.is_empty() {
             let reply = tokio::select! {
                 biased;
                 reply = calls.next() => reply,
-                () = lateness(shared, after, wait, patience), if sources.len() > 0 => None,
+                () = lateness(shared, after, wait, patience), if untried.len() > 0 => None,
             };
             match reply {
-                Some((source, Ok(FetchReply::Batch(batch)))) => {
-                    shared.hear_from(source.node, batch.news);
+                Some((rank, Ok(FetchReply::Batch(batch)))) => {
+                    shared.hear_from(sources[rank].node, batch.news);
                     if batch.through > after || batch.is_current() {
-                        self.note_winner(shared, source, best, on_trial, &batch);
+                        if batch.is_fresh {
+                            shared.note_fed();
+                        }
+                        // One that is not fresh delivers, but late. The next may do better.
+                        self.leave(shared, &sources[..rank + usize::from(!batch.is_fresh)], patience);
                         return Ok(Some(batch));
                     }
                 }
-                Some((source, Ok(FetchReply::Gone))) => is_gone |= source.group.is_none(),
-                Some((_, Err(_))) | None => {}
+                Some((rank, Ok(FetchReply::Gone))) => is_gone |= sources[rank].group.is_none(),
+                Some((_, Err(_))) => {}
+                None => self.late = Some((Instant::now(), (doublings + 1).min(DOUBLINGS_MAX))),
             }
-            calls.extend(sources.next().map(ask));
-            patience = LATE_AFTER;
+            calls.extend(untried.next().map(ask));
         }
         if is_gone { Err(Trimmed) } else { Ok(None) }
     }
 
-    fn note_winner(
-        &mut self,
-        shared: &Shared,
-        winner: Source,
-        best: Option<Source>,
-        on_trial: bool,
-        batch: &Batch,
-    ) {
-        let now = Instant::now();
-        if !batch.is_fresh {
-            // It delivers, but late. The next one may do better.
-            let ranking = &self.ranking.1;
-            let next = ranking.iter().skip_while(|&&source| source != winner).nth(1);
-            self.stand_in = next.map(|&next| (next, now));
-            return;
+    fn leave(&mut self, shared: &Arc<Shared>, sources: &[Source], patience: Duration) {
+        for &source in sources {
+            let watcher = match self.left.iter().position(|(other, _)| *other == source) {
+                Some(position) => self.left.remove(position).1,
+                None => shared.env.tasks.spawn(catches_up(shared.clone(), source, self.range, patience)),
+            };
+            self.left.push((source, watcher));
         }
-        shared.note_fed();
-        self.stand_in = match self.stand_in {
-            _ if Some(winner) == best => None,
-            Some((stand_in, since)) if stand_in == winner && !on_trial => Some((winner, since)),
-            _ => Some((winner, now)),
-        };
+    }
+
+    /// Those that were left come last, in the order in which they were.
+    fn sources(&mut self, shared: &Shared) -> Vec<Source> {
+        self.rank(shared);
+        let ranking = &self.ranking.1;
+        self.left.retain(|(source, watcher)| ranking.contains(source) && !watcher.is_finished());
+        // A relay holds only the last moments, and begins where its first replica stands.
+        let mut sources: Vec<Source> =
+            ranking.iter().copied().filter(|source| self.is_current || source.group.is_none()).collect();
+        sources.sort_by_key(|source| self.left.iter().position(|(left, _)| left == source));
+        sources
     }
 
     /// This node's own voter; a relay; a voter of this zone; any voter.
-    fn sources(&mut self, shared: &Shared) -> Vec<Source> {
+    fn rank(&mut self, shared: &Shared) {
         let layout = shared.layouts.current();
-        if self.ranking.0 != layout.version {
-            let (me, placement) = (shared.env.node, &layout.placement);
-            let zone_of = |node| placement.member(node).map(|member| member.zone.as_str());
-            let mut voters = shared.layouts.voters();
-            shared.env.random.shuffle(&mut voters);
-            voters.sort_by_key(|&voter| (voter != me, zone_of(voter) != zone_of(me)));
-            let replicas: usize = placement.shards().iter().map(|shard| shard.replicas.len()).sum();
-            let wants_relay =
-                self.may_use_relay && replicas > shared.config.direct_feeds_max && !voters.contains(&me);
-            let relay =
-                zone_of(me).filter(|_| wants_relay).and_then(|zone| relay_for(placement, zone, self.range));
-            let relay = relay.map(|(node, group)| Source { node, group: Some(group) });
-            let voters = voters.into_iter().map(|node| Source { node, group: None });
-            self.ranking = (layout.version, relay.into_iter().chain(voters).collect());
+        if self.ranking.0 == layout.version {
+            return;
         }
-        // A relay holds only the last moments, and begins where its first replica stands.
-        self.ranking.1.iter().copied().filter(|source| self.is_current || source.group.is_none()).collect()
+        let (me, placement) = (shared.env.node, &layout.placement);
+        let zone_of = |node| placement.member(node).map(|member| member.zone.as_str());
+        let mut voters = shared.layouts.voters();
+        shared.env.random.shuffle(&mut voters);
+        voters.sort_by_key(|&voter| (voter != me, zone_of(voter) != zone_of(me)));
+        let replicas: usize = placement.shards().iter().map(|shard| shard.replicas.len()).sum();
+        let wants_relay =
+            !self.is_relay && replicas > shared.config.direct_feeds_max && !voters.contains(&me);
+        let groups = zone_of(me).filter(|_| wants_relay).map(|zone| placement.groups(zone));
+        let group = groups.into_iter().flatten().find(|group| group.buckets.covers(self.range));
+        let relay = group.and_then(|group| Some(Source { node: group.deputy?, group: Some(group.buckets) }));
+        let voters = voters.into_iter().map(|node| Source { node, group: None });
+        self.ranking = (layout.version, relay.into_iter().chain(voters).collect());
     }
 }
 
@@ -164,4 +175,23 @@ async fn lateness(shared: &Shared, after: Commit, may_wait: bool, patience: Dura
         }
     }
     sleep(patience).await;
+}
+
+/// Completes when `source` promptly says that it has every commit that this node knew of when it asked.
+async fn catches_up(shared: Arc<Shared>, source: Source, range: ShardId, patience: Duration) {
+    let mut gap = RECHECK_GAP_MIN;
+    loop {
+        sleep(shared.env.random.duration(gap / 2, gap)).await;
+        let (after, asked_at) = (*shared.known_commit.borrow(), Instant::now());
+        let reply =
+            shared.env.net.call(source.node, Fetch { range, after, wait: false, group: source.group });
+        if let Ok(FetchReply::Batch(batch)) = reply.await
+            && batch.is_fresh
+            && batch.news.commit >= after
+            && asked_at.elapsed() < patience
+        {
+            return;
+        }
+        gap = (gap * 2).min(RECHECK_GAP_MAX);
+    }
 }
