@@ -5,7 +5,8 @@
 //! was put, so the leader's commit includes every write acknowledged by then. Raft's own read index has the
 //! leader do the asking, which takes a second round trip.
 //!
-//! Callers share a round, but only one that starts after they called.
+//! Callers share a round, but only one that starts after they called. While there is no leader they do not poll:
+//! each voter keeps their question, and the one that is elected answers it at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -81,7 +82,8 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
         for voter in targets.drain(..) {
             if !awaited.contains(&voter) {
                 awaited.push(voter);
-                calls.push(async move { (voter, shared.env.net.call(voter, Probe).await) });
+                let probe = Probe { awaits_lead: matches!(latest.get(&voter), Some(Ok(_))) };
+                calls.push(async move { (voter, shared.env.net.call(voter, probe).await) });
             }
         }
         if calls.is_empty() && !has_asked_all {

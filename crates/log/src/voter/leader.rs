@@ -173,7 +173,9 @@ impl Voter {
         {
             let voters = voters_of(placement);
             let refusal = |reason: &str| Ok(Err(AppendReply::Done(Outcome::Refused(reason.into()), news)));
-            if self.raw.raft.has_pending_conf() {
+            // A new leader has yet to hear how its followers' disks are.
+            let is_new = self.leader.iter().any(|leader| leader.since.elapsed() < TICK * FRESH_TICKS as u32);
+            if self.raw.raft.has_pending_conf() || (is_new && voters != self.raft_voters()) {
                 return Ok(Err(AppendReply::NotTaken));
             } else if !self.could_go_on_with(&voters) {
                 return refusal("too few of the voters that would stay are up to date");

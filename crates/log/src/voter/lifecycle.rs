@@ -11,6 +11,7 @@ use bytes::Bytes;
 use hexad_model::{Error, Layout, Result};
 use protobuf::Message as _;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use super::leader::Request;
 use super::messages::{
@@ -23,6 +24,8 @@ use crate::state::{FOUNDING_COMMIT, State, voters};
 use crate::storage::{self, Base, FOLDER, Opened, Position, READ_BYTES};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
+/// Longer than an election takes to begin.
+const PROBE_HOLD: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 
@@ -167,7 +170,7 @@ fn serve(shared: &Arc<Shared>) {
         std::future::ready(Ok(ReadPoint { commit, layout_version: node.layouts.current().version }))
     });
     let node = shared.clone();
-    net.handle(move |_, _: Probe| std::future::ready(answer_probe(&node)));
+    net.handle(move |_, probe: Probe| answer_probe(node.clone(), probe));
     let node = shared.clone();
     net.handle(move |from, survey: Survey| {
         node.layouts.hear_of(survey.layout_version, from);
@@ -200,7 +203,10 @@ fn pass_to_raft(shared: &Shared, bytes: &Bytes, can_write: Option<bool>) -> Resu
     pass(shared, Input::Raft { message: Box::new(message), can_write })
 }
 
-fn answer_probe(shared: &Shared) -> Result<ProbeReply> {
+async fn answer_probe(shared: Arc<Shared>, probe: Probe) -> Result<ProbeReply> {
+    if probe.awaits_lead {
+        let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
+    }
     match shared.voter()?.view.borrow().clone() {
         View { news, leads, has_surveyed: true, .. } => Ok(ProbeReply { news, leads }),
         View { problem, .. } => Err(shared.unreachable(

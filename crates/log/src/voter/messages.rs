@@ -49,7 +49,10 @@ pub(crate) struct News {
 
 /// Asks for a voter's term, to confirm a snapshot.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Probe;
+pub(crate) struct Probe {
+    /// For a caller that has this voter's term already. It answers only once it leads, or after a while.
+    pub awaits_lead: bool,
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ProbeReply {

@@ -243,7 +243,10 @@ impl Voter {
         if let Some(damage) = self.store.damage() {
             return Err(Stop::Failed(damage));
         }
-        let voters = self.shared.layouts.voters();
+        let mut voters = self.shared.layouts.voters();
+        // An election is needed when the leader has gone, so nobody waits for its turn.
+        let last_leader = self.shared.leader().map(|(leader, _)| leader);
+        voters.sort_by_key(|&voter| Some(voter) == last_leader);
         let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
         let raft = &mut self.raw.raft;
         let (term, terms) = self.leaderless;

@@ -20,7 +20,7 @@ use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
 use crate::sequencer::VoterChange;
 use crate::state::voters;
-use crate::storage::{Ballot, Base, Job, Store, Writer, node_id, raft_id};
+use crate::storage::{Ballot, Base, Job, READ_BYTES, Store, Writer, node_id, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -119,6 +119,30 @@ async fn write_jobs(
     }
 }
 
+/// Raft makes a message of each proposal. Joined, a round of them is synced, committed and fed as one.
+fn join_appends(messages: Vec<Message>) -> Vec<Message> {
+    let mut joined: Vec<(Message, usize)> = Vec::new();
+    for mut message in messages {
+        let bytes = message.entries.iter().map(size_bytes).sum();
+        let is_append = |message: &Message| message.get_msg_type() == MessageType::MsgAppend;
+        match joined.iter_mut().rfind(|(earlier, _)| earlier.to == message.to) {
+            Some((earlier, earlier_bytes))
+                if is_append(earlier)
+                    && is_append(&message)
+                    && earlier.term == message.term
+                    && earlier.index + earlier.entries.len() as u64 == message.index
+                    && *earlier_bytes + bytes <= READ_BYTES =>
+            {
+                message.take_entries().into_iter().for_each(|entry| earlier.entries.push(entry));
+                earlier.commit = message.commit;
+                *earlier_bytes += bytes;
+            }
+            _ => joined.push((message, bytes)),
+        }
+    }
+    joined.into_iter().map(|(message, _)| message).collect()
+}
+
 impl VoterChange {
     pub(super) fn for_raft(self) -> ConfChange {
         let (change_type, node) = match self {
@@ -176,7 +200,7 @@ impl Voter {
         self.syncs.push(job);
         self.syncs.next.ready_number = ready.number();
 
-        let mut messages = ready.take_messages();
+        let mut messages = join_appends(ready.take_messages());
         for message in ready.take_persisted_messages() {
             // This one promises nothing, and keeps the leader in office while disks are slow or full.
             if message.get_msg_type() == MessageType::MsgHeartbeatResponse {

@@ -122,7 +122,7 @@ fn effect(changes: &ShardChanges) -> [BTreeSet<(bool, Quad)>; 2] {
 }
 
 /// Runs a replica on every node, and gives how far each has come.
-fn follow_everywhere(cluster: &Cluster) -> Vec<watch::Receiver<Commit>> {
+pub fn follow_everywhere(cluster: &Cluster) -> Vec<watch::Receiver<Commit>> {
     let follow = |(&node, (env, log)): (&NodeId, &(Env, Log))| {
         let (through, watcher) = watch::channel(0);
         let mut feed = log.follow(cluster.config.founding.shards()[node as usize / 3].id, 0);

@@ -4,5 +4,6 @@ mod cluster;
 mod faults;
 mod feeds;
 mod history;
+mod machines;
 mod records;
 mod restarts;
