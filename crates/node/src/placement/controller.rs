@@ -10,27 +10,58 @@ use std::time::Duration;
 use futures::future::join_all;
 use hexad_log::{Outcome, Record};
 use hexad_model::{NodeId, Placement};
+use hexad_runtime::{Lane, Message};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::review::{Observation, Review};
 use crate::status::AskStatus;
-use crate::{Node, NodeState};
+use crate::{Node, NodeState, NodeStatus};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The members are asked this far apart, so that a thousand answers do not hold up the log at one moment.
+const STATUS_GAP: Duration = Duration::from_micros(500);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// For how long leaders have watched each silent member. The leader tells the other voters after each review,
+/// or a cluster whose leader keeps changing would never replace a node.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Silences(BTreeMap<NodeId, Duration>);
+
+impl Message for Silences {
+    const NAME: &'static str = "node.silences";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
 
 pub(crate) async fn control(node: Arc<Node>) {
     let founders: BTreeSet<NodeId> = node.config().founders.iter().map(|member| member.id).collect();
-    // Forgotten when the leadership is, so a new leader gives everybody the full time again.
-    let mut silent_since = BTreeMap::new();
+    let silences = Arc::new(Mutex::new(Silences::default()));
+    let (told, log) = (silences.clone(), node.log().clone());
+    node.env().net.handle(move |from, silences: Silences| {
+        if log.status().leader == Some(from) {
+            *told.lock() = silences;
+        }
+        std::future::ready(Ok(()))
+    });
     loop {
+        let (began, term) = (Instant::now(), node.log().status().term);
         sleep(node.settings().review_interval).await;
         if !node.log().status().is_leader {
-            silent_since.clear();
             continue;
         }
         let layout = node.log().layout();
-        let observations = observe(&node, &layout.placement, &mut silent_since).await;
+        let statuses = ask_statuses(&node, &layout.placement).await;
+        // One that has lost the lead meanwhile may itself be what is cut off.
+        if !node.log().status().is_leader {
+            continue;
+        }
+        let watched = if node.log().status().term == term { began.elapsed() } else { Duration::ZERO };
+        let observations = silences.lock().observe(statuses, watched, node.settings().dead_after);
+        for voter in layout.placement.members().iter().filter(|it| it.voter && it.id != node.env().node) {
+            node.env().net.send(voter.id, silences.lock().clone());
+        }
         let review = Review {
             observations: &observations,
             founders: &founders,
@@ -48,28 +79,35 @@ pub(crate) async fn control(node: Arc<Node>) {
     }
 }
 
-async fn observe(
-    node: &Node,
-    placement: &Placement,
-    silent_since: &mut BTreeMap<NodeId, Instant>,
-) -> BTreeMap<NodeId, Observation> {
-    let calls = placement.members().iter().map(|member| async {
+/// A node that cannot reach the log is of no more use than one that is down, so neither has a status.
+async fn ask_statuses(node: &Node, placement: &Placement) -> Vec<(NodeId, Option<NodeStatus>)> {
+    let calls = (0..).zip(placement.members()).map(|(turn, member)| async move {
+        sleep(STATUS_GAP * turn).await;
         let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member.id, AskStatus)).await;
-        (member.id, answer.ok().and_then(Result::ok))
+        (member.id, answer.ok().and_then(Result::ok).filter(|status| status.state != NodeState::Unreachable))
     });
-    let answers = join_all(calls).await;
-    let now = Instant::now();
-    let before = std::mem::take(silent_since);
-    let observe = |(id, status): (NodeId, Option<crate::NodeStatus>)| {
-        // A node that cannot reach the log is of no more use than one that is down.
-        if let Some(status) = status.filter(|status| status.state != NodeState::Unreachable) {
-            return (id, Observation::Answered(status));
-        }
-        let since = before.get(&id).copied().unwrap_or(now);
-        silent_since.insert(id, since);
-        (id, if now - since >= node.settings().dead_after { Observation::Dead } else { Observation::Silent })
-    };
-    answers.into_iter().map(observe).collect()
+    join_all(calls).await
+}
+
+impl Silences {
+    /// `watched` is the time since the last review.
+    fn observe(
+        &mut self,
+        statuses: Vec<(NodeId, Option<NodeStatus>)>,
+        watched: Duration,
+        dead_after: Duration,
+    ) -> BTreeMap<NodeId, Observation> {
+        let before = std::mem::take(&mut self.0);
+        let observe = |(id, status): (NodeId, Option<NodeStatus>)| {
+            if let Some(status) = status {
+                return (id, Observation::Answered(status));
+            }
+            let silence = before.get(&id).map_or(Duration::ZERO, |&silence| silence + watched);
+            self.0.insert(id, silence);
+            (id, if silence >= dead_after { Observation::Dead } else { Observation::Silent })
+        };
+        statuses.into_iter().map(observe).collect()
+    }
 }
 
 fn announce(commit: hexad_model::Commit, before: &Placement, after: &Placement) {

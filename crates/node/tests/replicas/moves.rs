@@ -54,6 +54,24 @@ async fn wait_for_rest(cluster: &TestCluster) {
 }
 
 #[test]
+fn a_dead_node_is_replaced_although_no_leader_lasts_as_long_as_it_must_be_silent() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.dead_after = Duration::from_secs(10);
+        let cluster = TestCluster::start_with(world, config).await;
+        world.kill(4);
+        for _ in 0..8 {
+            sleep(Duration::from_secs(4)).await;
+            let leader = cluster.leader().unwrap();
+            world.pause(leader);
+            sleep(Duration::from_secs(2)).await;
+            world.resume(leader);
+        }
+        assert_eq!(cluster.layout().placement.shards_of(4).count(), 0);
+    });
+}
+
+#[test]
 fn a_dead_voter_is_replaced_so_that_its_zone_can_carry_the_loss_of_another() {
     for_each_seed(async |world| {
         let cluster = impatient_cluster(world, 9).await;
