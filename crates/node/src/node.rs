@@ -24,7 +24,7 @@ pub struct Node {
     log: Log,
     health: Health,
     replicas: Replicas,
-    pub(crate) dictionary: Dictionary,
+    pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,

@@ -1,11 +1,16 @@
 //! Looking terms up on their shards: one message for each shard, to whichever replica answers first.
+//!
+//! A write has terms on a hundred shards of a large cluster. There it goes through the deputies of the
+//! [groups](hexad_model::Group), each of which looks up its part as if the write were its own. So few messages
+//! cross between machines, connections do not grow with the square of the nodes, and a deputy's cache sees every
+//! use that its zone makes of a term.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::{FuturesUnordered, StreamExt};
 use hexad_log::Log;
-use hexad_model::{Commit, Error, Id, NodeId, Placement, Result, ShardId, TermList};
+use hexad_model::{Bucket, Commit, Error, Id, NodeId, Placement, Result, Shard, ShardId, TermList};
 use hexad_runtime::{Env, Health, Lane, Message};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -14,14 +19,16 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::WriteRequest;
 use super::cache::TermCache;
+use super::hedge::Hedge;
 use crate::Replicas;
 
-/// How long a replica has before the next one is asked as well, and how much longer for each term.
-const HEDGE_DELAY: Duration = Duration::from_millis(60);
-const HEDGE_DELAY_PER_TERM: Duration = Duration::from_micros(50);
-/// A write meets the slowest of many shards, and a replica that is outrun is avoided by queries too.
-const SHARDS_PER_HEDGE_DELAY: usize = 32;
-const HEDGE_DELAYS_MAX: usize = 8;
+/// With more shards than this, look-ups go through deputies.
+const DIRECT_SHARDS_MAX: usize = 48;
+/// The least time that a replica has before the next one is asked as well, and how much more for each term.
+const REPLICA_DELAY_MIN: Duration = Duration::from_millis(60);
+const DELAY_PER_TERM: Duration = Duration::from_micros(50);
+/// The same for a deputy, which may have to ask a second replica.
+const DEPUTY_DELAY_MIN: Duration = Duration::from_millis(180);
 /// How long a shard may go on failing on every replica before the caller is told.
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -31,6 +38,23 @@ const ALL_CLEAR_LIFETIME: Duration = Duration::from_millis(500);
 /// Up to this many terms are looked up without a change of thread.
 const INLINE_TERMS_MAX: usize = 4;
 
+/// What is to be found out. Sent as it is, it asks a deputy to do so.
+#[derive(Clone, Serialize, Deserialize)]
+struct Question {
+    terms: TermList,
+    at_least: Commit,
+    /// For a write, a bucket of each shard that it changes.
+    written: Option<Vec<Bucket>>,
+}
+
+impl Message for Question {
+    const NAME: &'static str = "node.look_up_in_group";
+    const LANE: Lane = Lane::Query;
+    const CANCELLABLE: bool = true;
+    type Reply = Found;
+}
+
+/// Asks a replica.
 #[derive(Clone, Serialize, Deserialize)]
 struct LookUp {
     shard: ShardId,
@@ -39,18 +63,11 @@ struct LookUp {
     is_for_write: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-struct LookedUp {
-    ids: Vec<Option<Id>>,
-    applied: Commit,
-    pause: Duration,
-}
-
 impl Message for LookUp {
     const NAME: &'static str = "node.look_up";
     const LANE: Lane = Lane::Query;
     const CANCELLABLE: bool = true;
-    type Reply = LookedUp;
+    type Reply = Found;
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +76,7 @@ pub(super) enum Purpose<'a> {
     Write(&'a WriteRequest),
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Found {
     pub ids: Vec<Option<Id>>,
     /// A commit at which none of the terms without an id had one.
@@ -67,28 +85,46 @@ pub(super) struct Found {
     pub pause: Duration,
 }
 
+/// What of a question goes to one shard, or to one group.
+#[derive(Clone, Default)]
+struct Part {
+    /// Of its terms, among the question's.
+    positions: Vec<usize>,
+    written: Vec<Bucket>,
+}
+
 pub(crate) struct Dictionary {
-    env: Env,
+    node: NodeId,
     zone: String,
     log: Log,
     health: Health,
     cache: TermCache,
+    replicas: Hedge,
+    deputies: Hedge,
     /// When each shard last took a write without asking for a pause.
     all_clear: Mutex<FxHashMap<ShardId, Instant>>,
 }
 
 impl Dictionary {
-    pub fn start(env: &Env, zone: &str, log: &Log, health: &Health, replicas: &Replicas) -> Self {
+    pub fn start(env: &Env, zone: &str, log: &Log, health: &Health, replicas: &Replicas) -> Arc<Self> {
         let (handler_env, replicas) = (env.clone(), replicas.clone());
         env.net.handle(move |_, request| answer(handler_env.clone(), replicas.clone(), request));
-        Self {
-            env: env.clone(),
+        let dictionary = Arc::new(Self {
+            node: env.node,
             zone: zone.to_owned(),
             log: log.clone(),
             health: health.clone(),
             cache: TermCache::new(&env.memory),
+            replicas: Hedge::new(env, health, REPLICA_DELAY_MIN),
+            deputies: Hedge::new(env, health, DEPUTY_DELAY_MIN),
             all_clear: Mutex::default(),
-        }
+        });
+        let deputy = dictionary.clone();
+        env.net.handle(move |_, question: Question| {
+            let deputy = deputy.clone();
+            async move { deputy.ask_shards(&deputy.log.layout().placement, &question).await }
+        });
+        dictionary
     }
 
     /// Looks up `terms`, none of which is inline, on replicas that have applied `at_least`.
@@ -103,7 +139,18 @@ impl Dictionary {
         let rounds = async {
             loop {
                 // Each round takes the latest placement, since a failure may come of a shard's having moved.
-                match self.look_up_once(&self.log.layout().placement, terms, at_least, purpose).await {
+                let placement = &self.log.layout().placement;
+                let written = match purpose {
+                    Purpose::Read => None,
+                    Purpose::Write(request) => Some(written_buckets(placement, request)),
+                };
+                let question = Question { terms: terms.clone(), at_least, written };
+                let found = if placement.shards().len() > DIRECT_SHARDS_MAX {
+                    self.ask_deputies(placement, &question).await
+                } else {
+                    self.ask_shards(placement, &question).await
+                };
+                match found {
                     Err(Error::Unavailable(_)) if Instant::now() < give_up => sleep(RETRY_GAP).await,
                     Err(Error::Overloaded(_)) => sleep(RETRY_GAP).await,
                     found => return found,
@@ -123,137 +170,147 @@ impl Dictionary {
         ids.collect()
     }
 
-    async fn look_up_once(
-        &self,
-        placement: &Placement,
-        terms: &TermList,
-        at_least: Commit,
-        purpose: Purpose<'_>,
-    ) -> Result<Found> {
-        let ids = terms.iter().map(|term| self.cache.get(term)).collect();
-        let mut found = Found { ids, absent_at: Commit::MAX, pause: Duration::ZERO };
-
-        // For each shard that is to be asked, the positions of its terms.
-        let mut asked: Vec<Option<Vec<usize>>> = vec![None; placement.shards().len()];
-        for (position, term) in
-            terms.iter().enumerate().filter(|(position, _)| found.ids[*position].is_none())
-        {
-            asked[placement.index_of(term.bucket())].get_or_insert_default().push(position);
-        }
-        if let Purpose::Write(request) = purpose {
-            self.add_written_shards(placement, request, &found.ids, &mut asked);
-        }
-
-        let is_for_write = matches!(purpose, Purpose::Write(_));
-        let calls = placement.shards().iter().zip(asked).filter_map(|(shard, positions)| {
-            let positions = positions?;
-            let terms = positions.iter().map(|&position| terms.get(position)).collect();
-            let request = LookUp { shard: shard.id, at_least, terms, is_for_write };
-            let replicas = self.health.preferred_replicas(placement, shard, &self.zone);
-            Some(async move { Ok::<_, Error>((shard.id, positions, self.ask(replicas, request).await?)) })
+    async fn ask_shards(&self, placement: &Placement, question: &Question) -> Result<Found> {
+        let (at_least, is_for_write) = (question.at_least, question.written.is_some());
+        let (found, parts) =
+            self.divide(question, placement.shards().len(), |bucket| placement.index_of(bucket));
+        let is_clear = |shard: &Shard| {
+            self.all_clear.lock().get(&shard.id).is_some_and(|since| since.elapsed() < ALL_CLEAR_LIFETIME)
+        };
+        let parts = placement.shards().iter().zip(parts);
+        let due = parts.filter(|(shard, part)| {
+            !part.positions.is_empty() || !(part.written.is_empty() || is_clear(shard))
         });
-        for (shard, positions, reply) in try_join_all(calls).await? {
-            for (position, id) in positions.into_iter().zip(reply.ids) {
+        let calls = due.map(|(shard, part)| async move {
+            let request = LookUp { shard: shard.id, at_least, terms: part.terms(question), is_for_write };
+            let replicas = self.health.preferred_replicas(placement, shard, &self.zone);
+            let reply = self.replicas.ask(&replicas, request, part.work()).await;
+            let reply = reply.map_err(|failures| all_failed(&format!("shard {}", shard.id), failures))?;
+            if is_for_write && reply.pause.is_zero() {
+                self.all_clear.lock().insert(shard.id, Instant::now());
+            } else if is_for_write {
+                self.all_clear.lock().remove(&shard.id);
+            }
+            Ok::<_, Error>((part, reply))
+        });
+        Ok(self.gather(question, found, try_join_all(calls).await?))
+    }
+
+    async fn ask_deputies(&self, placement: &Placement, question: &Question) -> Result<Found> {
+        let groups = placement.groups(&self.zone);
+        let (found, parts) = self
+            .divide(question, groups.len(), |bucket| groups.partition_point(|it| it.buckets.end <= bucket));
+        let due = groups
+            .iter()
+            .zip(parts)
+            .filter(|(_, part)| !part.positions.is_empty() || !part.written.is_empty());
+        let calls = due.map(|(group, part)| async move {
+            // Any node can stand in for a deputy: best one on the group's machine in another zone, at last this.
+            let middle =
+                &placement.shards()[placement.index_of(group.buckets.start.midpoint(group.buckets.end))];
+            let mut nodes: Vec<NodeId> = self.health.preferred_replicas(placement, middle, &self.zone);
+            if let Some(deputy) = group.deputy {
+                let host = |node| placement.member(node).map(|member| (&member.zone, member.host()));
+                nodes.retain(|&node| host(node) != host(deputy));
+                nodes.insert(if self.health.is_suspect(deputy) { nodes.len() } else { 0 }, deputy);
+            }
+            nodes.extend(Some(self.node).filter(|node| !nodes.contains(node)));
+            let written = question.written.as_ref().map(|_| part.written.clone());
+            let request = Question { terms: part.terms(question), at_least: question.at_least, written };
+            let reply = self.deputies.ask(&nodes, request, part.work()).await;
+            Ok::<_, Error>((
+                part,
+                reply.map_err(|failures| all_failed(&format!("buckets {}", group.buckets), failures))?,
+            ))
+        });
+        Ok(self.gather(question, found, try_join_all(calls).await?))
+    }
+
+    /// What the cache knows, and the rest in `count` parts.
+    fn divide(
+        &self,
+        question: &Question,
+        count: usize,
+        index_of: impl Fn(Bucket) -> usize,
+    ) -> (Found, Vec<Part>) {
+        let ids: Vec<Option<Id>> = question.terms.iter().map(|term| self.cache.get(term)).collect();
+        let mut parts = vec![Part::default(); count];
+        for (position, term) in
+            question.terms.iter().enumerate().filter(|(position, _)| ids[*position].is_none())
+        {
+            parts[index_of(term.bucket())].positions.push(position);
+        }
+        for &bucket in question.written.iter().flatten() {
+            parts[index_of(bucket)].written.push(bucket);
+        }
+        (Found { ids, absent_at: Commit::MAX, pause: Duration::ZERO }, parts)
+    }
+
+    fn gather(&self, question: &Question, mut found: Found, replies: Vec<(Part, Found)>) -> Found {
+        for (part, reply) in replies {
+            for (position, id) in part.positions.into_iter().zip(reply.ids) {
                 found.ids[position] = id;
                 match id {
-                    Some(id) => self.cache.insert(terms.get(position), id),
-                    None => found.absent_at = found.absent_at.min(reply.applied),
+                    Some(id) => self.cache.insert(question.terms.get(position), id),
+                    None => found.absent_at = found.absent_at.min(reply.absent_at),
                 }
             }
             found.pause = found.pause.max(reply.pause);
-            if is_for_write && reply.pause.is_zero() {
-                self.all_clear.lock().insert(shard, Instant::now());
-            } else if is_for_write {
-                self.all_clear.lock().remove(&shard);
-            }
         }
-        Ok(found)
-    }
-
-    /// Adds the shards that `request` writes to, and that have not lately said that they can take it.
-    fn add_written_shards(
-        &self,
-        placement: &Placement,
-        request: &WriteRequest,
-        ids: &[Option<Id>],
-        asked: &mut [Option<Vec<usize>>],
-    ) {
-        let now = Instant::now();
-        let is_due: Vec<bool> = {
-            let all_clear = self.all_clear.lock();
-            let is_clear =
-                |shard| all_clear.get(shard).is_some_and(|&since| now < since + ALL_CLEAR_LIFETIME);
-            let shards = placement.shards().iter().zip(&*asked);
-            shards.map(|(shard, asked)| asked.is_none() && !is_clear(&shard.id)).collect()
-        };
-        if !is_due.contains(&true) {
-            return;
-        }
-        let ends =
-            request.deletes.iter().chain(&request.inserts).flat_map(|quad| [quad.subject, quad.object]);
-        for id in ends.filter_map(|id| if id.is_temporary() { ids[id.counter() as usize] } else { Some(id) })
-        {
-            let index = placement.index_of(id.bucket());
-            if is_due[index] {
-                asked[index].get_or_insert_default();
-            }
-        }
-    }
-
-    /// Asks the replicas in turn, without waiting long for any, and takes the first answer.
-    async fn ask(&self, replicas: Vec<NodeId>, request: LookUp) -> Result<LookedUp> {
-        let steps =
-            (self.log.layout().placement.shards().len() / SHARDS_PER_HEDGE_DELAY).clamp(1, HEDGE_DELAYS_MAX);
-        let hedge_delay = HEDGE_DELAY * steps as u32 + HEDGE_DELAY_PER_TERM * request.terms.len() as u32;
-        let mut calls = FuturesUnordered::new();
-        let mut untried = replicas.iter().copied().enumerate();
-        let mut failures = Vec::new();
-        loop {
-            if let Some((rank, node)) = untried.next() {
-                let call = self.env.net.call(node, request.clone());
-                calls.push(async move { (rank, call.await) });
-            }
-            tokio::select! {
-                biased;
-                answer = calls.next() => match answer {
-                    Some((rank, Ok(reply))) => {
-                        replicas[..rank].iter().for_each(|&outrun| self.health.report_failure(outrun));
-                        return Ok(reply);
-                    }
-                    Some((_, Err(error @ Error::OverBudget(_)))) => return Err(error),
-                    Some((rank, Err(error))) => {
-                        self.health.report_failure(replicas[rank]);
-                        failures.push(error);
-                    }
-                    None => return Err(all_failed(request.shard, &failures)),
-                },
-                () = sleep(hedge_delay), if untried.len() > 0 => {}
-            }
-        }
+        found
     }
 }
 
+impl Part {
+    fn terms(&self, question: &Question) -> TermList {
+        self.positions.iter().map(|&position| question.terms.get(position)).collect()
+    }
+
+    fn work(&self) -> Duration {
+        DELAY_PER_TERM * self.positions.len() as u32
+    }
+}
+
+/// One bucket of each shard that `request` writes to.
+fn written_buckets(placement: &Placement, request: &WriteRequest) -> Vec<Bucket> {
+    let (terms, shards) = (request.terms.terms(), placement.shards());
+    let (mut buckets, mut is_listed) = (Vec::new(), vec![false; shards.len()]);
+    for id in request.deletes.iter().chain(&request.inserts).flat_map(|quad| [quad.subject, quad.object]) {
+        let bucket = if id.is_temporary() { terms.get(id.counter() as usize).bucket() } else { id.bucket() };
+        if !std::mem::replace(&mut is_listed[placement.index_of(bucket)], true) {
+            buckets.push(bucket);
+            if buckets.len() == shards.len() {
+                break;
+            }
+        }
+    }
+    buckets
+}
+
 /// A replica that is only outrun is worth waiting for.
-fn all_failed(shard: ShardId, failures: &[Error]) -> Error {
+fn all_failed(what: &str, mut failures: Vec<Error>) -> Error {
+    if let Some(error) = failures.pop_if(|error| matches!(error, Error::OverBudget(_))) {
+        return error;
+    }
     let reasons: Vec<String> = failures.iter().map(Error::to_string).collect();
-    let message = format!("shard {shard}: {}", reasons.join("; "));
+    let message = format!("{what}: {}", reasons.join("; "));
     let is_outrun = failures.iter().any(|error| matches!(error, Error::Overloaded(_)));
     if is_outrun { Error::Overloaded(message) } else { Error::Unavailable(message) }
 }
 
-async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<LookedUp> {
+async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> {
     let LookUp { shard, at_least, terms, is_for_write } = request;
     let pause = if is_for_write { replicas.writers_pause(shard)? } else { Duration::ZERO };
     let snapshot = replicas.latest_snapshot(shard, at_least).await;
     let snapshot = snapshot.map_err(|error| {
         if replicas.is_outrun(shard) { Error::Overloaded(error.to_string()) } else { error }
     })?;
-    let applied = snapshot.applied();
+    let absent_at = snapshot.applied();
     let ids = if terms.len() <= INLINE_TERMS_MAX {
         snapshot.ids_of(&terms)
     } else {
         env.tasks.blocking(move || snapshot.ids_of(&terms)).await
     };
     let ids = ids.inspect_err(|error| replicas.report_corrupt(shard, error))?;
-    Ok(LookedUp { ids, applied, pause })
+    Ok(Found { ids, absent_at, pause })
 }

@@ -9,6 +9,7 @@
 
 mod cache;
 mod dictionary;
+mod hedge;
 mod request;
 
 use hexad_log::{Outcome, Record, Write};

@@ -68,6 +68,30 @@ fn writes_go_round_a_paused_replica() {
 }
 
 #[test]
+fn look_ups_through_deputies_go_round_any_node_and_name_a_shard_that_is_lost() {
+    for_each_seed(async |world| {
+        let cluster =
+            TestCluster::start_with(world, TestConfig { shards: Some(49), ..TestConfig::new(9) }).await;
+        let terms =
+            |round: u32| -> Vec<String> { (0..100).map(|number| format!("<t{round}/{number}")).collect() };
+        let list = |round| terms(round).iter().map(|term| TermRef::from_encoded(term)).collect::<TermList>();
+        for paused in 2..=7 {
+            world.pause(paused);
+            let ids = cluster.node(1).intern(&list(paused), soon()).await.unwrap();
+            let at = cluster.node(1).log().read_commit().await.unwrap().commit;
+            let found = cluster.node(9).look_up(&list(paused), at, soon()).await.unwrap();
+            assert_eq!(found, ids.into_iter().map(Some).collect::<Vec<_>>());
+            world.resume(paused);
+            cluster.wait_ready().await;
+        }
+
+        (4..=6).for_each(|node| world.kill(node));
+        let refusal = cluster.node(1).intern(&list(0), soon()).await.unwrap_err();
+        assert!(matches!(&refusal, Error::Unavailable(reason) if reason.contains("shard ")), "{refusal}");
+    });
+}
+
+#[test]
 fn a_write_to_a_shard_with_no_replica_left_names_it_and_changes_nothing() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 6).await;
