@@ -20,6 +20,8 @@ use tokio_util::sync::CancellationToken;
 use crate::config::{self, Config, Entry, Machine};
 use crate::{allocator, certificates, process};
 
+/// From this many nodes on one machine, its voter is given precedence.
+const CROWDED_NODES: usize = 16;
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -108,6 +110,9 @@ fn parse_peer(text: &str) -> Result<Machine> {
 pub fn run(args: Args) -> Result<()> {
     process::refuse_huge_pages();
     let plan = Plan::new(&args)?;
+    if plan.gives_way {
+        process::give_way_to_voters();
+    }
     process::start_logging();
     allocator::guard(plan.env.memory_bytes)?;
     let runtime =
@@ -148,6 +153,7 @@ struct Plan {
     http_address: SocketAddr,
     http_tls: Option<Arc<rustls::ServerConfig>>,
     threads: usize,
+    gives_way: bool,
 }
 
 impl Plan {
@@ -179,6 +185,7 @@ impl Plan {
         check_doors(&config, http_address, resolve(&me.member.peer_address)?)?;
         let is_here =
             |other: &&Entry<'_>| other.machine.host == me.machine.host || other.machine.is_loopback();
+        let here: Vec<_> = entries.iter().filter(is_here).collect();
         let memory_bytes = config.memory_bytes(me.member.voter)?;
         let tls = config.certificates.as_ref().map(|folder| certificates::load(folder, &me.machine.host));
         let (http_tls, peer_tls) = tls.transpose()?.unzip();
@@ -201,9 +208,10 @@ impl Plan {
             http: config.http_settings()?,
             http_address,
             http_tls,
-            threads: config
-                .threads
-                .unwrap_or(process::worker_threads(entries.iter().filter(is_here).count(), memory_bytes)),
+            threads: config.threads.unwrap_or(process::worker_threads(here.len(), memory_bytes)),
+            gives_way: !me.member.voter
+                && here.len() >= CROWDED_NODES
+                && here.iter().any(|it| it.member.voter),
         })
     }
 

@@ -14,6 +14,8 @@ const STACK_BYTES: usize = 8 << 20;
 const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
 /// Threads for the disk come and go, so that an idle node has a handful.
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+/// Linux then gives a voter's thread nine times the share of another node's.
+const GIVING_WAY_NICENESS: i32 = 10;
 
 /// A query keeps to one zone's replicas, a third of the nodes, so each node may use three times its share of
 /// the cores. With a single thread, one long task would hold up the heartbeats.
@@ -30,6 +32,12 @@ pub fn node_runtime(worker_threads: usize) -> std::io::Result<Runtime> {
         .thread_keep_alive(IDLE_THREAD_LIFE)
         .enable_all()
         .build()
+}
+
+/// On a machine with dozens of busy nodes, a voter's fair share of the cores is less than the commit log needs.
+/// No process may raise its own priority, so the others lower theirs. Threads that start later inherit it.
+pub fn give_way_to_voters() {
+    let _ = rustix::process::nice(GIVING_WAY_NICENESS);
 }
 
 /// The usual soft limit is 1,024, for the sake of `select`, which nothing here calls.
