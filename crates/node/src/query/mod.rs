@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::admission::Admission;
 use self::gate::{Gate, Ticket};
-use self::routes::{Failures, Zones};
+use self::routes::Zones;
 use crate::{Node, Replicas, Settings};
 
 pub struct QueryRequest {
@@ -151,12 +151,11 @@ impl Node {
         let mut point = read_point().await?;
         let mut layout = self.log().layout_at_least(point.layout_version).await?;
         let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64);
-        let (zone, mut failures) =
-            (zones.enter(&layout.placement, &self.config().me.zone), Failures::default());
+        let mut routes = zones.enter(&layout.placement, &self.config().me.zone, request.id);
         loop {
-            let replicas = failures.choose(&layout.placement, zone.name(), |node| health.is_suspect(node))?;
+            let replicas = routes.choose(&layout.placement, |node| health.is_suspect(node))?;
             let shards = replicas.len();
-            let patience = failures.patience(health.patience(shards), &layout.placement, &replicas);
+            let patience = routes.patience(health.patience(shards), &layout.placement, &replicas);
             let (gate, mut ticket) = (routes::gate(&layout.placement, &replicas), None);
             let pass_gate = async {
                 ticket =
@@ -191,7 +190,7 @@ impl Node {
                 )));
             }
             drop((watched, ticket));
-            let pause: Duration = failures.add(&layout.placement, node, &reason)?;
+            let pause: Duration = routes.add_failure(&layout.placement, node, &reason)?;
             if !pause.is_zero() {
                 sleep(pause).await;
             }
