@@ -14,8 +14,9 @@ use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hexad_model::Role;
 
+use crate::admin::tokens;
 use crate::parameters::header_text;
-use crate::{Problem, Server, tokens};
+use crate::{Problem, Server};
 
 #[derive(Debug, Clone)]
 pub struct Client {

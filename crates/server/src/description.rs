@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::Question;
-use crate::parameters::{Parameters, default_deadline, header_text, own_url};
+use crate::parameters::{Parameters, header_text, own_url};
 use crate::results::{Format, ResultWriter, Shape};
 use crate::running::{Job, Kind};
 use crate::{Problem, Server};
@@ -81,7 +81,7 @@ pub async fn void(
             }
         }";
     let (arrived, mut parameters) = (Instant::now(), Parameters::of_url(&head)?);
-    let deadline = parameters.take_deadline(&server, arrived)?.unwrap_or(default_deadline(&server, arrived));
+    let deadline = server.deadline(arrived, parameters.take_timeout()?);
     let base = own_url(&server, &head.headers, head.uri.path())?;
     let query = hexad_sparql::parse_query(QUERY, Some(base.as_str()))?;
     let job = Job::new(&server, Kind::Query, &client.name, QUERY, arrived, deadline);

@@ -9,29 +9,23 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Extension, Router};
-use bytes::Bytes;
 use hexad_model::{AnswerRows, Error};
 use hexad_node::{AnswerSink, Explain, QueryRequest};
 use oxrdf::NamedNode;
-use oxrdfio::{RdfFormat, RdfParser, RdfSyntaxError};
-use spargebra::term::{GraphName, Quad};
+use spargebra::term::GraphName;
 use spargebra::{GraphUpdateOperation, Update};
 use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::parameters::{self, Parameters, header_text};
+use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, body, expansion, routes};
-
-/// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
-const QUAD_BYTES: usize = 2 * size_of::<Quad>();
-const TERM_COPIES: usize = 2;
+use crate::{Problem, Role, Server, body, documents, routes};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new().route("/store", any(handle)).route("/store/{*graph}", any(handle))
@@ -62,8 +56,7 @@ async fn handle(
         client.require(Role::Write)?;
     }
     let mut parameters = Parameters::of_url(&head)?;
-    let deadline = parameters.take_deadline(&server, arrived)?;
-    let deadline = deadline.unwrap_or_else(|| parameters::default_deadline(&server, arrived));
+    let deadline = server.deadline(arrived, parameters.take_timeout()?);
     let (graph, is_minted) = identify(&server, &head, &mut parameters)?;
     let job = Job::new(&server, kind, &client.name, &format!("{} {graph}", head.method), arrived, deadline);
     let operation = Operation { server: &server, head: &head, job, graph, is_minted };
@@ -89,11 +82,8 @@ fn identify(
             // Made from the key, so that a request that is sent again is told the same name.
             let key = parameters::idempotency_key(&head.headers)?;
             let seed = key.unwrap_or_else(|| server.node.env().random.u128().to_string());
-            Ok((
-                NamedNode::new_unchecked(format!("urn:hexad:graph:{}", &crate::token_hash(&seed)[..32]))
-                    .into(),
-                true,
-            ))
+            let name = format!("urn:hexad:graph:{}", &crate::token_hash(&seed)[..32]);
+            Ok((NamedNode::new_unchecked(name).into(), true))
         }
         _ => Err(Problem::bad_request("name one graph: /store?default, /store?graph=IRI or /store/PATH")),
     }
@@ -138,13 +128,13 @@ impl Operation<'_> {
 
     async fn put_or_post(self, body: Body) -> Result<Response, Problem> {
         let (bytes, room) = body::read(self.server, &self.head.headers, body, self.job.deadline).await?;
-        let documents = documents(&self.head.headers, bytes.into()).await?;
+        let documents = documents::in_body(&self.head.headers, bytes.into()).await?;
         let base = match &self.graph {
             GraphName::NamedNode(iri) if !self.is_minted => iri.clone(),
             _ => parameters::own_url(self.server, &self.head.headers, "/store")?,
         };
         let graph = self.graph.clone();
-        let parse = move |room: &mut Room| parse(&documents, &base, &graph, room);
+        let parse = move |room: &mut Room| documents::parse(&documents, &base, &graph, room);
         let (data, _room) = body::parse(self.server, room, parse).await?;
 
         let is_new = self.is_minted || !self.exists().await?;
@@ -192,79 +182,5 @@ impl AnswerSink for AnyRow {
     async fn rows(&mut self, batch: AnswerRows) -> Result<(), Error> {
         self.0 |= batch.rows > 0;
         Ok(())
-    }
-}
-
-/// The one document of a plain body, or the several of a form.
-async fn documents(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat, Bytes)>, Problem> {
-    let media_type = parameters::media_type(headers)?;
-    let unsupported = |name: &str| {
-        let detail = format!("{name:?} is not an RDF syntax that hexad reads; try text/turtle");
-        Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail)
-    };
-    if media_type != "multipart/form-data" {
-        return Ok(vec![(
-            RdfFormat::from_media_type(&media_type).ok_or_else(|| unsupported(&media_type))?,
-            body,
-        )]);
-    }
-    let malformed = |error| Problem::bad_request(format!("the form is malformed: {error}"));
-    let boundary = multer::parse_boundary(header_text(headers, header::CONTENT_TYPE).unwrap_or_default());
-    let whole = futures::stream::iter([Ok::<_, std::convert::Infallible>(body)]);
-    let mut form = multer::Multipart::new(whole, boundary.map_err(malformed)?);
-    let mut documents = Vec::new();
-    while let Some(field) = form.next_field().await.map_err(malformed)? {
-        let media_type = field.content_type().map(ToString::to_string).unwrap_or_default();
-        let by_name = field.file_name().and_then(|name| RdfFormat::from_extension(name.rsplit_once('.')?.1));
-        let format =
-            by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
-        documents.push((format, field.bytes().await.map_err(malformed)?));
-    }
-    Ok(documents)
-}
-
-pub fn parse(
-    documents: &[(RdfFormat, Bytes)],
-    base: &NamedNode,
-    graph: &GraphName,
-    room: &mut Room,
-) -> Result<Vec<Quad>, Problem> {
-    let mut quads = Vec::new();
-    let mut held_bytes: usize = documents.iter().map(|(_, document)| document.len()).sum();
-    let graph_bytes = if let GraphName::NamedNode(iri) = graph { iri.as_str().len() } else { 0 };
-    for (format, document) in documents {
-        held_bytes = held_bytes.saturating_add(expansion::hidden_bytes(*format, document)?);
-        room.cover(held_bytes)?;
-        let parser = RdfParser::from_format(*format).without_named_graphs().rename_blank_nodes();
-        let parser =
-            parser.with_base_iri(base.as_str()).map_err(|error| Error::Invalid(error.to_string()))?;
-        for quad in parser.for_slice(document) {
-            let oxrdf::Quad { subject, predicate, object, .. } = quad.map_err(syntax_error)?;
-            let terms = [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()];
-            held_bytes +=
-                QUAD_BYTES + graph_bytes + TERM_COPIES * terms.map(text_bytes).iter().sum::<usize>();
-            room.cover(held_bytes)?;
-            quads.push(Quad { subject, predicate, object, graph_name: graph.clone() });
-        }
-    }
-    Ok(quads)
-}
-
-fn text_bytes(term: oxrdf::TermRef<'_>) -> usize {
-    match term {
-        oxrdf::TermRef::NamedNode(iri) => iri.as_str().len(),
-        oxrdf::TermRef::BlankNode(blank) => blank.as_str().len(),
-        oxrdf::TermRef::Literal(literal) => literal.value().len() + literal.datatype().as_str().len(),
-    }
-}
-
-fn syntax_error(error: RdfSyntaxError) -> Error {
-    match error.location() {
-        Some(place) => Error::Syntax {
-            message: error.to_string(),
-            line: place.start.line + 1,
-            column: place.start.column + 1,
-        },
-        None => Error::Invalid(error.to_string()),
     }
 }

@@ -6,20 +6,18 @@
 //! is complete before the status line is sent. Whatever goes wrong becomes a `problem`.
 
 mod access;
+mod admin;
 mod answer;
 mod body;
 mod description;
 mod documents;
-mod expansion;
-mod federation;
 mod graph_store;
 mod guard;
 mod gzip;
 mod limits;
 mod listen;
-mod load;
 mod metrics;
-mod overview;
+mod outbound;
 mod parameters;
 mod patience;
 mod probes;
@@ -31,24 +29,24 @@ mod room;
 mod routes;
 mod running;
 mod settings;
-mod shards;
 mod sink;
 mod spool;
-mod tokens;
 mod workbench;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hexad_model::{Layout, Result, Role};
 use hexad_node::Node;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub use admin::tokens::{new_token, token_hash};
 pub use listen::Listener;
 pub use probes::Readiness;
 pub(crate) use problem::Problem;
 pub use resident::resident_bytes;
 pub use settings::Settings;
-pub use tokens::{new_token, token_hash};
 
 pub struct Server {
     node: Arc<Node>,
@@ -74,7 +72,7 @@ impl Server {
         stop: CancellationToken,
     ) -> Result<()> {
         let env = node.env();
-        node.federate(federation::Endpoints::new(env, &settings.services));
+        node.federate(outbound::Endpoints::new(env, settings.services.clone()));
         let server = Arc::new(Self {
             scheme: listener.scheme(),
             rooms: room::Rooms::new(&env.memory),
@@ -86,10 +84,14 @@ impl Server {
             settings,
             node,
         });
-        overview::answer_peers(&server);
-        tokens::answer_peers(&server);
+        admin::answer_peers(&server);
         listener.serve(&server, routes::router(&server)).await;
         Ok(())
+    }
+
+    /// It never lies beyond the time for which old versions are kept.
+    fn deadline(&self, arrived: Instant, timeout: Option<Duration>) -> Instant {
+        arrived + timeout.unwrap_or(self.settings.timeout).min(self.node.settings().query_time_max)
     }
 
     /// A layout that holds every change made before the call.

@@ -8,7 +8,6 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use oxrdf::NamedNode;
 use percent_encoding::percent_decode;
-use tokio::time::Instant;
 
 use crate::{Problem, Server};
 
@@ -78,23 +77,18 @@ impl Parameters {
         }
     }
 
-    /// From `timeout=SECONDS`, if it is given. It never lies beyond the time for which old versions are kept.
-    pub fn take_deadline(&mut self, server: &Server, arrived: Instant) -> Result<Option<Instant>, Problem> {
+    /// `timeout=SECONDS`.
+    pub fn take_timeout(&mut self) -> Result<Option<Duration>, Problem> {
         let Some(text) = self.take("timeout")? else { return Ok(None) };
-        let longest = server.node.settings().query_time_max;
         match text.parse::<f64>() {
             Ok(seconds) if seconds > 0.0 => {
-                Ok(Some(arrived + Duration::from_secs_f64(seconds.min(longest.as_secs_f64()))))
+                Ok(Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)))
             }
             _ => {
                 Err(Problem::bad_request(format!("`timeout` is a positive number of seconds, not {text:?}")))
             }
         }
     }
-}
-
-pub fn default_deadline(server: &Server, arrived: Instant) -> Instant {
-    arrived + server.settings.timeout.min(server.node.settings().query_time_max)
 }
 
 pub fn iri(name: &str, value: String) -> Result<NamedNode, Problem> {

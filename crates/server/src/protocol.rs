@@ -19,7 +19,7 @@ use crate::answer::{self, Question};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, body, description, documents};
+use crate::{Problem, Role, Server, body, description, outbound};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new().route("/sparql", get(handle).post(handle)).route("/sparql/", get(handle).post(handle))
@@ -33,10 +33,10 @@ async fn handle(
     let arrived = Instant::now();
     let (head, body) = request.into_parts();
     let mut parameters = Parameters::of_url(&head)?;
-    let deadline = parameters.take_deadline(&server, arrived)?;
-    let deadline = deadline.unwrap_or_else(|| parameters::default_deadline(&server, arrived));
-    let room = read_body(&server, &head, body, &mut parameters, deadline).await?;
-    let deadline = parameters.take_deadline(&server, arrived)?.unwrap_or(deadline);
+    let timeout = parameters.take_timeout()?;
+    let room = read_body(&server, &head, body, &mut parameters, server.deadline(arrived, timeout)).await?;
+    // A form may hold a timeout too.
+    let deadline = server.deadline(arrived, parameters.take_timeout()?.or(timeout));
     let base = parameters::own_url(&server, &head.headers, "/sparql")?;
     let job = |kind, text: &str| Job::new(&server, kind, &client.name, text, arrived, deadline);
 
@@ -50,10 +50,9 @@ async fn handle(
             };
             let (mut query, room) = body::parse(&server, room, parse).await?;
             set_query_dataset(&mut query, &mut parameters)?;
-            Ok(Question::new(&server, job, query, Some(room), &head, &mut parameters)?
-                .answer(&server)
-                .await
-                .0)
+            let question = Question::new(&server, job, query, Some(room), &head, &mut parameters)?;
+            let (response, _rows) = question.answer(&server).await;
+            Ok(response)
         }
         (None, Some(text)) if head.method == Method::POST => {
             client.require(Role::Write)?;
@@ -68,7 +67,7 @@ async fn handle(
             };
             let (mut update, _room) = body::parse(&server, room, parse).await?;
             set_update_dataset(&mut update, &mut parameters)?;
-            let _rooms = documents::load(&server, &mut update, job.deadline).await?;
+            let _rooms = outbound::load_documents(&server, &mut update, job.deadline).await?;
             answer::commit(&server, job, update, &head).await
         }
         (None, Some(_)) => Err(Problem::bad_request("an update must be sent by POST")),

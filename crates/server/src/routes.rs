@@ -10,8 +10,7 @@ use axum::routing::get;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::{
-    Problem, Role, Server, description, graph_store, guard, load, metrics, overview, probes, protocol,
-    shards, tokens, workbench,
+    Problem, Role, Server, admin, description, graph_store, guard, metrics, probes, protocol, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -36,8 +35,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(workbench::routes())
         .merge(needing(Role::Read, protocols).method_not_allowed_fallback(wrong_method).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
-        .merge(needing(Role::Admin, overview::routes().merge(shards::routes()).merge(tokens::routes())))
-        .merge(needing(Role::Admin, load::routes()))
+        .merge(needing(Role::Admin, admin::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use hexad_model::Role;
+use serde::Deserialize;
 
-use crate::Role;
+use crate::outbound::Places;
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Whether a query's default graph is the union of all graphs.
@@ -34,9 +35,9 @@ pub struct Settings {
     /// How many requests one client may start on one node in a second.
     pub client_requests_per_second: Option<u32>,
     /// The places below which SPARQL's `LOAD` may read, such as `file:///srv/rdf` or `https://example.org/data`.
-    pub load_from: Vec<String>,
+    pub load_from: Places,
     /// The endpoints that SPARQL's `SERVICE` may call, such as `https://sparql.uniprot.org/sparql`.
-    pub services: Vec<String>,
+    pub services: Places,
 }
 
 impl Default for Settings {
@@ -52,8 +53,8 @@ impl Default for Settings {
             anonymous_role: None,
             client_requests_max: None,
             client_requests_per_second: None,
-            load_from: Vec::new(),
-            services: Vec::new(),
+            load_from: Places::default(),
+            services: Places::default(),
         }
     }
 }

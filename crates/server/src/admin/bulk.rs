@@ -22,7 +22,7 @@ use crate::{Problem, Server};
 /// Memory for each byte of a call: itself, what it is decoded into, and the answer.
 const BYTES_PER_CALL_BYTE: usize = 3;
 
-pub(crate) fn routes() -> Router<Arc<Server>> {
+pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route(LoadRecord::PATH, post(answer::<LoadRecord>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))

@@ -1,8 +1,5 @@
-//! [`LOAD`](https://www.w3.org/TR/sparql11-update/#load): fetching documents, from allowed places only.
-//!
-//! An update that could name any IRI could read this machine's files, and call whatever lies behind its
-//! firewall. So nothing may be loaded until `http.load_from` lists a place. Documents are read before the
-//! update runs, and each `LOAD` becomes the `INSERT DATA` of its triples.
+//! [`LOAD`](https://www.w3.org/TR/sparql11-update/#load). Documents are read before the update runs, and each
+//! `LOAD` becomes the `INSERT DATA` of its triples.
 
 use std::path::PathBuf;
 
@@ -14,15 +11,21 @@ use spargebra::{GraphUpdateOperation, Update};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout_at};
 
+use super::Places;
+use crate::parameters::header_text;
 use crate::room::Room;
-use crate::{Problem, Server, graph_store};
+use crate::{Problem, Server, documents};
 
 const REDIRECTS_MAX: usize = 5;
 const READ_BYTES: usize = 64 << 10;
 const ACCEPT: &str = "application/n-triples, text/turtle, application/rdf+xml;q=0.8";
 
 /// Gives the memory that holds the documents' triples.
-pub async fn load(server: &Server, update: &mut Update, deadline: Instant) -> Result<Vec<Room>, Problem> {
+pub async fn load_documents(
+    server: &Server,
+    update: &mut Update,
+    deadline: Instant,
+) -> Result<Vec<Room>, Problem> {
     let mut rooms = Vec::new();
     for operation in &mut update.operations {
         let GraphUpdateOperation::Load { silent, source, destination } = operation else { continue };
@@ -50,16 +53,11 @@ async fn quads_of(
     source: &NamedNode,
     graph: &GraphName,
 ) -> Result<(Vec<Quad>, Room), Problem> {
-    let places: Vec<Url> = server.settings.load_from.iter().filter_map(|place| place.parse().ok()).collect();
-    let url = source
-        .as_str()
-        .parse()
-        .ok()
-        .filter(|url| is_allowed(url, &places))
-        .ok_or_else(|| forbidden(source))?;
+    let places = &server.settings.load_from;
+    let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
     let mut document = Document { source, bytes: Vec::new(), room: server.rooms.empty() };
     let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
-        Some(path) => document.read_file(path, &places).await.map(|()| None)?,
+        Some(path) => document.read_file(path, places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,
     };
     let format = declared.or_else(|| RdfFormat::from_extension(url.path().rsplit_once('.')?.1));
@@ -68,20 +66,8 @@ async fn quads_of(
 
     let Document { bytes, mut room, .. } = document;
     let (documents, base, graph) = ([(format, bytes.into())], source.clone(), graph.clone());
-    let parse = move || Ok((graph_store::parse(&documents, &base, &graph, &mut room)?, room));
+    let parse = move || Ok((documents::parse(&documents, &base, &graph, &mut room)?, room));
     server.node.env().tasks.blocking(parse).await
-}
-
-/// A place allows itself and all that is below it. Parsing has resolved any `..`.
-pub fn is_allowed(url: &Url, places: &[Url]) -> bool {
-    let path = url.path().to_ascii_lowercase();
-    let hides_a_slash = path.contains("%2f") || path.contains("%5c");
-    let is_within = |place: &Url| {
-        let rest = url.path().strip_prefix(place.path().trim_end_matches('/'));
-        (url.scheme(), url.authority()) == (place.scheme(), place.authority())
-            && rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
-    };
-    !hides_a_slash && places.iter().any(is_within)
 }
 
 struct Document<'a> {
@@ -91,13 +77,11 @@ struct Document<'a> {
 }
 
 impl Document<'_> {
-    async fn read_file(&mut self, path: PathBuf, places: &[Url]) -> Result<(), Problem> {
+    async fn read_file(&mut self, path: PathBuf, places: &Places) -> Result<(), Problem> {
         let failed = |error| cannot_load(self.source, error);
         // A symbolic link must not lead out of the allowed folders.
         let path = tokio::fs::canonicalize(path).await.map_err(failed)?;
-        let folders = places.iter().filter(|place| place.scheme() == "file");
-        let mut folders = folders.filter_map(|place| place.to_file_path().ok()?.canonicalize().ok());
-        if !folders.any(|folder| path.starts_with(folder)) || !path.is_file() {
+        if !places.folders().any(|folder| path.starts_with(folder)) || !path.is_file() {
             return Err(forbidden(self.source));
         }
         let (mut file, mut chunk) = (tokio::fs::File::open(path).await.map_err(failed)?, vec![0; READ_BYTES]);
@@ -108,24 +92,23 @@ impl Document<'_> {
     }
 
     /// Gives the syntax that the server declared. Plain text is what servers say when they do not know.
-    async fn download(&mut self, url: Url, places: Vec<Url>) -> Result<Option<RdfFormat>, Problem> {
+    async fn download(&mut self, url: Url, places: &Places) -> Result<Option<RdfFormat>, Problem> {
         let failed = |error| cannot_load(self.source, error);
-        let uses_tls = places.iter().any(|place| place.scheme() == "https");
-        let client = reqwest::Client::builder().redirect(redirect::Policy::custom(move |attempt| {
-            if attempt.previous().len() <= REDIRECTS_MAX && is_allowed(attempt.url(), &places) {
+        let allowed = places.clone();
+        let redirects = redirect::Policy::custom(move |attempt| {
+            if attempt.previous().len() <= REDIRECTS_MAX && allowed.contain(attempt.url()) {
                 attempt.follow()
             } else {
                 attempt.error("it redirects too often, or to a place that is not allowed")
             }
-        }));
-        // The system's authorities take long to read, and may be missing.
-        let client = if uses_tls { client } else { client.tls_certs_only([]) }.build().map_err(failed)?;
+        });
+        let client = places.client(redirects).map_err(failed)?;
         let response = client.get(url).header(header::ACCEPT, ACCEPT).send().await;
         let mut response = response.and_then(reqwest::Response::error_for_status).map_err(failed)?;
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }
-        let media_type = response.headers().get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+        let media_type = header_text(response.headers(), header::CONTENT_TYPE);
         Ok(media_type.filter(|name| !name.starts_with("text/plain")).and_then(RdfFormat::from_media_type))
     }
 
@@ -142,29 +125,4 @@ fn forbidden(source: &NamedNode) -> Problem {
 
 fn cannot_load(source: &NamedNode, reason: impl std::fmt::Display) -> Problem {
     Problem::bad_request(format!("cannot load {source}: {reason}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_what_is_below_a_place_is_allowed() {
-        let places = ["https://example.org/data", "file:///srv/rdf/"].map(|place| place.parse().unwrap());
-        let allowed = |url: &str| is_allowed(&url.parse().unwrap(), &places);
-        assert!(allowed("https://example.org/data/a.ttl") && allowed("file:///srv/rdf/b/a.nt"));
-        for url in [
-            "https://example.org/database/a.ttl",
-            "https://example.org/data/../secret",
-            "https://example.org/data/%2E%2e/secret",
-            "https://example.org/data/..%2Fsecret",
-            "https://example.org.evil.test/data/a.ttl",
-            "https://example.org@evil.test/data/a.ttl",
-            "https://example.org:8443/data/a.ttl",
-            "http://example.org/data/a.ttl",
-            "file:///srv/rdf/../../etc/passwd",
-        ] {
-            assert!(!allowed(url), "{url}");
-        }
-    }
 }

@@ -1,7 +1,4 @@
-//! The requests that `SERVICE` makes, to allowed endpoints only.
-//!
-//! A query that could name any IRI could call whatever lies behind this machine's firewall. So no endpoint may be
-//! called until `http.services` lists it, and redirects are not followed.
+//! The requests that [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/) makes. Redirects are not followed.
 
 use std::sync::OnceLock;
 
@@ -10,10 +7,11 @@ use futures::future::BoxFuture;
 use hexad_model::{AnswerRows, Error, Result, TermParts};
 use hexad_node::Federation;
 use hexad_runtime::Env;
-use reqwest::{Client, Url, redirect};
+use reqwest::{Client, redirect};
 use sparesults::{QueryResultsFormat, QueryResultsParser, SliceQueryResultsParserOutput};
 
-use crate::documents::is_allowed;
+use super::Places;
+use crate::parameters::header_text;
 
 const ACCEPT: &str = "application/sparql-results+json, application/sparql-results+xml;q=0.8";
 /// The body in a vector that may be half empty, and its terms likewise.
@@ -21,28 +19,18 @@ const COPIES_OF_BODY: usize = 4;
 
 pub struct Endpoints {
     env: Env,
-    allowed: Vec<Url>,
+    allowed: Places,
     /// Made on first use, since the system's certificate authorities take long to read.
-    client: OnceLock<Result<Client, String>>,
+    client: OnceLock<reqwest::Result<Client>>,
 }
 
 impl Endpoints {
-    pub fn new(env: &Env, allowed: &[String]) -> Self {
-        let allowed = allowed.iter().filter_map(|endpoint| endpoint.parse().ok()).collect();
+    pub fn new(env: &Env, allowed: Places) -> Self {
         Self { env: env.clone(), allowed, client: OnceLock::new() }
     }
 
-    fn client(&self) -> Result<&Client, &String> {
-        let build = || {
-            let builder = Client::builder()
-                .redirect(redirect::Policy::none())
-                .user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
-            let uses_tls = self.allowed.iter().any(|endpoint| endpoint.scheme() == "https");
-            if uses_tls { builder } else { builder.tls_certs_only([]) }
-                .build()
-                .map_err(|error| error.to_string())
-        };
-        self.client.get_or_init(build).as_ref()
+    fn client(&self) -> Result<&Client, &reqwest::Error> {
+        self.client.get_or_init(|| self.allowed.client(redirect::Policy::none())).as_ref()
     }
 }
 
@@ -57,8 +45,8 @@ impl Federation for Endpoints {
         Box::pin(async move {
             let failed =
                 |why: &dyn std::fmt::Display| Error::Invalid(format!("SERVICE <{endpoint}> failed: {why}"));
-            let url = endpoint.parse().ok().filter(|url| is_allowed(url, &self.allowed));
-            let url: Url = url.ok_or_else(|| failed(&"it is not an endpoint that `http.services` allows"))?;
+            let url = self.allowed.admit(endpoint);
+            let url = url.ok_or_else(|| failed(&"it is not an endpoint that `http.services` allows"))?;
             // More endpoints take a form than take the bare query.
             let form = format!(
                 "query={}",
@@ -72,8 +60,7 @@ impl Federation for Endpoints {
             if !response.status().is_success() {
                 return Err(failed(&format_args!("it answered {}", response.status())));
             }
-            let media_type =
-                response.headers().get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+            let media_type = header_text(response.headers(), header::CONTENT_TYPE);
             let format = media_type.and_then(QueryResultsFormat::from_media_type);
             let format = format.ok_or_else(|| failed(&"its answer is not a table of results"))?;
             let mut body = Vec::new();

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
 use crate::running::JobSummary;
-use crate::{Problem, Server, parameters, resident_bytes};
+use crate::{Problem, Server, resident_bytes};
 
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(1500);
 
@@ -113,9 +113,6 @@ async fn retire(State(server): State<Arc<Server>>, Path(node): Path<String>) -> 
     if server.confirmed_layout().await?.placement.member(node).is_none() {
         return Ok(StatusCode::NO_CONTENT);
     }
-    server
-        .node
-        .order(&PlacementOrder::Drain(node), parameters::default_deadline(&server, Instant::now()))
-        .await?;
+    server.node.order(&PlacementOrder::Drain(node), server.deadline(Instant::now(), None)).await?;
     Ok(StatusCode::ACCEPTED)
 }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
-use crate::parameters::{Parameters, default_deadline};
+use crate::parameters::Parameters;
 use crate::{Problem, Server};
 
 /// The name of the token whose hash is in the cluster's file.
@@ -109,7 +109,7 @@ async fn revoke(State(server): State<Arc<Server>>, Path(name): Path<String>) -> 
 }
 
 async fn commit(server: &Server, name: String, token: Option<Token>) -> Result<Commit> {
-    let deadline = default_deadline(server, Instant::now());
+    let deadline = server.deadline(Instant::now(), None);
     match server.node.log().append(Record::SetToken { name, token }, deadline).await? {
         Outcome::Committed { commit, .. } | Outcome::Repeated { commit } => Ok(commit),
         Outcome::Refused(reason) => Err(Error::Invalid(reason)),

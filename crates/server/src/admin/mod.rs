@@ -1,0 +1,22 @@
+//! The routes that need the admin role: an operator's view and orders, and what bulk loads and backups call.
+
+mod bulk;
+mod nodes;
+mod shards;
+pub mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+
+use crate::Server;
+
+pub fn routes() -> Router<Arc<Server>> {
+    nodes::routes().merge(shards::routes()).merge(tokens::routes()).merge(bulk::routes())
+}
+
+/// Any node takes these requests, and asks the others.
+pub fn answer_peers(server: &Arc<Server>) {
+    nodes::answer_peers(server);
+    tokens::answer_peers(server);
+}

@@ -1,0 +1,97 @@
+//! The two ways in which a client can have a node fetch something: `LOAD` and `SERVICE`.
+//!
+//! A request that could name any IRI could read this machine's files, and call whatever lies behind its
+//! firewall. So each has a list of allowed [`Places`], which is empty until an operator fills it.
+
+mod load;
+mod service;
+
+use std::path::PathBuf;
+
+pub use load::load_documents;
+use reqwest::{Client, Url, redirect};
+use serde::Deserialize;
+pub use service::Endpoints;
+
+/// A place allows itself and all that is below it.
+#[derive(Debug, Clone, Default, PartialEq, Deserialize)]
+#[serde(try_from = "Vec<String>")]
+pub struct Places(Vec<Url>);
+
+impl TryFrom<Vec<String>> for Places {
+    type Error = String;
+
+    fn try_from(places: Vec<String>) -> Result<Self, String> {
+        let parse = |place: &String| {
+            let url = Url::parse(place).ok().filter(|url| ["file", "http", "https"].contains(&url.scheme()));
+            url.ok_or_else(|| format!("{place:?} is not a URL that begins with file://, http:// or https://"))
+        };
+        places.iter().map(parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl Places {
+    /// Its URL, if `iri` is allowed.
+    fn admit(&self, iri: &str) -> Option<Url> {
+        iri.parse().ok().filter(|url| self.contain(url))
+    }
+
+    /// Parsing has resolved any `..`.
+    fn contain(&self, url: &Url) -> bool {
+        let path = url.path().to_ascii_lowercase();
+        let hides_a_slash = path.contains("%2f") || path.contains("%5c");
+        let is_within = |place: &Url| {
+            let rest = url.path().strip_prefix(place.path().trim_end_matches('/'));
+            (url.scheme(), url.authority()) == (place.scheme(), place.authority())
+                && rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        !hides_a_slash && self.0.iter().any(is_within)
+    }
+
+    /// Those on this machine, with their symbolic links followed.
+    fn folders(&self) -> impl Iterator<Item = PathBuf> {
+        let local = self.0.iter().filter(|place| place.scheme() == "file");
+        local.filter_map(|place| place.to_file_path().ok()?.canonicalize().ok())
+    }
+
+    fn client(&self, redirects: redirect::Policy) -> reqwest::Result<Client> {
+        let builder =
+            Client::builder().redirect(redirects).user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
+        // The system's authorities take long to read, and may be missing.
+        let uses_tls = self.0.iter().any(|place| place.scheme() == "https");
+        if uses_tls { builder } else { builder.tls_certs_only([]) }.build()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_that_could_allow_nothing_is_refused() {
+        for place in ["/srv/rdf", "example.org:80/sparql"] {
+            assert!(Places::try_from(vec![place.to_owned()]).is_err(), "{place}");
+        }
+    }
+
+    #[test]
+    fn only_what_is_below_a_place_is_allowed() {
+        let places =
+            Places::try_from(vec!["https://example.org/data".into(), "file:///srv/rdf/".into()]).unwrap();
+        let allowed = |url: &str| places.admit(url).is_some();
+        assert!(allowed("https://example.org/data/a.ttl") && allowed("file:///srv/rdf/b/a.nt"));
+        for url in [
+            "https://example.org/database/a.ttl",
+            "https://example.org/data/../secret",
+            "https://example.org/data/%2E%2e/secret",
+            "https://example.org/data/..%2Fsecret",
+            "https://example.org.evil.test/data/a.ttl",
+            "https://example.org@evil.test/data/a.ttl",
+            "https://example.org:8443/data/a.ttl",
+            "http://example.org/data/a.ttl",
+            "file:///srv/rdf/../../etc/passwd",
+        ] {
+            assert!(!allowed(url), "{url}");
+        }
+    }
+}
