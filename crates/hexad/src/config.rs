@@ -140,6 +140,11 @@ impl Config {
         Ok(usize::try_from(bytes)?)
     }
 
+    /// The certificate that clients must trust, if the cluster speaks TLS.
+    pub fn authority(&self) -> Option<PathBuf> {
+        self.certificates.as_ref().map(|folder| folder.join("ca.pem"))
+    }
+
     pub fn node_settings(&self) -> Result<hexad_node::Settings> {
         self.settings.clone().try_into().context("in [settings]")
     }

@@ -84,7 +84,7 @@ async fn show(args: &Args, dir: &Path) -> Result<()> {
     for (title, class) in examples {
         let query = format!("{} LIMIT {ROWS_SHOWN}", hexad_bench::sample_query(&graph, class).trim_end());
         let start = Instant::now();
-        let table = client::query_as_table(&endpoint, &query).await?;
+        let table = client::query::as_table(&endpoint, &query).await?;
         println!("\n{title}\n\n{query}\n\n{table} in {} ms", start.elapsed().as_millis());
     }
     println!("\nThe workbench    {url}/");

@@ -29,9 +29,9 @@ enum Command {
     /// Rebuild a cluster from one surviving zone, when too few voters are left
     Recover(recover::Args),
     /// Run a SPARQL query: a table on a terminal, a standard format in a pipe
-    Query(client::QueryArgs),
+    Query(client::query::Args),
     /// Run a SPARQL update, as one commit
-    Update(client::UpdateArgs),
+    Update(client::update::Args),
     /// Load files in bulk, all or nothing, into an empty or a live store
     #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
     Load(client::Bulk<hexad_load::LoadArgs>),
@@ -52,7 +52,10 @@ enum Command {
     /// Make the certificates for TLS, to clients and between nodes
     Certificates(certificates::Args),
     /// Print a script that completes these commands, as in `source <(hexad completions bash)`
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        /// The shell that will read it
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
@@ -79,8 +82,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Cluster(command) => block_on(command.run())?,
         Command::Node(args) => node::run(args)?,
         Command::Recover(args) => recover::run(args)?,
-        Command::Query(args) => block_on(client::query(args))?,
-        Command::Update(args) => return block_on(client::update(args)),
+        Command::Query(args) => block_on(client::query::run(args))?,
+        Command::Update(args) => return block_on(client::update::run(args)),
         Command::Load(bulk) => return Ok(block_on(bulk.run(hexad_load::load)?)),
         Command::Dump(bulk) => block_on(bulk.run(hexad_load::dump)?)?,
         Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup)?)?,
@@ -104,6 +107,12 @@ fn block_on<T>(command: impl Future<Output = T>) -> T {
 }
 
 #[test]
-fn the_command_line_is_consistent() {
+fn the_command_line_is_consistent_and_every_argument_has_help() {
+    fn check_help(command: &clap::Command) {
+        assert!(command.get_about().is_some(), "{command}");
+        command.get_arguments().for_each(|it| assert!(it.get_help().is_some(), "{command} {}", it.get_id()));
+        command.get_subcommands().for_each(check_help);
+    }
+    check_help(&Command::command());
     Command::command().debug_assert();
 }

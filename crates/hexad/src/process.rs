@@ -54,8 +54,7 @@ pub fn refuse_huge_pages() {
 
 /// To standard error: plain on a terminal, and otherwise one JSON object on each line. `HEXAD_LOG` filters.
 pub fn start_logging() {
-    let filter =
-        EnvFilter::try_from_env("HEXAD_LOG").unwrap_or_else(|_| EnvFilter::new("info,openraft=error"));
+    let filter = EnvFilter::try_from_env("HEXAD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     // A log on a full disk must not take the node with it.
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let logger = logger.log_internal_errors(false);

@@ -16,7 +16,8 @@ use crate::load::{Failure, Report};
 use crate::settings::Settings;
 
 const NOTHING_CHANGED: u8 = 1;
-const OUTCOME_UNKNOWN: u8 = 3;
+/// The exit status of a command that may or may not have committed.
+pub const OUTCOME_UNKNOWN: u8 = 3;
 /// How long an interrupted load has to tell the cluster, which otherwise finds out by itself.
 const INTERRUPTED_GRACE: Duration = Duration::from_secs(10);
 

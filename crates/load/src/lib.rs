@@ -35,6 +35,6 @@ mod term_table;
 mod terms;
 
 pub use cluster::Connection;
-pub use command::{LoadArgs, load};
+pub use command::{LoadArgs, OUTCOME_UNKNOWN, load};
 pub use export::backup::{BackupArgs, RestoreArgs, backup, restore};
 pub use export::dump::{DumpArgs, dump};

@@ -10,8 +10,11 @@ const ROWS_SHOWN_MAX: usize = 1000;
 
 pub fn table(header: impl Into<Row>) -> Table {
     let mut table = Table::new();
-    table.load_preset(presets::UTF8_FULL_CONDENSED).set_content_arrangement(ContentArrangement::Dynamic);
-    table.set_header(header);
+    table.load_preset(presets::UTF8_FULL_CONDENSED).set_header(header);
+    // A terminal that has not been told its size says 0, and would get one letter on each line.
+    if table.width() != Some(0) {
+        table.set_content_arrangement(ContentArrangement::Dynamic);
+    }
     table
 }
 

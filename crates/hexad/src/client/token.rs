@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use reqwest::Method;
 use serde_json::Value;
 
-use super::{Endpoint, checked, table};
+use super::{Endpoint, table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,6 +25,7 @@ pub enum Command {
     List(Endpoint),
     /// Make every node refuse a token
     Revoke {
+        /// As `hexad token list` shows it
         name: String,
         #[command(flatten)]
         endpoint: Endpoint,
@@ -41,23 +42,18 @@ impl Command {
                 eprintln!("Put this under [http] in the cluster's file:\nadmin_token_sha256 = \"{hash}\"");
             }
             Self::Create { name, role, endpoint } => {
-                let request = endpoint.request(Method::POST, &format!("/admin/tokens/{name}?role={role}"))?;
-                let made: Value = checked(request.send().await?, "").await?.json().await?;
+                let path = format!("/admin/tokens/{name}?role={role}");
+                let made: Value = endpoint.call(Method::POST, &path).await?.json().await?;
                 println!("{}", made["token"].as_str().context("the answer holds no token")?);
             }
             Self::List(endpoint) => {
-                let request = endpoint.request(Method::GET, "/admin/tokens")?;
-                let tokens: Vec<Value> = checked(request.send().await?, "").await?.json().await?;
+                let tokens: Vec<Value> = endpoint.call(Method::GET, "/admin/tokens").await?.json().await?;
                 let row =
                     |token: &Value| ["name", "role"].map(|key| token[key].as_str().unwrap_or("").to_owned());
                 println!("{}", table(["name", "role"]).add_rows(tokens.iter().map(row)));
             }
             Self::Revoke { name, endpoint } => {
-                checked(
-                    endpoint.request(Method::DELETE, &format!("/admin/tokens/{name}"))?.send().await?,
-                    "",
-                )
-                .await?;
+                endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await?;
             }
         }
         Ok(())

@@ -1,17 +1,15 @@
 //! `hexad cluster retire`: takes a node out of a cluster for good, whether it still runs or not.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use hexad_model::NodeId;
-use reqwest::{Method, StatusCode};
+use reqwest::Method;
 
 use super::Folder;
 use super::status::Prober;
-use crate::client::{Endpoint, checked};
-
-const ASK_INTERVAL: Duration = Duration::from_millis(500);
+use crate::client::Endpoint;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,20 +36,14 @@ pub async fn run(args: Args) -> Result<()> {
     let answers = Prober::new(&config)?.ask(staying()).await;
     let (member, _) =
         staying().zip(answers).find(|(_, answer)| answer.is_some()).context("no other node answers")?;
-    let ca = config.certificates.as_ref().map(|folder| folder.join("ca.pem"));
-    let endpoint = Endpoint { endpoint: member.http.clone(), token: args.token.clone(), ca };
+    let endpoint =
+        Endpoint { endpoint: member.http.clone(), token: args.token.clone(), ca: config.authority() };
 
     eprintln!(
         "Moving their replicas and votes to the rest of their zones. Interrupting this stops only the wait."
     );
-    let mut leaving = args.nodes.clone();
-    while !leaving.is_empty() {
-        for id in std::mem::take(&mut leaving) {
-            let response = endpoint.request(Method::DELETE, &format!("/admin/nodes/{id}"))?.send().await?;
-            leaving.extend((checked(response, "").await?.status() == StatusCode::ACCEPTED).then_some(id));
-        }
-        tokio::time::sleep(ASK_INTERVAL).await;
-    }
+    let paths: Vec<String> = args.nodes.iter().map(|id| format!("/admin/nodes/{id}")).collect();
+    try_join_all(paths.iter().map(|path| endpoint.see_through(Method::DELETE, path))).await?;
 
     let _launcher = folder.lock()?;
     let mut config = folder.config()?;

@@ -1,15 +1,11 @@
 //! `hexad cluster shards` and `hexad cluster split`, which work on any cluster through one of its nodes.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use hexad_model::{NodeId, ShardId};
-use reqwest::{Method, StatusCode};
+use reqwest::Method;
 use serde::Deserialize;
 
-use crate::client::{Endpoint, checked};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+use crate::client::Endpoint;
 
 #[derive(Deserialize)]
 struct Shard {
@@ -20,8 +16,7 @@ struct Shard {
 }
 
 pub async fn list(endpoint: &Endpoint) -> Result<()> {
-    let response = checked(endpoint.request(Method::GET, "/admin/shards")?.send().await?, "").await?;
-    for shard in serde_json::from_slice::<Vec<Shard>>(&response.bytes().await?)? {
+    for shard in endpoint.call(Method::GET, "/admin/shards").await?.json::<Vec<Shard>>().await? {
         let doing = match (shard.splitting, shard.building.is_empty()) {
             (true, _) => ", splitting".to_owned(),
             (false, false) => format!(", being built on {:?}", shard.building),
@@ -34,12 +29,7 @@ pub async fn list(endpoint: &Endpoint) -> Result<()> {
 
 /// Asking again is harmless, and also renews a split that was called off because a node died.
 pub async fn split(endpoint: &Endpoint, shard: ShardId) -> Result<()> {
-    let path = format!("/admin/shards/{shard}/split");
-    while checked(endpoint.request(Method::POST, &path)?.send().await?, "").await?.status()
-        == StatusCode::ACCEPTED
-    {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    endpoint.see_through(Method::POST, &format!("/admin/shards/{shard}/split")).await?;
     eprintln!("Shard {shard} has given way to its halves.");
     Ok(())
 }

@@ -37,8 +37,7 @@ pub struct Prober {
 
 impl Prober {
     pub fn new(config: &Config) -> Result<Self> {
-        let authority = config.certificates.as_ref().map(|folder| folder.join("ca.pem"));
-        let client = crate::client::builder("http", authority.as_deref())?
+        let client = crate::client::builder("http", config.authority().as_deref())?
             .no_proxy()
             .pool_max_idle_per_host(0)
             .build()?;

@@ -1,0 +1,88 @@
+//! `hexad query`.
+
+use std::io::{IsTerminal, Write};
+
+use anyhow::{Context, Result};
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
+
+use super::text::Text;
+use super::{Endpoint, checked, rows};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  hexad query 'SELECT * { ?s ?p ?o } LIMIT 10'
+  hexad query --format csv --stream all.rq > all.csv
+  hexad query --explain analyze < slow.rq")]
+pub struct Args {
+    #[command(flatten)]
+    text: Text,
+    /// How to print the answer [default: table on a terminal; tsv or turtle in a pipe]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    /// Print the plan in place of the answer; `analyze` runs it and adds what each stage really did
+    #[arg(long, value_parser = ["plan", "analyze"])]
+    explain: Option<String>,
+    /// Take rows as they are found. A failure then leaves a part of the answer, and the exit status says so
+    #[arg(long)]
+    stream: bool,
+    #[command(flatten)]
+    endpoint: Endpoint,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Table,
+    Json,
+    Xml,
+    Csv,
+    Tsv,
+    Turtle,
+    Ntriples,
+}
+
+impl Format {
+    fn accept(self) -> &'static str {
+        match self {
+            Self::Table => "application/sparql-results+json, text/turtle",
+            Self::Json => "application/json",
+            Self::Xml => "application/xml",
+            Self::Csv => "text/csv",
+            Self::Tsv => "text/tab-separated-values, text/turtle",
+            Self::Turtle => "text/turtle",
+            Self::Ntriples => "application/n-triples",
+        }
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let format =
+        args.format.unwrap_or(if std::io::stdout().is_terminal() { Format::Table } else { Format::Tsv });
+    let text = args.text.read()?;
+    let request =
+        (args.endpoint.post_sparql("application/sparql-query", &text)?.header(ACCEPT, format.accept()))
+            .query(&[("explain", &args.explain)])
+            .query(&[("timeout", args.text.timeout)])
+            .query(&[("stream", args.stream)]);
+    let mut response = checked(request.send().await?, &text).await?;
+    let mut out = std::io::stdout().lock();
+    if args.explain.is_some() {
+        return Ok(writeln!(out, "{:#}", response.json::<serde_json::Value>().await?)?);
+    }
+    let is_rows =
+        response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/sparql-results+json");
+    if format == Format::Table && is_rows {
+        return Ok(writeln!(out, "{}", rows::render(&response.bytes().await?, &text)?)?);
+    }
+    while let Some(chunk) = response.chunk().await.context("the answer is incomplete")? {
+        out.write_all(&chunk)?;
+    }
+    Ok(out.flush()?)
+}
+
+/// For the demo.
+pub async fn as_table(endpoint: &Endpoint, text: &str) -> Result<String> {
+    let request =
+        endpoint.post_sparql("application/sparql-query", text)?.header(ACCEPT, Format::Table.accept());
+    rows::render(&checked(request.send().await?, text).await?.bytes().await?, text)
+}

@@ -1,0 +1,42 @@
+//! The text of a query or an update: where it comes from, and showing a place in it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+
+/// How much of a long line is shown on either side of a syntax error.
+const CONTEXT_CHARS: usize = 60;
+
+#[derive(clap::Args)]
+pub struct Text {
+    /// The text itself, or a file that holds it. With `-` or nothing, standard input
+    #[arg(value_name = "TEXT|FILE")]
+    text: Option<String>,
+    /// A file that holds the text
+    #[arg(long, short, conflicts_with = "text")]
+    file: Option<PathBuf>,
+    /// How long it may take [default: the node's setting, 60]
+    #[arg(long, value_name = "SECONDS")]
+    pub timeout: Option<f64>,
+}
+
+impl Text {
+    pub fn read(&self) -> Result<String> {
+        let named = self.text.as_ref().map(PathBuf::from).filter(|path| path.exists());
+        if let Some(path) = self.file.clone().or(named) {
+            return std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+        }
+        match self.text.as_deref() {
+            None | Some("-") => Ok(std::io::read_to_string(std::io::stdin())?),
+            Some(word) if !word.contains([' ', '\n', '\t', '{', '<']) => bail!("there is no file {word}"),
+            Some(text) => Ok(text.into()),
+        }
+    }
+}
+
+pub fn point_at(text: &str, line: usize, column: usize) -> String {
+    let skipped = column.saturating_sub(CONTEXT_CHARS + 1);
+    let whole = text.lines().nth(line.saturating_sub(1)).unwrap_or_default().replace('\t', " ");
+    let shown: String = whole.chars().skip(skipped).take(2 * CONTEXT_CHARS).collect();
+    format!("{line:>5} | {shown}\n      | {:>width$}", "^", width = column - skipped)
+}
