@@ -51,3 +51,9 @@ Nothing about the server: curl, SPARQLWrapper, rdflib, Comunica and Jena all wor
 (`tests/clients/run.sh`). Both failures were theirs. Comunica 4, as installed today, drops language tags from any JSON
 answer, as it mixes two versions of its term factory; we test version 5. Debian's Jena cannot start until some of its
 own resources are put on the class path.
+
+## What running the systemd unit taught us
+
+It had passed `systemd-analyze verify`, and failed as soon as it was run (`tests/systemd.sh`). Keys are readable only by
+their owner, and the instructions never said to give them to the unit's user, or to make that user. And with the default
+pause between restarts, systemd tried five times within a second or two and then gave up for good.
