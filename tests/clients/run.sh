@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Real clients, unchanged, against a real cluster: curl, SPARQLWrapper, rdflib, Comunica, Jena, a browser on
-# the workbench, and promtool on the metrics and the alerts.
+# the workbench, promtool on the metrics and the alerts, and a backup to an S3 server.
 #
 #   tests/clients/run.sh target/release/hexad [FOLDER FOR SCREENSHOTS]
 #
@@ -13,10 +13,10 @@ cd "$(dirname "$0")"
 packages=${CLIENTS_DIR:-$PWD/../../target/clients}
 port=${CLIENTS_PORT:-17878}
 
-if [ ! -e "$packages/installed" ]; then
-  python3 -m pip install --quiet --target "$packages/python" 'SPARQLWrapper==2.*' 'rdflib==7.*'
+if ! cmp --silent run.sh "$packages/installed-by"; then
+  python3 -m pip install --quiet --upgrade --target "$packages/python" 'SPARQLWrapper==2.*' 'rdflib==7.*' 'moto[s3]==5.*' flask flask-cors
   npm install --silent --prefix "$packages" @comunica/query-sparql@5 playwright-core@1 node@22
-  touch "$packages/installed"
+  cp run.sh "$packages/installed-by"
 fi
 export PYTHONPATH=$packages/python NODE_PATH=$packages/node_modules HEXAD_ENDPOINT=http://127.0.0.1:$port
 PATH=$packages/node_modules/.bin:$PATH # Comunica needs a newer Node.js than Debian's.
@@ -53,6 +53,11 @@ with_promtool() {
       grep -q "^$name[{ ]" "$cluster/metrics" || { echo "the alerts use $name, which is not a metric"; exit 1; }
     done
 }
+with_s3() {
+  "$hexad" cluster up --dir "$cluster/restored" --nodes 3 --port $((port + 1)) --memory 256MiB --owner $$ &&
+    python3 s3.py "$hexad" "$HEXAD_ENDPOINT" "http://127.0.0.1:$((port + 1))" &&
+    "$hexad" cluster down --dir "$cluster/restored"
+}
 jena_class_path() {
   local needed
   needed=$(apt-cache depends --recurse --important --installed libapache-jena-java | grep '^lib.*-java$')
@@ -61,7 +66,7 @@ jena_class_path() {
 }
 
 passed=0 failed=0
-for client in curl sparqlwrapper rdflib comunica jena a_browser promtool; do
+for client in curl sparqlwrapper rdflib comunica jena a_browser promtool s3; do
   if "with_$client"; then
     echo "ok: with $client"; passed=$((passed + 1))
   else

@@ -14,12 +14,14 @@ pub mod answers;
 mod binary;
 mod cluster;
 mod http;
+mod web;
 
 use std::time::{Duration, Instant};
 
 pub use binary::{binary, hexad};
 pub use cluster::{Builder, Cluster, NodeId, NodeStatus, Port};
 pub use http::{Reply, Request};
+pub use web::{Visit, web_server};
 
 /// Not a limit that is tested: only how long a test may hang, on a slow machine, before it fails.
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -1,10 +1,9 @@
 //! `SERVICE` passes bindings along, to allowed endpoints and no others.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::io::Write;
 use std::sync::mpsc::{Receiver, channel};
 
-use hexad_tests::Cluster;
+use hexad_tests::{Cluster, Visit, web_server};
 
 const ONE_BLANK_NODE: &str = r#"200 OK
 Content-Type: application/sparql-results+json
@@ -12,33 +11,24 @@ Content-Type: application/sparql-results+json
 {"head":{"vars":["b"]},"results":{"bindings":[{"b":{"type":"bnode","value":"b0"}}]}}"#;
 
 /// Gives its URL, and the path of each request that it gets.
-fn web_server() -> (String, Receiver<String>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (url, (paths, received)) = (format!("http://{}", listener.local_addr().unwrap()), channel());
-    std::thread::spawn(move || {
-        for socket in listener.incoming().flatten() {
-            let mut reader = BufReader::new(&socket);
-            let head: Vec<_> =
-                (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
-            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            reader.read_exact(&mut vec![0; length.unwrap_or(0)]).unwrap();
-            let path = head[0].split(' ').nth(1).unwrap();
-            paths.send(path.to_owned()).unwrap();
-            let reply = match path {
-                "/open/moved" => "307 Moved\nLocation: /private\n\n",
-                "/open/cut" => &ONE_BLANK_NODE[..ONE_BLANK_NODE.len() - 3],
-                _ => ONE_BLANK_NODE,
-            };
-            write!(&socket, "HTTP/1.0 {}", reply.replace('\n', "\r\n")).unwrap();
-            while path == "/open/endless" && (&socket).write_all(&[b' '; 1 << 16]).is_ok() {}
-        }
+fn remote_endpoint() -> (String, Receiver<String>) {
+    let (paths, received) = channel();
+    let url = web_server(move |Visit { path, mut socket, .. }| {
+        paths.send(path.clone()).unwrap();
+        let reply = match path.as_str() {
+            "/open/moved" => "307 Moved\nLocation: /private\n\n",
+            "/open/cut" => &ONE_BLANK_NODE[..ONE_BLANK_NODE.len() - 3],
+            _ => ONE_BLANK_NODE,
+        };
+        write!(socket, "HTTP/1.0 {}", reply.replace('\n', "\r\n")).unwrap();
+        while path == "/open/endless" && socket.write_all(&[b' '; 1 << 16]).is_ok() {}
     });
     (url, received)
 }
 
 #[test]
 fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
-    let (web, paths) = web_server();
+    let (web, paths) = remote_endpoint();
     let ask = |cluster: &Cluster, silent: &str, path: &str| {
         cluster.query(1, &format!("SELECT * {{ SERVICE {silent} <{web}{path}> {{ ?b ?p ?o }} }}"))
     };

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use hexad_tests::{Cluster, Port, hexad, wait_until};
+use hexad_tests::{Cluster, NodeId, Port, hexad, wait_until};
 
 const COUNT: &str = "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }";
 /// Over `numbers(1000)`, this would run for many minutes and make one row.
@@ -186,6 +186,26 @@ fn a_query_ends_on_every_node_when_its_client_hangs_up_or_its_time_is_up() {
     assert_eq!(cluster.query_request(1, ENDLESS).parameter("timeout", "1.5").send().status, 504);
     wait_until("it has stopped", || tasks_running(&cluster) == 0.0);
     assert!(cluster.log(1).lines().any(|line| line.contains("slow_query") && line.contains(ENDLESS)));
+}
+
+#[test]
+fn a_slow_query_has_one_id_in_the_logs_of_the_nodes_that_worked_on_it() {
+    let cluster = Cluster::builder().nodes(6).set("shards", "1").start();
+    cluster.update(1, &numbers(1000)).ok();
+    let shards = cluster.request(1, "GET", "/admin/shards").send().ok().json();
+    let holders: Vec<NodeId> = serde_json::from_value(shards[0]["serving"].clone()).unwrap();
+    let entry = cluster.ids().into_iter().find(|id| !holders.contains(id)).unwrap();
+    // Only a task of a second or more is logged, and on a busy machine one may start late.
+    wait_until("the entry and a replica have logged the same query", || {
+        let reply = cluster.query_request(entry, ENDLESS).parameter("timeout", "2").send();
+        let id = reply.header("Hexad-Query-Id").unwrap();
+        wait_until("it has stopped", || tasks_running(&cluster) == 0.0);
+        let has_logged = |&node: &NodeId| {
+            let lines = serde_json::Deserializer::from_reader(std::io::Cursor::new(cluster.log(node)));
+            lines.into_iter::<serde_json::Value>().flatten().any(|line| line["query_id"] == id)
+        };
+        has_logged(&entry) && holders.iter().any(has_logged)
+    });
 }
 
 #[test]

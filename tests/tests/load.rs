@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use hexad_tests::{Cluster, NodeId, hexad, wait_until};
+use hexad_log::{LoadRecord, LoadStep};
+use hexad_node::load::Call;
+use hexad_tests::{Cluster, NodeId, Request, Visit, hexad, wait_until, web_server};
 use rustix::process::{Pid, Signal, kill_process};
 
 fn cluster() -> Cluster {
@@ -298,4 +300,34 @@ fn a_load_that_only_one_zone_could_hold_is_refused() {
     cluster.up();
     assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
     wait_until_nothing_is_staged(&cluster);
+}
+
+/// A gateway to a node that passes the commit on, and hides the answer. It then refuses a question about
+/// the outcome too, if it `stays_shut`.
+fn gateway_that_loses_the_commit(node_url: &str, stays_shut: bool) -> String {
+    let (node_url, mut is_shut) = (node_url.to_owned(), false);
+    web_server(move |Visit { path, body, mut socket }| {
+        let is_commit = path == LoadRecord::PATH
+            && matches!(postcard::from_bytes(&body), Ok(LoadRecord::Step(_, LoadStep::Commit(_))));
+        let reply =
+            (!is_shut).then(|| Request::new("POST", format!("{node_url}{path}")).bare_body(body).send());
+        is_shut |= is_commit && stays_shut;
+        let (status, body) =
+            reply.filter(|_| !is_commit).map_or((403, Vec::new()), |it| (it.status, it.body));
+        let _ = socket.write_all(&[format!("HTTP/1.0 {status} \r\n\r\n").into_bytes(), body].concat());
+    })
+}
+
+#[test]
+fn a_load_that_misses_the_answer_to_its_commit_finds_out_or_exits_with_3() {
+    let cluster = Cluster::start(1);
+    let data = file(&cluster, "links.nt", links(1000));
+    for (stays_shut, status) in [(false, 0), (true, 3)] {
+        cluster.update(1, "DROP ALL").ok();
+        let gateway = gateway_that_loses_the_commit(cluster.url(1), stays_shut);
+        let load = hexad().args(["load", "--endpoint", &gateway]).arg(&data).stderr(Stdio::piped()).spawn();
+        let stderr = finish(load.unwrap(), status);
+        assert_eq!(stderr.contains("not known whether the load committed"), stays_shut, "{stderr}");
+        assert_eq!(count(&cluster, 1, "?s ?p ?o"), 1000, "so 1, for nothing changed, would have been a lie");
+    }
 }

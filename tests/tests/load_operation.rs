@@ -1,32 +1,24 @@
 //! SPARQL's `LOAD` reads from allowed places, and from nowhere else.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::io::Write;
 
-use hexad_tests::Cluster;
+use hexad_tests::{Cluster, Visit, web_server};
 
 /// Serves one document, and redirects that lead to it from inside and outside `/data`.
-fn web_server() -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || {
-        for mut socket in listener.incoming().flatten() {
-            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
-            let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
-            let reply = match head[0].split(' ').nth(1).unwrap() {
-                "/data/moved" => "302 Found\r\nLocation: /data/here\r\n\r\n",
-                "/data/escape" => "302 Found\r\nLocation: /private\r\n\r\n",
-                _ => "200 OK\r\nContent-Type: text/turtle\r\n\r\n<urn:s> <urn:from> 'web' .",
-            };
-            write!(socket, "HTTP/1.0 {reply}").unwrap();
-        }
-    });
-    url
+fn web_site() -> String {
+    web_server(|Visit { path, mut socket, .. }| {
+        let reply = match path.as_str() {
+            "/data/moved" => "302 Found\r\nLocation: /data/here\r\n\r\n",
+            "/data/escape" => "302 Found\r\nLocation: /private\r\n\r\n",
+            _ => "200 OK\r\nContent-Type: text/turtle\r\n\r\n<urn:s> <urn:from> 'web' .",
+        };
+        write!(socket, "HTTP/1.0 {reply}").unwrap();
+    })
 }
 
 #[test]
 fn load_takes_allowed_documents_whole_or_not_at_all() {
-    let (folder, web) = (tempfile::tempdir().unwrap(), web_server());
+    let (folder, web) = (tempfile::tempdir().unwrap(), web_site());
     let (root, data) = (folder.path(), folder.path().join("data"));
     std::fs::create_dir(&data).unwrap();
     std::fs::write(data.join("good.ttl"), "[] <urn:from> 'file' .").unwrap();
