@@ -1,5 +1,6 @@
 //! One HTTP exchange. Each has a connection of its own, so none is left over from a node that was killed.
 
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http;
 
 use crate::PATIENCE;
@@ -25,12 +26,8 @@ impl Request {
 
     /// Adds to the URL, percent-encoded.
     pub fn parameter(mut self, name: &str, value: &str) -> Self {
-        let encoded = |byte: u8| match byte.is_ascii_alphanumeric() {
-            true => char::from(byte).to_string(),
-            false => format!("%{byte:02X}"),
-        };
         let separator = if self.url.contains('?') { '&' } else { '?' };
-        self.url += &format!("{separator}{name}={}", value.bytes().map(encoded).collect::<String>());
+        self.url += &format!("{separator}{name}={}", utf8_percent_encode(value, NON_ALPHANUMERIC));
         self
     }
 

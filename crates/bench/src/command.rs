@@ -14,7 +14,7 @@ use crate::traffic::{ClientArgs, Pace};
 use crate::workload::{Class, sample_query};
 
 /// The timetable is made in advance, and every query's outcome is kept: about 1 kB each.
-const MAX_QUERIES: f64 = 20_000_000.0;
+const QUERIES_MAX: f64 = 20_000_000.0;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -42,6 +42,7 @@ pub struct BenchArgs {
     /// Keeps the record of writes in this file, so that later runs can use the same store.
     #[arg(long, value_name = "FILE")]
     pub record: Option<PathBuf>,
+    /// What to measure.
     #[arg(long, value_enum, default_value_t = Mode::Open)]
     pub mode: Mode,
     /// Provokes one failure of scale, in place of the mode. A missed target makes the exit status 1.
@@ -113,13 +114,12 @@ impl BenchArgs {
         ensure!(!self.duration().is_zero() && self.rounds > 0, "--duration and --rounds must be above 0");
         let queries = self.rate * (self.warm_up() + self.duration()).as_secs_f64();
         ensure!(
-            queries <= MAX_QUERIES,
-            "a run has at most {MAX_QUERIES} queries, and this would have {queries}"
+            queries <= QUERIES_MAX,
+            "a run has at most {QUERIES_MAX} queries, and this would have {queries}"
         );
         let (json, plot) = (self.out.with_added_extension("json"), self.out.with_added_extension("svg"));
         let folder = self.out.parent().filter(|folder| !folder.as_os_str().is_empty());
         ensure!(folder.is_none_or(|folder| folder.is_dir()), "there is no folder for {}", json.display());
-        allow_all_open_files();
         check_in_the_background();
 
         let runtime = tokio::runtime::Runtime::new()?;
@@ -159,14 +159,6 @@ impl BenchArgs {
     pub(crate) fn metrics_urls(&self) -> &[Uri] {
         if self.metrics.is_empty() { &self.client.endpoint } else { &self.metrics }
     }
-}
-
-/// Each query under way has a connection. If the system refuses, the usual limit stays, and any connection
-/// that it prevents is reported as an error.
-fn allow_all_open_files() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Parsing a big answer must not keep a core from the threads that time the small ones. Only Linux has a

@@ -23,7 +23,7 @@ use hexad_model::{Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_PORT: u16 = 7878;
-pub const DEFAULT_MEMORY: &str = "1GiB";
+const DEFAULT_MEMORY: &str = "1GiB";
 const MEMORY_BYTES_MIN: u64 = 128 << 20;
 /// By default a machine's peer ports begin this far above its HTTP ports.
 const PEER_PORT_OFFSET: u16 = 1000;

@@ -16,7 +16,7 @@ pub use eval::{Context, Evaluator, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope};
 pub use parse::{
     DEPTH_MAX, Reserve, parse_query, parse_query_within, parse_update, parse_update_within, service_text,
-    variables,
+    text_bytes, variables,
 };
 pub use sort_key::sort_key;
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX};

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::{self, Resources, interruptibly};
-use crate::input::source::{Bytes, Source};
+use crate::input::source::{Reader, Source};
 use crate::settings::{Origin, Settings};
 
 const MANIFEST: &str = "manifest.json";
@@ -199,7 +199,7 @@ fn source(cluster: &Cluster, place: Arc<Place>, part: Part) -> Source {
         if format!("{:016x}", xxh3_64(&bytes)) != part.xxh3 {
             return Err(std::io::Error::other("it is damaged: its checksum is not the manifest's"));
         }
-        Ok(Box::new(std::io::Cursor::new(bytes)) as Bytes)
+        Ok(Box::new(std::io::Cursor::new(bytes)) as Reader)
     };
     Source { name, format: RdfFormat::NQuads, base_iri: None, size_bytes, open: Box::new(open) }
 }

@@ -15,7 +15,7 @@ const ZSTD_SKIPPABLE_MAGIC: &[u8] = &[0x50, 0x2a, 0x4d, 0x18];
 const BYTE_ORDER_MARK: &[u8] = &[0xef, 0xbb, 0xbf];
 const COMPRESSED_BUFFER_BYTES: usize = 256 << 10;
 
-pub(crate) type Bytes = Box<dyn Read + Send>;
+pub(crate) type Reader = Box<dyn Read + Send>;
 
 /// One document to load. It is opened when its turn comes, since there may be thousands.
 pub(crate) struct Source {
@@ -25,7 +25,7 @@ pub(crate) struct Source {
     pub base_iri: Option<String>,
     /// As stored, if known.
     pub size_bytes: Option<u64>,
-    pub open: Box<dyn Fn() -> io::Result<Bytes> + Send + Sync>,
+    pub open: Box<dyn Fn() -> io::Result<Reader> + Send + Sync>,
 }
 
 impl Source {
@@ -35,7 +35,7 @@ impl Source {
         if path == Path::new("-") {
             // N-Quads includes N-Triples.
             let format = format.unwrap_or(RdfFormat::NQuads);
-            let open = Box::new(|| Ok(Box::new(io::stdin()) as Bytes));
+            let open = Box::new(|| Ok(Box::new(io::stdin()) as Reader));
             return Ok(Self { name: "standard input".into(), format, base_iri, size_bytes: None, open });
         }
         let name = path.display().to_string();
@@ -52,15 +52,15 @@ impl Source {
             oxrdf::NamedNode::new(url).ok().map(oxrdf::NamedNode::into_string)
         });
         let path = path.to_owned();
-        let open = Box::new(move || Ok(Box::new(File::open(&path)?) as Bytes));
+        let open = Box::new(move || Ok(Box::new(File::open(&path)?) as Reader));
         Ok(Self { name, format, base_iri, size_bytes: metadata.is_file().then_some(metadata.len()), open })
     }
 
     /// The document's text. `progress` counts its stored bytes.
-    pub fn read(&self, progress: &ProgressBar) -> io::Result<Bytes> {
+    pub fn read(&self, progress: &ProgressBar) -> io::Result<Reader> {
         let (magic, stored) = peek(Box::new(progress.wrap_read((self.open)()?)))?;
         let buffered = |bytes| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, bytes);
-        let text: Bytes = if magic.starts_with(GZIP_MAGIC) {
+        let text: Reader = if magic.starts_with(GZIP_MAGIC) {
             Box::new(flate2::bufread::MultiGzDecoder::new(buffered(stored)))
         } else if magic == ZSTD_MAGIC || magic == ZSTD_SKIPPABLE_MAGIC {
             Box::new(zstd_decoder(buffered(stored))?)
@@ -83,7 +83,7 @@ fn zstd_decoder<R: BufRead>(bytes: R) -> io::Result<zstd::Decoder<'static, R>> {
 }
 
 /// The first four bytes, and a reader that still starts with them.
-fn peek(mut bytes: Bytes) -> io::Result<(Vec<u8>, Bytes)> {
+fn peek(mut bytes: Reader) -> io::Result<(Vec<u8>, Reader)> {
     let mut start = Vec::new();
     bytes.by_ref().take(4).read_to_end(&mut start)?;
     Ok((start.clone(), Box::new(io::Cursor::new(start).chain(bytes))))

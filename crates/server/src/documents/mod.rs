@@ -6,6 +6,7 @@ mod expansion;
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use hexad_model::Error;
+use hexad_sparql::text_bytes;
 use oxrdf::NamedNode;
 use oxrdfio::{RdfFormat, RdfParser, RdfSyntaxError};
 use spargebra::term::{GraphName, Quad};
@@ -71,14 +72,6 @@ pub fn parse(
         }
     }
     Ok(quads)
-}
-
-fn text_bytes(term: oxrdf::TermRef<'_>) -> usize {
-    match term {
-        oxrdf::TermRef::NamedNode(iri) => iri.as_str().len(),
-        oxrdf::TermRef::BlankNode(blank) => blank.as_str().len(),
-        oxrdf::TermRef::Literal(literal) => literal.value().len() + literal.datatype().as_str().len(),
-    }
 }
 
 fn syntax_error(error: RdfSyntaxError) -> Error {

@@ -1,6 +1,7 @@
 //! The [functions on strings](https://www.w3.org/TR/sparql11-query/#func-strings), and the hashes.
 
 use md5::Md5;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sha1::Sha1;
 use sha2::{Digest, Sha256, Sha384, Sha512};
 
@@ -8,6 +9,8 @@ use super::State;
 use super::functions::text;
 use crate::Function;
 use crate::value::Value;
+
+const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 impl State {
     pub(super) fn call_on_strings(
@@ -42,7 +45,7 @@ impl State {
             (F::SubStr, [start, length @ ..]) => (substring(value, start, length.first())?, language),
             (F::UCase, []) => (value.to_uppercase(), language),
             (F::LCase, []) => (value.to_lowercase(), language),
-            (F::EncodeForUri, []) => (percent_encode(value), None),
+            (F::EncodeForUri, []) => (utf8_percent_encode(value, RESERVED).to_string(), None),
             (F::Replace, [pattern, with, ..]) => {
                 let replaced = self.patterns.replace(
                     &mut self.work,
@@ -82,19 +85,6 @@ fn substring(value: &str, start: &Value<'_>, length: Option<&Value<'_>>) -> Opti
     Some(
         value.chars().zip(1u32..).filter(|(_, at)| range.contains(&f64::from(*at))).map(|(c, _)| c).collect(),
     )
-}
-
-fn percent_encode(value: &str) -> String {
-    let mut encoded = String::with_capacity(value.len());
-    for byte in value.bytes() {
-        if byte.is_ascii_alphanumeric() || b"-_.~".contains(&byte) {
-            encoded.push(byte.into());
-        } else {
-            encoded.push('%');
-            encoded.extend(hex(byte).map(|digit| digit.to_ascii_uppercase()));
-        }
-    }
-    encoded
 }
 
 fn hash<D: Digest>(value: &str) -> String {

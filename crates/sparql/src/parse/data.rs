@@ -6,7 +6,7 @@
 
 use hexad_model::Result;
 use oxrdf::vocab::rdf;
-use oxrdf::{BlankNode, NamedOrBlankNode, Term};
+use oxrdf::{BlankNode, NamedOrBlankNode, Term, TermRef};
 use spargebra::GraphUpdateOperation;
 use spargebra::term::{GraphName, GroundQuad, Quad};
 
@@ -79,7 +79,7 @@ impl Block<'_, '_, '_> {
     fn statement(&mut self, graph: &GraphName) -> Result<bool> {
         let Some(subject) = self.term()? else { return Ok(false) };
         let graph_bytes = if let GraphName::NamedNode(name) = graph { name.as_str().len() } else { 0 };
-        let shared_bytes = QUAD_BYTES + graph_bytes + text_bytes(&subject);
+        let shared_bytes = QUAD_BYTES + graph_bytes + text_bytes(subject.as_ref());
         let Ok(subject) = NamedOrBlankNode::try_from(subject) else { return Ok(false) };
         loop {
             let predicate = match self.tokens.next()? {
@@ -91,7 +91,8 @@ impl Block<'_, '_, '_> {
             };
             loop {
                 let Some(object) = self.term()? else { return Ok(false) };
-                self.allowance.spend(shared_bytes + predicate.as_str().len() + text_bytes(&object))?;
+                self.allowance
+                    .spend(shared_bytes + predicate.as_str().len() + text_bytes(object.as_ref()))?;
                 let (subject, predicate) = (subject.clone(), predicate.clone());
                 self.quads.push(Quad { subject, predicate, object, graph_name: graph.clone() });
                 if !self.tokens.take(",")? {
@@ -114,10 +115,11 @@ impl Block<'_, '_, '_> {
     }
 }
 
-fn text_bytes(term: &Term) -> usize {
+/// The heap that a parsed term takes.
+pub fn text_bytes(term: TermRef<'_>) -> usize {
     match term {
-        Term::NamedNode(iri) => iri.as_str().len(),
-        Term::BlankNode(node) => node.as_str().len(),
-        Term::Literal(literal) => literal.value().len() + literal.datatype().as_str().len(),
+        TermRef::NamedNode(iri) => iri.as_str().len(),
+        TermRef::BlankNode(node) => node.as_str().len(),
+        TermRef::Literal(literal) => literal.value().len() + literal.datatype().as_str().len(),
     }
 }

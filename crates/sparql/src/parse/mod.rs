@@ -18,6 +18,7 @@ mod prologue;
 mod tidy;
 mod token;
 
+pub use data::text_bytes;
 pub use guard::service_text;
 use hexad_model::{Error, Result};
 use oxrdf::{BlankNode, NamedOrBlankNode, Term, Variable};
