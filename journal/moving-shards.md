@@ -58,6 +58,6 @@ six orderings from random replicas with a placement up to 600 ms old. Each snaps
 its commit, with every entry on the shard where a query would look. In three seeds that I counted, a run made 19 to
 25 copies, 24 to 44 halves and 19 to 29 rounds of spreading. Seeds 0 to 160 passed at d07cc90:
 
-    HEXAD_SEEDS=161 cargo test -p hexad-node --test replicas any_faults
+    HEXAD_SEEDS=0..161 cargo test -p hexad-node --test replicas any_faults
 
 What such a test misses is in [catch-up-and-repair.md](catch-up-and-repair.md#do-the-tests-notice).

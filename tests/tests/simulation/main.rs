@@ -44,7 +44,7 @@ fn the_promises_hold_under_faults() {
         )
         .with_ansi(false)
         .try_init();
-    let seeds = variable("HEXAD_SEEDS").map_or(DEFAULT_SEEDS, |text| parse_seeds(&text));
+    let seeds = sim::seeds(DEFAULT_SEEDS);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = variable("HEXAD_THREADS").map_or(cores.min(8), |text| text.parse().expect("a number"));
 
@@ -92,10 +92,4 @@ fn run(seed: u64) -> Result<History, String> {
 
 fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok()
-}
-
-fn parse_seeds(text: &str) -> Range<u64> {
-    let number = |text: &str| text.parse::<u64>().expect("HEXAD_SEEDS is N or FROM..TO");
-    text.split_once("..")
-        .map_or_else(|| number(text)..number(text) + 1, |(from, to)| number(from)..number(to))
 }

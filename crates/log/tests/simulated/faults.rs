@@ -20,14 +20,11 @@ type Shared = Arc<Mutex<History>>;
 
 #[test]
 fn no_fault_breaks_a_promise() {
-    let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
-    let first = number("HEXAD_SEED").unwrap_or(0);
-    let count = number("HEXAD_SEEDS").unwrap_or(if number("HEXAD_SEED").is_some() { 1 } else { 24 });
     let fails = |&seed: &u64| {
         let run = std::panic::catch_unwind(|| sim::run(seed, async |world| run(world, seed).await));
-        run.inspect_err(|_| eprintln!("replay with HEXAD_SEED={seed}")).is_err()
+        run.inspect_err(|_| eprintln!("replay with HEXAD_SEEDS={seed}")).is_err()
     };
-    let failed: Vec<u64> = (first..first + count).filter(fails).collect();
+    let failed: Vec<u64> = sim::seeds(0..24).filter(fails).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 

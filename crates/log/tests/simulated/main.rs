@@ -1,4 +1,4 @@
-//! The whole log, on simulated machines. `HEXAD_SEEDS=N` runs more seeds, and `HEXAD_SEED=S` replays one.
+//! The whole log, on simulated machines. `HEXAD_SEEDS=0..N` runs more seeds, and `HEXAD_SEEDS=N` replays one.
 
 mod cluster;
 mod faults;

@@ -4,7 +4,7 @@
 //! that reads whole snapshots straight from the replicas. Each snapshot must be exactly the writes up to its
 //! commit, with every entry on the shard where a query would look for it.
 //!
-//! `HEXAD_SEEDS=100` runs each test with that many seeds, and `HEXAD_SEED=7` replays one.
+//! `HEXAD_SEEDS=0..100` runs each test with those seeds, and `HEXAD_SEEDS=7` replays one.
 
 mod audit;
 mod moves;
@@ -15,15 +15,13 @@ mod writes;
 use hexad_runtime::sim::{self, World};
 
 fn for_each_seed(test: impl AsyncFn(&World)) {
-    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
-    let seeds = setting("HEXAD_SEED").map_or(0..setting("HEXAD_SEEDS").unwrap_or(2), |seed| seed..seed + 1);
     if std::env::var_os("RUST_LOG").is_some() {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         let _ =
             tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
     }
-    for seed in seeds {
-        println!("HEXAD_SEED={seed}");
+    for seed in sim::seeds(0..2) {
+        println!("HEXAD_SEEDS={seed}");
         sim::run(seed, async |world| {
             test(&world).await;
             assert_eq!(world.panics(), 0);

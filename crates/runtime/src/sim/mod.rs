@@ -12,6 +12,7 @@ mod inode;
 mod network;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,16 @@ pub fn run<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.build().expect("a runtime without I/O needs nothing that can fail");
     runtime.block_on(test(World::new(seed)))
+}
+
+/// The seeds that a test should run: `HEXAD_SEEDS=7` replays one, and `HEXAD_SEEDS=0..100` runs many.
+pub fn seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("HEXAD_SEEDS") else { return default };
+    let number = |text: &str| text.parse::<u64>().expect("HEXAD_SEEDS is N or FROM..TO");
+    match text.split_once("..") {
+        Some((from, to)) => number(from)..number(to),
+        None => number(&text)..number(&text) + 1,
+    }
 }
 
 /// Machines, their disks and the network between them. Addresses are ignored: a node is found by its id.
