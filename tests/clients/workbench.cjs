@@ -75,6 +75,16 @@ async function main(url, screenshots) {
   await page.click("#query-link");
   await shown(".errorMessage", "cancelled");
 
+  // While a query runs, the editor's button stops it.
+  await run(SLOW);
+  await page.click("#cluster-link");
+  await page.locator("#requests code", { hasText: "SHA512" }).waitFor();
+  await page.click("#query-link");
+  await start();
+  await page.click("#cluster-link");
+  await page.locator("#requests", { hasText: "Nothing." }).waitFor();
+  await page.click("#query-link");
+
   // A link opens its text in a tab and does not run it: any page can make a browser follow a link.
   const planted = "{ <urn:link> <urn:wrote> 1 }";
   await page.goto("about:blank");
