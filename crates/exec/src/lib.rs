@@ -2,13 +2,15 @@
 //!
 //! A query is a series of *stages*. In a stage, each shard that has work runs one *task*: it reads the rows
 //! that earlier stages sent it, passes them through a pipeline of operators against its own indexes, cuts
-//! the output by the next stage's key, and sends each piece straight to the shard that owns it. It then
+//! the output by the next stage's key, and sends each piece towards the shard that owns it. It then
 //! reports how many batches went where. The node that took the request adds up the reports, plans the next
-//! stage from the real sizes, and tells each receiver exactly which batches to wait for.
+//! stage from the real sizes, and tells each receiver exactly which batches to wait for. In a large cluster,
+//! tasks, reports and small pieces travel together, through one node of each *cell* of shards.
 //!
 //! ```text
 //! coordinator   walks the plan, chooses joins, starts stages, turns the final ids into terms
 //! protocol      the messages between them
+//! cells         which nodes speak for their neighbours
 //! worker        one node's side of an attempt: inboxes, tasks, exchange, dictionary calls
 //! operator      the steps of a pipeline
 //! rows          columns of ids; hash tables, sorting and spilling for them
@@ -19,6 +21,7 @@
 //! join sees real row counts. Choosing replicas and retrying are left to the caller.
 
 mod budget;
+mod cells;
 mod coordinator;
 mod operator;
 mod protocol;

@@ -11,6 +11,7 @@ use hexad_plan::Var;
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
+use crate::cells::{Cells, ShardSet};
 use crate::operator::Op;
 use crate::rows::Batch;
 
@@ -36,6 +37,7 @@ pub(crate) struct Header {
     /// Every shard, with the replica that this attempt uses.
     #[serde(with = "crate::routes")]
     pub routes: Vec<(ShardId, NodeId)>,
+    pub cells: Cells,
     /// How long a peer may stay silent before the attempt gives up on it.
     pub patience_ms: u32,
     pub context: hexad_sparql::Context,
@@ -54,19 +56,51 @@ impl Header {
     }
 }
 
-/// One shard's part of a stage.
+/// One cell's part of a stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RunCell {
+    pub header: Arc<Header>,
+    pub head: ShardIndex,
+    /// The head sends batches as a task does, under this number.
+    pub number: u32,
+    /// One for each branch.
+    pub pipelines: Vec<Arc<Pipeline>>,
+    pub output: Arc<Output>,
+    pub deliveries: Vec<Delivery>,
+    pub tasks: Vec<Task>,
+}
+
+/// The rows of a relation that have come only as far as their cell.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    pub relation: RelationId,
+    pub route: Route,
+    /// Those that came by way of the coordinator.
+    pub rows: Batch,
+    /// Those that wait at the deputy, which is then the head.
+    pub held: Option<Input>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunTask {
     pub header: Arc<Header>,
+    pub pipeline: Arc<Pipeline>,
+    pub output: Arc<Output>,
+    pub task: Task,
+}
+
+/// One shard's part of one branch of a stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Task {
     pub shard: ShardIndex,
     /// Unique within the attempt.
-    pub task: u32,
+    pub number: u32,
+    pub branch: usize,
     /// Earlier operations of the same update.
     pub overlay: Option<Arc<ShardChanges>>,
     pub source: Source,
     /// Every relation that the source or an operator reads.
     pub inputs: Vec<Input>,
-    pub pipeline: Arc<Pipeline>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,8 +108,25 @@ pub(crate) struct Pipeline {
     pub ops: Vec<Op>,
     /// The most columns that a row has on its way.
     pub width: usize,
+}
+
+/// What becomes of a stage's rows.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Output {
     pub route: Route,
-    pub output: RelationId,
+    pub relation: RelationId,
+    /// What the rows are called while they wait at a deputy.
+    pub held: RelationId,
+    /// The most that may ride with a task's report, with a head's, and from a head to one deputy.
+    pub task_bytes_max: usize,
+    pub head_bytes_max: usize,
+    pub deputy_bytes_max: usize,
+}
+
+impl Output {
+    pub fn is_for_entry(&self) -> bool {
+        matches!(&self.route, Route::To(shards) if shards[..] == [ENTRY])
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -92,6 +143,8 @@ pub(crate) enum Source {
 pub(crate) struct Input {
     pub relation: RelationId,
     pub due: Vec<Due>,
+    /// The rest of the shard's part, which its head adds.
+    pub rows: Option<Arc<Batch>>,
     pub last_use: bool,
 }
 
@@ -114,11 +167,6 @@ pub(crate) enum Route {
     },
     /// To wherever the value's incoming edges are: its home or, for a hub, every shard.
     Object(Var),
-    /// To one of a few shards, each of which then serves its own share of the homes.
-    Relay {
-        var: Var,
-        window: Window,
-    },
     Hash {
         vars: Vec<Var>,
         window: Window,
@@ -134,20 +182,26 @@ pub(crate) struct Window {
     pub width: u16,
 }
 
+/// From a task to its head, or from a head to the coordinator.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub sent: Vec<Sent>,
-    /// The last rows for [`ENTRY`] ride with the report.
+    /// Rows for the reader of the report to pass on.
     pub returned: Option<Batch>,
+    /// The shards that a head's last rows are for, whichever way they went.
+    pub reached: ShardSet,
     pub rows: u64,
     pub hub_rows: u64,
+    /// How many tasks had any rows.
+    pub senders: u32,
     pub usage: Usage,
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Sent {
+    pub relation: RelationId,
     pub to: ShardIndex,
-    pub batches: u32,
+    pub due: Due,
 }
 
 /// What a task did besides producing rows.
@@ -158,10 +212,23 @@ pub(crate) struct Usage {
     /// The nodes whose state for this attempt it relied on. A node that loses that state, and so its
     /// temporary terms, starts a new epoch.
     pub epochs: Vec<(NodeId, u64)>,
+    /// Members that kept their head waiting long after the others, and that it has found slow to answer pings.
+    pub stragglers: Vec<NodeId>,
     pub rows_shipped: u64,
     pub spilled_bytes: u64,
     /// Only when the query is being analysed.
     pub traffic: Vec<Transfer>,
+}
+
+impl Usage {
+    pub fn add(&mut self, other: Self) {
+        self.truncated |= other.truncated;
+        self.epochs.extend(other.epochs);
+        self.stragglers.extend(other.stragglers);
+        self.rows_shipped += other.rows_shipped;
+        self.spilled_bytes += other.spilled_bytes;
+        self.traffic.extend(other.traffic);
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -219,9 +286,19 @@ pub(crate) struct Estimate {
     pub prefixes: Vec<(Order, Vec<Id>)>,
 }
 
+/// Calls for a head to make within its cell.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Bundle<M> {
+    pub calls: Vec<(NodeId, M)>,
+    pub patience_ms: u32,
+    /// In the whole attempt.
+    pub shards: usize,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Finish {
-    pub attempts: Vec<AttemptId>,
+    /// Each with the nodes to tell in turn.
+    pub attempts: Vec<(AttemptId, Vec<NodeId>)>,
     pub abandoned: bool,
 }
 
@@ -233,7 +310,7 @@ pub(crate) struct IsRunning(pub AttemptId);
 pub(crate) type WithEpoch<T> = (T, Option<u64>);
 
 macro_rules! messages {
-    ($($message:ident on $lane:ident -> $reply:ty, cancellable: $cancellable:literal;)*) => {$(
+    ($($message:ty: $lane:ident -> $reply:ty, cancellable: $cancellable:literal;)*) => {$(
         impl Message for $message {
             const NAME: &'static str = concat!("query.", stringify!($message));
             const LANE: Lane = Lane::$lane;
@@ -244,11 +321,15 @@ macro_rules! messages {
 }
 
 messages! {
-    RunTask on Query -> Report, cancellable: true;
-    Push on Query -> (), cancellable: false;
-    TermsOf on Query -> WithEpoch<Option<TermList>>, cancellable: true;
-    Intern on Query -> WithEpoch<Interned>, cancellable: true;
-    Estimate on Query -> Vec<(u64, u64)>, cancellable: true;
-    Finish on Query -> (), cancellable: false;
-    IsRunning on Control -> bool, cancellable: false;
+    RunCell: Query -> Report, cancellable: true;
+    RunTask: Query -> Report, cancellable: true;
+    Push: Query -> (), cancellable: false;
+    TermsOf: Query -> WithEpoch<Option<TermList>>, cancellable: true;
+    Intern: Query -> WithEpoch<Interned>, cancellable: true;
+    Estimate: Query -> Vec<(u64, u64)>, cancellable: true;
+    Bundle<TermsOf>: Query -> Vec<WithEpoch<Option<TermList>>>, cancellable: true;
+    Bundle<Intern>: Query -> Vec<WithEpoch<Interned>>, cancellable: true;
+    Bundle<Estimate>: Query -> Vec<Vec<(u64, u64)>>, cancellable: true;
+    Finish: Query -> (), cancellable: false;
+    IsRunning: Control -> bool, cancellable: false;
 }

@@ -45,7 +45,7 @@ fn one_node() -> Result<()> {
     Fuzzer::on(Cluster::builder().nodes(1))?.run("1 node", 1)
 }
 
-/// With plans that only large graphs would get: partitioned joins, relays, any order of joins.
+/// With plans that only large graphs would get: partitioned joins, any order of joins.
 #[test]
 fn three_nodes() -> Result<()> {
     Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=5").set("scramble_plans", "true"))?
@@ -55,6 +55,13 @@ fn three_nodes() -> Result<()> {
 #[test]
 fn twelve_nodes() -> Result<()> {
     Fuzzer::on(Cluster::builder().nodes(12))?.run("12 nodes", 3)
+}
+
+/// Enough nodes in one zone for cells, with rows going by every way between them.
+#[test]
+fn cells() -> Result<()> {
+    let builder = Cluster::builder().nodes(13).flag("--zones=1").set("scramble_plans", "true");
+    Fuzzer::on(builder)?.run("cells", 5)
 }
 
 /// Operators have room for a few rows, and batches hold four, so these small graphs spill and split.

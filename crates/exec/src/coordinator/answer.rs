@@ -50,7 +50,7 @@ impl Coordinator<'_> {
         let Some(Start::Stored(relation)) = flow.branches.pop().map(|branch| branch.start) else {
             return Ok(Arc::new(self.context.buffer()));
         };
-        self.context.await_input(&stage::input(&relation, ENTRY)).await?;
+        self.context.await_input(stage::input(&relation, ENTRY)).await?;
         self.context.take_input(relation.id)
     }
 }

@@ -119,7 +119,6 @@ impl Coordinator<'_> {
             Route::Stay => "keep".into(),
             Route::Home { var, .. } => format!("send to the shard of {}", self.vars_text(&[*var])),
             Route::Object(var) => format!("send to the edges into {}", self.vars_text(&[*var])),
-            Route::Relay { window, .. } => format!("send to {} relays", window.width),
             Route::Hash { vars, window } => {
                 format!("send by {} to {} shards", self.vars_text(vars), window.width)
             }

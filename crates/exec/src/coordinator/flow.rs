@@ -7,8 +7,9 @@ use hexad_plan::order::Site;
 use hexad_plan::{Var, VarSet};
 use hexad_sparql::Expr;
 
+use crate::budget::Grant;
 use crate::operator::{Fold, Op, Operand, Reduce};
-use crate::protocol::{Due, RelationId, ShardIndex, Source, Window};
+use crate::protocol::{Due, RelationId, Route, ShardIndex, Source, Window};
 use crate::rows::Batch;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
@@ -16,7 +17,7 @@ const PIPELINE_OPS_MAX: usize = 24;
 
 /// Rows, as the work that would produce them. A copy does that work again, so a flow is copied only when
 /// it has none left to do: see `Coordinator::share`.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(super) struct Flow {
     /// The rows are those of all branches together. With no branch, there are surely none.
     pub branches: Vec<Branch>,
@@ -29,7 +30,7 @@ pub(super) struct Flow {
     pub may_repeat: bool,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(super) struct Branch {
     pub start: Start,
     pub ops: Vec<Op>,
@@ -39,7 +40,7 @@ pub(super) struct Branch {
     pub width: usize,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(super) enum Start {
     /// Rows from the query's text, which can be sent wherever they are needed without a stage.
     Unplaced(Batch),
@@ -48,10 +49,17 @@ pub(super) enum Start {
 }
 
 /// The output of a stage.
-#[derive(Debug)]
 pub(super) struct Relation {
     pub id: RelationId,
+    /// Every shard that has rows, with the batches that were sent to the shard itself.
     pub parts: BTreeMap<ShardIndex, Vec<Due>>,
+    pub route: Route,
+    /// The batches that wait at each deputy, as the relation `held_id`.
+    pub held: BTreeMap<ShardIndex, Vec<Due>>,
+    pub held_id: RelationId,
+    /// The few rows that came here, by the deputy of their cell.
+    pub returned: BTreeMap<ShardIndex, Batch>,
+    pub _grant: Grant,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -11,6 +11,7 @@
 mod answer;
 mod closure;
 mod correlate;
+mod ending;
 mod evaluate;
 mod explain;
 mod flow;
@@ -33,10 +34,12 @@ use hexad_runtime::{Env, Pool, Reservation};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
+use self::ending::Ending;
 use self::explain::Trace;
 use self::flow::{Flow, Location, Want};
+use crate::cells::Cells;
 use crate::operator::{Graphs, Operand};
 use crate::protocol::{ENTRY, Header, RelationId, ShardIndex};
 use crate::worker::{Context, Engine};
@@ -48,6 +51,10 @@ const CONSTANT_OVERHEAD_BYTES: usize = 96;
 /// nodes are few as well, and their own admission is enough.
 const WIDE_TASKS_MIN: f64 = 16.0;
 const SHARDS_PER_WIDE_TASK: usize = 4;
+/// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.
+const UNGROUPED_NODES_MAX: f64 = 12.0;
+/// A cell has up to this many times √n shards. Messages between cells grow with the square of their number.
+const CELL_SIZE_FACTOR: f64 = 2.0;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Explain {
@@ -129,6 +136,7 @@ impl Engine {
             commit: attempt.commit,
             layout_version: attempt.layout.version,
             routes: shards.zip(attempt.replicas.iter().copied()).collect(),
+            cells: self.cells(&attempt),
             patience_ms: attempt.patience.as_millis() as u32,
             context: hexad_sparql::Context {
                 now_unix_ms: attempt.now_unix_ms,
@@ -137,37 +145,48 @@ impl Engine {
             },
             analyze: attempt.explain == Explain::Analyze,
         });
-        let mut ending = Ending { engine: self, header: &header, touched: None };
+        let ending = Ending::new(self.clone(), header.clone());
         let cells = 4 * (attempt.program.select.columns.len() + 1);
         let Attempt { union_default_graph, explain, .. } = attempt;
         let mut coordinator =
-            Coordinator::new(Context::new(self.clone(), header.clone(), ENTRY, 0, cells)?, attempt);
+            Coordinator::new(Context::new(self.clone(), header, ENTRY, 0, cells)?, attempt, ending);
         coordinator.resolve_constants(union_default_graph).await?;
+        coordinator.absorb_own_usage()?;
         let explanation = match explain {
             Explain::No => coordinator.answer(sink).await.map(|()| None)?,
             Explain::Plan => Some(coordinator.explain().await?),
             Explain::Analyze => Some(coordinator.analyze(sink).await?),
         };
         coordinator.absorb_own_usage()?;
-        let holders = coordinator.unread.iter().map(|&(_, shard)| header.node(shard));
-        ending.touched = Some(coordinator.epochs.keys().copied().chain(holders).collect());
+        coordinator.ending.is_complete = true;
         Ok(explanation)
     }
-}
 
-/// Ends the attempt on the nodes that hold state for it or, if it broke off, on all that might.
-struct Ending<'a> {
-    engine: &'a Arc<Engine>,
-    header: &'a Header,
-    touched: Option<FxHashSet<NodeId>>,
-}
+    fn cells(&self, attempt: &Attempt<'_>) -> Cells {
+        let nodes = &attempt.replicas;
+        if FxHashSet::from_iter(nodes).len() as f64 <= self.tuned(UNGROUPED_NODES_MAX) {
+            return Cells::default();
+        }
+        let machine = |node: &NodeId| {
+            let member = attempt.layout.placement.member(*node)?;
+            Some(member.peer_address.rsplit_once(':')?.0)
+        };
+        let size_max = (self.tuned(CELL_SIZE_FACTOR) * (nodes.len() as f64).sqrt()).max(2.0) as usize;
+        // A node that has just failed may be in the attempt only for want of another replica. And the entry
+        // node has enough to do.
+        let reluctance = |shard| {
+            let node = nodes[usize::from(shard)];
+            (self.health.is_suspect(node), node == self.env.node)
+        };
+        Cells::new(nodes.iter().map(machine), size_max, self.env.node, reluctance)
+    }
 
-impl Drop for Ending<'_> {
-    fn drop(&mut self) {
-        let abandoned = self.touched.is_none();
-        let nodes =
-            self.touched.take().unwrap_or_else(|| self.header.routes.iter().map(|(_, node)| *node).collect());
-        self.engine.end(self.header.id, nodes.into_iter(), abandoned);
+    /// A number that bears on speed alone. When plans are scrambled it may be up to a million times off.
+    fn tuned(&self, value: f64) -> f64 {
+        if !self.budget.limits.scramble_plans {
+            return value;
+        }
+        value * self.env.random.choose(&[1e-6, 1e-4, 1e-3, 0.1, 1.0, 1.0, 1e3]).unwrap_or(&1.0)
     }
 }
 
@@ -188,16 +207,14 @@ struct Coordinator<'a> {
     next_number: u32,
     /// Whether a [`Want::cap`] has cut rows off.
     truncated: bool,
-    epochs: FxHashMap<NodeId, u64>,
-    /// The parts of relations that shards still hold.
-    unread: FxHashSet<(RelationId, ShardIndex)>,
+    ending: Ending,
     /// `None` once it has been passed. The lock only makes it `Sync`.
     gate: Mutex<Option<BoxFuture<'a, Result<()>>>>,
     trace: Trace,
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(context: Context, attempt: Attempt<'a>) -> Self {
+    fn new(context: Context, attempt: Attempt<'a>, ending: Ending) -> Self {
         let layout = attempt.layout.clone();
         let overlay = attempt.overlay.map_or_else(Vec::new, |Overlay { clears, deletes, inserts }| {
             let slices =
@@ -222,8 +239,7 @@ impl<'a> Coordinator<'a> {
             next_var: attempt.program.names.len(),
             next_number: 0,
             truncated: false,
-            epochs: FxHashMap::default(),
-            unread: FxHashSet::default(),
+            ending,
             gate: Mutex::new(Some(attempt.gate)),
             trace: Trace::default(),
         }
@@ -271,13 +287,8 @@ impl<'a> Coordinator<'a> {
         self.context.shards()
     }
 
-    /// A number that bears on speed alone. When plans are scrambled it may be up to a million times off.
     fn tuned(&self, value: f64) -> f64 {
-        let engine = &self.context.engine;
-        if !engine.budget.limits.scramble_plans {
-            return value;
-        }
-        value * engine.env.random.choose(&[1e-6, 1e-4, 1e-3, 0.1, 1.0, 1.0, 1e3]).unwrap_or(&1.0)
+        self.context.engine.tuned(value)
     }
 
     fn operand(&self, slot: Slot) -> Operand {

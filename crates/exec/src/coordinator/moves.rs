@@ -11,10 +11,6 @@ use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
-/// But it uses fewer if its senders are so many that each message would hold less than this many rows.
-const ROWS_PER_MESSAGE: f64 = 500.0;
-/// A relay stage must save this many messages to be worth its round trip.
-const RELAY_SAVING_MIN: f64 = 64.0;
 /// A broadcast of about this many rows in all is made on an estimate. A larger one waits for the real count.
 const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
 /// Leaving the larger side where it is saves a stage, which is worth shipping this many more rows.
@@ -93,7 +89,6 @@ impl Coordinator<'_> {
             };
             return Ok(Self::place(flow, Location::Home { var, hub_free }, cut));
         }
-        let flow = self.regroup(flow, var, want).await?;
         self.run(flow.trim(want), Route::Home { var, count_hubs }).await
     }
 
@@ -106,8 +101,6 @@ impl Coordinator<'_> {
         if self.layout.hubs.iter().len() == 0 || self.unplaced_hub_free(&flow, var) == Some(true) {
             return self.move_home(flow, var, true, want).await;
         }
-        let is_home = flow.site() == hexad_plan::order::Site::Home(var);
-        let flow = if is_home { flow } else { self.regroup(flow, var, want).await? };
         self.run(flow.trim(want), Route::Object(var)).await
     }
 
@@ -121,25 +114,11 @@ impl Coordinator<'_> {
         branches.try_fold(true, |all, free| Some(all && free?)).filter(|_| !flow.has_work())
     }
 
-    /// When many shards each have a few rows for many others, sending them directly takes a message for
-    /// nearly every row. Passing them through a few relays takes one for each sender and one for each receiver.
-    async fn regroup(&mut self, flow: Flow, var: Var, want: &Want) -> Result<Flow> {
-        let (senders, receivers) = (flow.shards(self.near_shard).len() as f64, self.shards() as f64);
-        let window = self.window(flow.rows);
-        let relays = f64::from(window.width);
-        let direct = flow.rows.min(senders * receivers);
-        let relayed = flow.rows.min(senders * relays) + flow.rows.min(receivers) + 2.0 * relays;
-        if self.tuned(direct) < relayed + self.tuned(RELAY_SAVING_MIN) {
-            return Ok(flow);
-        }
-        self.run(flow.trim(want), Route::Relay { var, window }).await
-    }
-
     /// Some shards to share `rows` rows. They differ from one exchange to the next, to spread the work.
     pub(super) fn window(&self, rows: f64) -> Window {
         let shards = self.shards() as u64;
         let first = self.context.header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) % shards;
-        let rows_per_receiver = self.tuned(ROWS_PER_RECEIVER.max(ROWS_PER_MESSAGE * shards as f64));
+        let rows_per_receiver = self.tuned(ROWS_PER_RECEIVER);
         Window {
             first: first as ShardIndex,
             width: (rows / rows_per_receiver).ceil().clamp(1.0, shards as f64) as u16,

@@ -12,16 +12,28 @@ use super::flow::{Branch, Relation, Start};
 use super::{Coordinator, Flow, Location};
 use crate::operator::Op;
 use crate::protocol::{
-    Due, ENTRY, Input, Pipeline, Push, RelationId, Report, Route, RunTask, ShardIndex, Source, Usage,
+    Delivery, Due, ENTRY, Input, Output, Pipeline, Push, Report, Route, RunCell, Sent, ShardIndex, Source,
+    Task, Usage,
 };
+use crate::rows::Batch;
+use crate::worker::Addressed;
+
+/// A task that has this much for each shard, or this much in all, sends it there itself.
+const DIRECT_BYTES_PER_SHARD: f64 = 8_192.0;
+const DIRECT_BYTES: f64 = 524_288.0;
+/// The most of one stage's rows that pass through the coordinator, and through one deputy.
+const RETURNED_BYTES_MAX: f64 = 65_536.0;
+const HELD_BYTES_MAX: f64 = 4_194_304.0;
 
 /// What the reports of a stage add up to.
 #[derive(Default)]
 struct Tally {
     parts: BTreeMap<ShardIndex, Vec<Due>>,
+    held: BTreeMap<ShardIndex, Vec<Due>>,
+    returned: Batch,
     rows: u64,
     hub_rows: u64,
-    senders: usize,
+    senders: u32,
 }
 
 impl Coordinator<'_> {
@@ -30,22 +42,13 @@ impl Coordinator<'_> {
         if flow.is_empty() {
             return Ok(flow);
         }
-        let (output, started_at) = (self.fresh_number(), Instant::now());
+        let started_at = Instant::now();
         let steps = self.context.header.analyze.then(|| self.describe_steps(&flow, &route));
         let was_combined = matches!(flow.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
-        let mut tasks = Vec::new();
-        // The relations are held until all tasks are made, so that no branch takes itself for their last reader.
-        let branches = std::mem::take(&mut flow.branches).into_iter();
-        drop(branches.map(|branch| self.add_tasks(branch, &route, output, &mut tasks)).collect::<Vec<_>>());
-        let task_count = tasks.len();
-        for (shard, input) in
-            tasks.iter().flat_map(|task| task.inputs.iter().map(|input| (task.shard, input)))
-        {
-            let part = (input.relation, shard);
-            let _ = if input.last_use { self.unread.remove(&part) } else { self.unread.insert(part) };
-        }
+        let (output, cells) = self.divide(std::mem::take(&mut flow.branches), &route);
+        let task_count = cells.iter().map(|cell| cell.tasks.len()).sum();
         self.pass_gate_if_wide(task_count).await?;
-        let tally = self.run_tasks(tasks, output).await?;
+        let tally = self.run_cells(cells, &output).await?;
         if let Some(steps) = steps {
             self.trace.add_stage(steps, task_count, flow.rows, tally.rows, started_at.elapsed());
         }
@@ -66,8 +69,20 @@ impl Coordinator<'_> {
             Route::Hash { vars, window } if window.width > 1 => Location::Hashed { vars, window },
             _ => only.map_or(Location::Scattered, Location::Shard),
         };
-        self.unread.extend(tally.parts.keys().map(|&shard| (output, shard)));
-        let start = Start::Stored(Arc::new(Relation { id: output, parts: tally.parts }));
+        let returned = Addressed::new(&self.context, &self.layout.hubs, &output.route, tally.returned);
+        let returned: BTreeMap<_, _> =
+            returned.cut(|shard| self.context.header.cells.deputy(shard)).collect();
+        let mut grant = self.context.grant();
+        grant.need(returned.values().map(Batch::size_bytes).sum(), "keeping rows between stages")?;
+        let start = Start::Stored(Arc::new(Relation {
+            id: output.relation,
+            parts: tally.parts,
+            route: output.route.clone(),
+            held: tally.held,
+            held_id: output.held,
+            returned,
+            _grant: grant,
+        }));
         let may_repeat = flow.may_repeat || (was_combined && tally.senders > 1);
         Ok(Flow {
             certain: flow.certain,
@@ -76,15 +91,55 @@ impl Coordinator<'_> {
         })
     }
 
+    /// Makes the tasks of a stage, and a message for each cell that has any.
+    fn divide(&mut self, branches: Vec<Branch>, route: &Route) -> (Arc<Output>, Vec<RunCell>) {
+        // The relations are held until all tasks are made, so that no branch takes itself for their last reader.
+        let (mut pipelines, mut tasks, mut relations) = (Vec::new(), Vec::new(), Vec::new());
+        for Branch { start, ops, builds, width } in branches {
+            relations.extend(self.add_tasks(start, builds, pipelines.len(), &mut tasks));
+            pipelines.push(Arc::new(Pipeline { ops, width }));
+        }
+        relations.sort_unstable_by_key(|relation| relation.id);
+        relations.dedup_by_key(|relation| relation.id);
+
+        let header = self.context.header.clone();
+        let cells = header.cells.gather(header.id.entry, tasks, |task| task.shard);
+        let output = Arc::new(Output {
+            route: route.clone(),
+            relation: self.fresh_number(),
+            held: self.fresh_number(),
+            task_bytes_max: self.tuned(DIRECT_BYTES.min(DIRECT_BYTES_PER_SHARD * self.shards() as f64))
+                as usize,
+            head_bytes_max: (self.tuned(RETURNED_BYTES_MAX) / cells.len() as f64) as usize,
+            deputy_bytes_max: (self.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
+        });
+        let message = |(head, tasks): (ShardIndex, Vec<Task>)| {
+            let deputy = header.cells.deputy(head);
+            let deliveries: Vec<_> =
+                relations.iter().filter_map(|relation| delivery(relation, deputy)).collect();
+            let has_rows = deliveries.iter().any(|delivery| delivery.held.is_some());
+            RunCell {
+                header: header.clone(),
+                head: if has_rows || tasks.iter().any(|task| task.shard == deputy) { deputy } else { head },
+                number: self.fresh_number(),
+                pipelines: pipelines.clone(),
+                output: output.clone(),
+                deliveries,
+                tasks,
+            }
+        };
+        let cells = cells.into_iter().map(message).collect();
+        (output, cells)
+    }
+
     /// Returns the relations that the tasks read.
     fn add_tasks(
         &mut self,
-        branch: Branch,
-        route: &Route,
-        output: RelationId,
-        tasks: &mut Vec<RunTask>,
+        start: Start,
+        mut relations: Vec<Arc<Relation>>,
+        branch: usize,
+        tasks: &mut Vec<Task>,
     ) -> Vec<Arc<Relation>> {
-        let Branch { start, ops, builds: mut relations, width } = branch;
         let sources = match start {
             Start::Unplaced(batch) => vec![(self.near_shard, Source::Rows(batch))],
             Start::Given(sources) => sources,
@@ -95,64 +150,59 @@ impl Coordinator<'_> {
                 sources
             }
         };
-        let pipeline = Arc::new(Pipeline { ops, width, route: route.clone(), output });
         for (shard, source) in sources {
-            tasks.push(RunTask {
-                header: self.context.header.clone(),
+            tasks.push(Task {
                 shard,
-                task: self.fresh_number(),
+                number: self.fresh_number(),
+                branch,
                 overlay: self.overlay.get(usize::from(shard)).cloned(),
                 source,
                 inputs: relations.iter().map(|relation| input(relation, shard)).collect(),
-                pipeline: pipeline.clone(),
             });
         }
         relations
     }
 
-    async fn run_tasks(&mut self, mut tasks: Vec<RunTask>, output: RelationId) -> Result<Tally> {
-        let (context, mut tally, mut usages) = (&self.context, Tally::default(), Vec::new());
+    async fn run_cells(&mut self, cells: Vec<RunCell>, output: &Output) -> Result<Tally> {
+        cells.iter().for_each(|cell| self.ending.note_start(cell));
+        let (context, mut tally, mut usage) = (&self.context, Tally::default(), Usage::default());
+        for cell in &cells {
+            context.count_shipped(cell.head, cell.deliveries.iter().map(|delivery| delivery.rows.len).sum());
+        }
         // A task on this node may need the turn.
         context.end_turn();
-        // Other nodes are told first, so that they work while this one does.
-        tasks.sort_by_key(|task| context.header.node(task.shard) == context.engine.env.node);
-        let is_alone = tasks.len() == 1;
-        let run = |task: RunTask| async move {
-            let (number, shard) = (task.task, task.shard);
-            let report = if is_alone {
-                context.call_alone(shard, task).await
-            } else {
-                context.call(shard, task).await
-            };
-            Ok::<_, Error>((number, shard, report?))
-        };
-        let mut running: FuturesUnordered<_> = tasks.into_iter().map(run).collect();
+        let calls = cells.into_iter().map(|cell| (cell.head, cell));
+        let mut running: FuturesUnordered<_> = context.calls(calls.collect()).collect();
         while let Some(finished) = running.next().await {
-            let (task, from, Report { sent, returned, rows, hub_rows, usage }) = finished?;
-            let mut batches: BTreeMap<ShardIndex, u32> =
-                sent.iter().map(|sent| (sent.to, sent.batches)).collect();
-            if let Some(batch) = returned {
-                let count = batches.entry(ENTRY).or_default();
-                let push = Push {
-                    attempt: context.header.id,
-                    relation: output,
-                    to: ENTRY,
-                    task,
-                    sequence: *count,
-                    batch,
-                };
-                context.state.accept(&context.engine.budget, push)?;
-                *count += 1;
+            let (head, report) = finished?;
+            let Report { sent, returned, reached, rows, hub_rows, senders, usage: used } = report;
+            for Sent { relation, to, due } in sent {
+                self.ending.unread.insert((relation, to));
+                let parts = if relation == output.held { &mut tally.held } else { &mut tally.parts };
+                parts.entry(to).or_default().push(due);
             }
-            for (to, batches) in batches {
-                tally.parts.entry(to).or_default().push(Due { task, from, batches });
+            for shard in reached.iter() {
+                tally.parts.entry(shard).or_default();
+            }
+            if let Some(batch) = returned {
+                context.count_shipped(head, batch.len);
+                if output.is_for_entry() {
+                    self.next_number += 1;
+                    let (attempt, relation, task) = (context.header.id, output.relation, self.next_number);
+                    let push = Push { attempt, relation, to: ENTRY, task, sequence: 0, batch };
+                    context.state.accept(&context.engine.budget, push)?;
+                    tally.parts.entry(ENTRY).or_default().push(Due { task, from: head, batches: 1 });
+                } else {
+                    tally.returned.append(batch);
+                }
             }
             (tally.rows, tally.hub_rows) = (tally.rows + rows, tally.hub_rows + hub_rows);
-            tally.senders += usize::from(rows > 0);
-            usages.push(usage);
+            tally.senders += senders;
+            usage.add(used);
         }
         drop(running);
-        usages.into_iter().try_for_each(|usage| self.absorb(usage))?;
+        self.ending.running.clear();
+        self.absorb(usage)?;
         self.absorb_own_usage()?;
         Ok(tally)
     }
@@ -164,10 +214,11 @@ impl Coordinator<'_> {
 
     fn absorb(&mut self, usage: Usage) -> Result<()> {
         for &(node, epoch) in &usage.epochs {
-            if *self.epochs.entry(node).or_insert(epoch) != epoch {
+            if *self.ending.epochs.entry(node).or_insert(epoch) != epoch {
                 return Err(Error::Unreachable { node, reason: "it lost its part of the query".into() });
             }
         }
+        usage.stragglers.iter().for_each(|&node| self.context.engine.health.report_failure(node));
         self.truncated |= usage.truncated;
         self.trace.add_usage(&usage);
         Ok(())
@@ -177,5 +228,17 @@ impl Coordinator<'_> {
 /// A relation that no flow refers to any more is freed as it is read.
 pub(super) fn input(relation: &Arc<Relation>, shard: ShardIndex) -> Input {
     let due = relation.parts.get(&shard).cloned().unwrap_or_default();
-    Input { relation: relation.id, due, last_use: Arc::strong_count(relation) == 1 }
+    Input { relation: relation.id, due, rows: None, last_use: Arc::strong_count(relation) == 1 }
+}
+
+fn delivery(relation: &Arc<Relation>, deputy: ShardIndex) -> Option<Delivery> {
+    let (rows, last_use) = (relation.returned.get(&deputy), Arc::strong_count(relation) == 1);
+    let held = relation.held.get(&deputy);
+    let held = held.map(|due| Input { relation: relation.held_id, due: due.clone(), rows: None, last_use });
+    (rows.is_some() || held.is_some()).then(|| Delivery {
+        relation: relation.id,
+        route: relation.route.clone(),
+        rows: rows.cloned().unwrap_or_default(),
+        held,
+    })
 }

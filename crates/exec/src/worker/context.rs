@@ -172,15 +172,27 @@ impl Context {
         }
     }
 
-    pub async fn await_input(&self, input: &Input) -> Result<()> {
+    pub async fn await_input(&self, input: Input) -> Result<()> {
+        let relation = input.relation;
         let buffer = self.state.collect(&self.engine.budget, &self.header, self.shard, input).await?;
         self.count_spill(&buffer);
-        self.inputs.lock().insert(input.relation, buffer);
+        self.inputs.lock().insert(relation, buffer);
         Ok(())
     }
 
     pub fn take_input(&self, relation: RelationId) -> Result<Arc<Buffer>> {
         self.inputs.lock().remove(&relation).ok_or_else(|| Error::Internal("a task lacks an input".into()))
+    }
+
+    /// Counts rows that go to or come from `shard`.
+    pub fn count_shipped(&self, shard: ShardIndex, rows: usize) {
+        if !self.is_here(shard) {
+            self.usage.lock().rows_shipped += rows as u64;
+        }
+    }
+
+    pub fn is_here(&self, shard: ShardIndex) -> bool {
+        self.header.node(shard) == self.engine.env.node
     }
 
     pub fn count_spill(&self, buffer: &Buffer) {
@@ -203,7 +215,7 @@ impl Context {
 
     /// As [`Context::call`], for a caller that has nothing else to wait for.
     pub async fn call_alone<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
-        if self.header.node(shard) == self.engine.env.node {
+        if self.is_here(shard) {
             return self.engine.env.net.call_in_place(message).await;
         }
         self.call(shard, message).await
@@ -214,7 +226,7 @@ impl Context {
         self.engine.env.net.send(node, message);
     }
 
-    fn measure(&self, to: NodeId, message: &impl Serialize) {
+    pub(super) fn measure(&self, to: NodeId, message: &impl Serialize) {
         if self.header.analyze {
             let bytes = postcard::experimental::serialized_size(message).unwrap_or(0) as u64;
             self.usage.lock().traffic.push(Transfer { to, bytes });

@@ -1,17 +1,26 @@
-//! Sends a task's output straight to the shards that need it next.
+//! Gets a stage's rows on their way to the shards that need them next.
 //!
-//! Rows gather in one batch for each receiver. A task that fills its share of memory sends them all and
-//! waits to hear that they are stored, which is all the flow control there is: a receiver always takes a
-//! batch, and spills it if it must. The last batches, which for most tasks are the only ones, go one way.
+//! A message costs as much as a thousand rows, so the fewer rows there are, the further they travel in
+//! messages that are sent anyway:
+//!
+//! ```text
+//! fat       task ───────────────────────────────────────► shard
+//! thin      task ─report─► head ──────────────────────────► deputy ─next task─► shard
+//! very few  task ─report─► head ─report─► coordinator ────► head   ─next task─► shard
+//! ```
+//!
+//! Whoever fills its share of memory sends all that it has straight to the shards, and waits to hear that it
+//! is stored. That is all the flow control there is: a receiver always takes a batch, and spills it if it must.
+//! The last batches go one way.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use hexad_model::{HubState, Hubs, Id, Result};
+use hexad_model::{Hubs, Result};
 
-use super::Context;
-use crate::protocol::{ENTRY, Pipeline, Push, Report, Route, Sent, ShardIndex, Window};
-use crate::rows::{Batch, hash_rows};
+use super::{Addressed, Context};
+use crate::protocol::{Due, Output, Push, RelationId, Report, Route, Sent, ShardIndex};
+use crate::rows::Batch;
 
 const PENDING_BYTES_MAX: usize = 2 << 20;
 /// What a pending row may take on average, notes included, before the batch counts as full.
@@ -19,129 +28,130 @@ const PENDING_ROW_BYTES: usize = 256;
 
 pub(super) struct Exchange<'a> {
     context: &'a Context,
-    pipeline: &'a Pipeline,
+    output: &'a Output,
     hubs: &'a Hubs,
-    pending: BTreeMap<ShardIndex, Batch>,
-    pending_rows: usize,
-    pending_bytes: usize,
-    sent: BTreeMap<ShardIndex, Sent>,
+    pending: Batch,
+    /// Batches that are numbered, and wait for others to be sent with.
+    outgoing: Vec<Push>,
+    outgoing_bytes: usize,
+    sent: BTreeMap<(RelationId, ShardIndex), u32>,
     report: Report,
 }
 
 impl<'a> Exchange<'a> {
-    pub fn new(context: &'a Context, pipeline: &'a Pipeline, hubs: &'a Hubs) -> Self {
-        let (pending, sent, report) = Default::default();
-        Self { context, pipeline, hubs, pending, pending_rows: 0, pending_bytes: 0, sent, report }
+    /// What it sends is added to `report`.
+    pub fn new(context: &'a Context, output: &'a Output, hubs: &'a Hubs, report: Report) -> Self {
+        let (pending, outgoing, sent) = Default::default();
+        Self { context, output, hubs, pending, outgoing, outgoing_bytes: 0, sent, report }
     }
 
-    pub async fn push(&mut self, mut batch: Batch) -> Result<()> {
-        self.report.rows += batch.len as u64;
+    pub async fn push(&mut self, batch: Batch) -> Result<()> {
         self.context.pace(batch.len).await?;
-        let (router, shards) = (&self.context.router, self.context.shards());
-        let within = |window: Window, number: u64| {
-            ((u64::from(window.first) + number % u64::from(window.width)) % shards as u64) as u16
-        };
-        let receivers: Vec<ShardIndex> = match &self.pipeline.route {
-            Route::Stay => return self.add(self.context.shard, batch).await,
-            Route::To(receivers) => return self.copy(receivers.iter().copied(), batch).await,
-            Route::Home { var, count_hubs } => {
-                let ids = batch.column(*var);
-                if *count_hubs {
-                    self.report.hub_rows += ids.iter().filter(|id| self.is_hub(**id)).count() as u64;
-                }
-                ids.iter().map(|id| router.home(*id)).collect()
-            }
-            Route::Object(var) => {
-                let is_hub: Vec<bool> = batch.column(*var).iter().map(|id| self.is_hub(*id)).collect();
-                if is_hub.contains(&true) {
-                    let hub_rows = batch.clone().filter(|row| is_hub[row]);
-                    self.report.hub_rows += hub_rows.len as u64;
-                    self.copy(0..shards as ShardIndex, hub_rows).await?;
-                    batch = batch.filter(|row| !is_hub[row]);
-                }
-                batch.column(*var).iter().map(|id| router.home(*id)).collect()
-            }
-            Route::Relay { var, window } => {
-                batch.column(*var).iter().map(|id| within(*window, router.home(*id).into())).collect()
-            }
-            Route::Hash { vars, window } => {
-                hash_rows(&batch, vars, 0).into_iter().map(|hash| within(*window, hash)).collect()
-            }
-        };
-        for (receiver, rows) in batch.split(shards, &receivers) {
-            self.hold(receiver as ShardIndex, rows);
-        }
-        self.send_if_full().await
-    }
-
-    fn is_hub(&self, id: Id) -> bool {
-        self.hubs.state(id, self.context.header.commit) != HubState::Plain
-    }
-
-    async fn copy(
-        &mut self,
-        mut receivers: impl DoubleEndedIterator<Item = ShardIndex>,
-        batch: Batch,
-    ) -> Result<()> {
-        let Some(last) = receivers.next_back() else { return Ok(()) };
-        for receiver in receivers {
-            self.add(receiver, batch.clone()).await?;
-        }
-        self.add(last, batch).await
-    }
-
-    async fn add(&mut self, receiver: ShardIndex, batch: Batch) -> Result<()> {
-        self.hold(receiver, batch);
-        self.send_if_full().await
-    }
-
-    fn hold(&mut self, receiver: ShardIndex, batch: Batch) {
         if !batch.is_empty() {
-            self.pending_rows += batch.len;
-            self.pending_bytes += batch.size_bytes();
-            self.pending.entry(receiver).or_default().append(batch);
+            self.pending.append(batch);
         }
+        if self.is_full(self.pending.len, self.pending.size_bytes()) {
+            self.send_directly().await?;
+            self.flush().await?;
+        }
+        Ok(())
     }
 
-    async fn send_if_full(&mut self) -> Result<()> {
-        let rows_max = self.context.batch_rows(self.pending_rows);
-        if self.pending_rows <= rows_max
-            && self.pending_bytes <= PENDING_BYTES_MAX.min(rows_max * PENDING_ROW_BYTES)
+    /// Ends a task. What is left rides to its head, unless it is much.
+    pub async fn finish_task(mut self) -> Result<Report> {
+        if self.output.route == Route::Stay || self.pending.size_bytes() > self.output.task_bytes_max {
+            self.send_directly().await?;
+        }
+        Ok(self.finish())
+    }
+
+    /// Ends a head's part of the stage.
+    pub async fn finish_head(mut self) -> Result<Report> {
+        if self.pending.is_empty() || self.output.is_for_entry() {
+            return Ok(self.finish());
+        }
+        let header = &self.context.header;
+        let is_few = self.pending.size_bytes() <= self.output.head_bytes_max;
+        let addressed = self.address();
+        let bytes = addressed.bytes_by_shard();
+        let receivers = || (0..).zip(&bytes).filter(|(_, bytes)| **bytes > 0);
+        receivers().for_each(|(shard, _)| self.report.reached.insert(shard));
+        if is_few && receivers().any(|(shard, _)| !self.context.is_here(shard)) {
+            self.pending = addressed.into_rows();
+            return Ok(self.finish());
+        }
+
+        // A deputy is of no use to rows that are all for itself, and must not be given more than it can hold.
+        let mut cells = vec![(false, 0); bytes.len()];
+        for (shard, bytes) in receivers() {
+            let deputy = header.cells.deputy(shard);
+            let (is_for_others, cell_bytes) = &mut cells[usize::from(deputy)];
+            (*is_for_others, *cell_bytes) = (*is_for_others || shard != deputy, *cell_bytes + bytes);
+        }
+        let is_held = |shard| {
+            let (is_for_others, bytes) = cells[usize::from(header.cells.deputy(shard))];
+            is_for_others && bytes <= self.output.deputy_bytes_max
+        };
+        for (to, rows) in
+            addressed.cut(|shard| if is_held(shard) { header.cells.deputy(shard) } else { shard })
         {
-            return Ok(());
+            self.post(if is_held(to) { self.output.held } else { self.output.relation }, to, rows).await?;
         }
-        let context = self.context;
-        let remote = self.deliver_local()?;
-        try_join_all(remote.into_iter().map(|push| context.call(push.to, push))).await.map(drop)
+        Ok(self.finish())
     }
 
-    pub async fn finish(mut self) -> Result<Report> {
-        let returned = self.pending.remove(&ENTRY);
-        for push in self.deliver_local()? {
-            self.context.send(self.context.header.node(push.to), push);
-        }
-        if self.context.header.node(ENTRY) != self.context.engine.env.node {
-            self.context.usage.lock().rows_shipped += returned.as_ref().map_or(0, |batch| batch.len as u64);
-        }
-        Ok(Report { sent: self.sent.into_values().collect(), returned, ..self.report })
+    fn finish(mut self) -> Report {
+        let Self { context, sent, outgoing, pending, .. } = self;
+        outgoing.into_iter().for_each(|push| context.send(context.header.node(push.to), push));
+        self.report.sent.extend(sent.into_iter().map(|((relation, to), batches)| Sent {
+            relation,
+            to,
+            due: Due { task: context.task, from: context.shard, batches },
+        }));
+        Report { returned: Some(pending).filter(|rows| !rows.is_empty()), ..self.report }
     }
 
-    /// Numbers the pending batches, stores those for this node, and returns the others.
-    fn deliver_local(&mut self) -> Result<Vec<Push>> {
-        let (context, mut remote) = (self.context, Vec::new());
-        (self.pending_rows, self.pending_bytes) = (0, 0);
-        for (to, batch) in std::mem::take(&mut self.pending) {
-            let sent = self.sent.entry(to).or_insert(Sent { to, ..Sent::default() });
-            let (attempt, relation, rows) = (context.header.id, self.pipeline.output, batch.len as u64);
-            let push = Push { attempt, relation, to, task: context.task, sequence: sent.batches, batch };
-            sent.batches += 1;
-            if context.header.node(to) == context.engine.env.node {
-                context.state.accept(&context.engine.budget, push)?;
-            } else {
-                context.usage.lock().rows_shipped += rows;
-                remote.push(push);
-            }
+    fn is_full(&self, rows: usize, bytes: usize) -> bool {
+        let rows_max = self.context.batch_rows(rows);
+        rows > rows_max || bytes > PENDING_BYTES_MAX.min(rows_max * PENDING_ROW_BYTES)
+    }
+
+    fn address(&mut self) -> Addressed {
+        let rows = std::mem::take(&mut self.pending);
+        let addressed = Addressed::new(self.context, self.hubs, &self.output.route, rows);
+        self.report.hub_rows += addressed.hub_rows;
+        addressed
+    }
+
+    async fn send_directly(&mut self) -> Result<()> {
+        for (to, rows) in self.address().cut(|shard| shard) {
+            self.post(self.output.relation, to, rows).await?;
         }
-        Ok(remote)
+        Ok(())
+    }
+
+    /// Numbers a batch, and stores it if it is for this node.
+    async fn post(&mut self, relation: RelationId, to: ShardIndex, batch: Batch) -> Result<()> {
+        let (context, sent) = (self.context, self.sent.entry((relation, to)).or_default());
+        let push =
+            Push { attempt: context.header.id, relation, to, task: context.task, sequence: *sent, batch };
+        *sent += 1;
+        if context.is_here(to) {
+            return context.state.accept(&context.engine.budget, push);
+        }
+        context.count_shipped(to, push.batch.len);
+        self.outgoing_bytes += push.batch.size_bytes();
+        self.outgoing.push(push);
+        // Copies can come to much more than was pending.
+        if self.is_full(0, self.outgoing_bytes / 2) {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        let (context, pushes) = (self.context, std::mem::take(&mut self.outgoing));
+        self.outgoing_bytes = 0;
+        try_join_all(pushes.into_iter().map(|push| context.call(push.to, push))).await.map(drop)
     }
 }

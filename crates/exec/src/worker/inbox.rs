@@ -117,7 +117,7 @@ impl AttemptState {
         budget: &Arc<Budget>,
         header: &Header,
         shard: ShardIndex,
-        input: &Input,
+        mut input: Input,
     ) -> Result<Arc<Buffer>> {
         let inbox = self.inbox(budget, input.relation, shard);
         let patience = Duration::from_millis(header.patience_ms.into()) * 2 + BATCH_DELAY;
@@ -133,6 +133,15 @@ impl AttemptState {
             if timeout(patience, arrival).await.is_err() {
                 return Err(Error::Unreachable { node: sender, reason: "its rows did not arrive".into() });
             }
+        }
+        // These come last, as they were sent. A relation that is read again brings them again, under one name.
+        if let Some(rows) = input.rows {
+            let (relation, batch) = (input.relation, Arc::unwrap_or_clone(rows));
+            self.accept(
+                budget,
+                Push { attempt: header.id, relation, to: shard, task: relation, sequence: 0, batch },
+            )?;
+            input.due.push(Due { task: relation, from: shard, batches: 1 });
         }
         if input.last_use {
             self.inboxes.lock().remove(&(input.relation, shard));

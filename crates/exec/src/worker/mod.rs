@@ -1,8 +1,11 @@
 //! One node's side of running queries: it takes in batches, runs tasks, and forgets attempts that have ended.
 
+mod address;
+mod calls;
 mod context;
 mod dictionary;
 mod exchange;
+mod head;
 mod inbox;
 mod task;
 mod terms;
@@ -21,13 +24,14 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::address::Addressed;
 pub(crate) use self::context::Context;
 pub(crate) use self::inbox::AttemptState;
 pub(crate) use self::terms::Terms;
 use crate::budget::{Budget, Limits};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
-use crate::protocol::{AttemptId, Finish, IsRunning, Push, Target};
+use crate::protocol::{AttemptId, Estimate, Finish, Intern, IsRunning, Push, Target, TermsOf};
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
 const FINISH_DELAY: Duration = Duration::from_millis(20);
@@ -65,7 +69,7 @@ struct Attempts {
     abandoned: VecDeque<AttemptId>,
     /// Those that this node coordinates.
     running: FxHashSet<AttemptId>,
-    unannounced: FxHashMap<NodeId, Vec<AttemptId>>,
+    unannounced: FxHashMap<NodeId, Vec<(AttemptId, Vec<NodeId>)>>,
 }
 
 impl Engine {
@@ -80,16 +84,22 @@ impl Engine {
             attempts: Mutex::default(),
             tasks_running: AtomicUsize::new(0),
         });
+        engine.serve(head::run);
         engine.serve(task::run);
         engine.serve(dictionary::terms_of);
         engine.serve(dictionary::intern);
         engine.serve(task::estimate);
+        engine.serve(calls::pass_on::<TermsOf>);
+        engine.serve(calls::pass_on::<Intern>);
+        engine.serve(calls::pass_on::<Estimate>);
         engine.serve(
             |engine, push: Push| async move { engine.state(push.attempt)?.accept(&engine.budget, push) },
         );
         engine.serve(|engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains(&id)) });
         engine.serve(|engine, Finish { attempts, abandoned }| async move {
-            attempts.into_iter().for_each(|id| engine.forget(id, abandoned));
+            for (id, others) in attempts {
+                engine.end(id, others.into_iter().map(|node| (node, Vec::new())), abandoned);
+            }
             Ok(())
         });
         env.tasks.spawn(engine.clone().sweep()).detach();
@@ -162,16 +172,25 @@ impl Engine {
         id
     }
 
-    /// Ends an attempt that this node coordinates, here and on `nodes`.
-    pub(crate) fn end(self: &Arc<Self>, id: AttemptId, nodes: impl Iterator<Item = NodeId>, abandoned: bool) {
+    /// Ends an attempt here and on some heads, each of which tells the nodes that are listed with it.
+    pub(crate) fn end(
+        self: &Arc<Self>,
+        id: AttemptId,
+        heads: impl Iterator<Item = (NodeId, Vec<NodeId>)>,
+        abandoned: bool,
+    ) {
         self.forget(id, abandoned);
-        let others = nodes.filter(|node| *node != self.env.node);
+        let heads = heads.filter_map(|(head, mut others)| {
+            others.retain(|&node| node != head && node != self.env.node);
+            (head != self.env.node || !others.is_empty()).then_some((head, (id, others)))
+        });
         if abandoned {
-            return others.for_each(|node| self.env.net.send(node, Finish { attempts: vec![id], abandoned }));
+            return heads
+                .for_each(|(head, end)| self.env.net.send(head, Finish { attempts: vec![end], abandoned }));
         }
         let unannounced = &mut self.attempts.lock().unannounced;
         let was_empty = unannounced.is_empty();
-        others.for_each(|node| unannounced.entry(node).or_default().push(id));
+        heads.for_each(|(head, end)| unannounced.entry(head).or_default().push(end));
         if was_empty && !unannounced.is_empty() {
             self.env.tasks.spawn(self.clone().announce_ends()).detach();
         }
@@ -197,14 +216,6 @@ impl Engine {
         state.inspect(|state| state.close());
     }
 
-    /// Most tasks leave nothing behind. Their nodes then need no word that the attempt has ended.
-    fn forget_if_spent(&self, id: AttemptId) {
-        let mut attempts = self.attempts.lock();
-        if attempts.states.get(&id).is_some_and(|state| Arc::strong_count(state) == 1 && state.is_spent()) {
-            attempts.states.remove(&id);
-        }
-    }
-
     /// Frees what is left when an entry node dies, or its [`Finish`] is lost.
     async fn sweep(self: Arc<Self>) {
         loop {
@@ -220,6 +231,21 @@ impl Engine {
                 }
             };
             join_all(old.into_iter().map(check)).await;
+        }
+    }
+}
+
+/// Most tasks leave nothing behind. Their nodes forget the attempt as they end, and need no word of its end.
+struct Tidy {
+    engine: Arc<Engine>,
+    attempt: AttemptId,
+}
+
+impl Drop for Tidy {
+    fn drop(&mut self) {
+        let states = &mut self.engine.attempts.lock().states;
+        if states.get(&self.attempt).is_some_and(|state| Arc::strong_count(state) == 1 && state.is_spent()) {
+            states.remove(&self.attempt);
         }
     }
 }

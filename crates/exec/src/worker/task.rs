@@ -9,24 +9,23 @@ use hexad_model::{Error, Result, ShardId};
 use tokio::time::Instant;
 
 use super::exchange::Exchange;
-use super::{Context, Engine};
+use super::{Context, Engine, Tidy};
 use crate::operator::{self, Op, Rows};
-use crate::protocol::{Estimate, Report, RunTask, Source};
+use crate::protocol::{Estimate, Report, RunTask, Source, Task};
 use crate::rows::Batch;
 
 /// Longer tasks are logged, so that a slow query's id leads to the shards where its time went.
 const SLOW_TASK: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
-    let Some(&(shard, _)) = task.header.routes.get(usize::from(task.shard)) else {
+    let Some(&(shard, _)) = task.header.routes.get(usize::from(task.task.shard)) else {
         return Err(Error::Internal("a task for a shard that is not in the attempt".into()));
     };
     engine.tasks_running.fetch_add(1, Relaxed);
     let running =
         Running { engine: engine.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
-    let attempt = task.header.id;
+    let _tidy = Tidy { engine: engine.clone(), attempt: task.header.id };
     let report = run_counted(engine, task).await;
-    running.engine.forget_if_spent(attempt);
     report.map_err(|error| running.engine.blame_disk(shard, error))
 }
 
@@ -48,7 +47,8 @@ impl Drop for Running {
 }
 
 async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
-    let RunTask { header, shard, task, overlay, source, inputs, pipeline } = task;
+    let RunTask { header, pipeline, output, task: Task { shard, number, overlay, source, inputs, .. } } =
+        task;
     let target = header.target(shard);
     let snapshot = engine.catch_up(target, engine.host.snapshot(target.shard, target.commit)).await?;
     let hubs = engine.catch_up(target, engine.host.layout(header.layout_version)).await?.hubs.clone();
@@ -56,21 +56,22 @@ async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     // The source and the exchange each hold a batch too.
     let cells = (pipeline.width + 1) * (pipeline.ops.len() + 2)
         + pipeline.ops.iter().map(Op::scratch_cells).sum::<usize>();
-    let mut context = Context::new(engine, header, shard, task, cells)?;
+    let mut context = Context::new(engine, header, shard, number, cells)?;
     context.snapshot = Some(match overlay {
         Some(changes) => snapshot.with_overlay(&changes),
         None => snapshot,
     });
-    for input in &inputs {
+    for input in inputs {
         context.await_input(input).await?;
     }
 
     let mut rows = operator::pipeline(&context, &pipeline.ops, open(&context, source)?);
-    let mut exchange = Exchange::new(&context, &pipeline, &hubs);
+    let (mut exchange, mut count) = (Exchange::new(&context, &output, &hubs, Report::default()), 0);
     while let Some(batch) = rows.try_next().await? {
+        count += batch.len as u64;
         exchange.push(batch).await?;
     }
-    let report = exchange.finish().await?;
+    let report = Report { rows: count, senders: u32::from(count > 0), ..exchange.finish_task().await? };
     context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
     Ok(Report { usage: std::mem::take(&mut context.usage.lock()), ..report })
 }

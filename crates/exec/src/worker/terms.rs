@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use futures::future::try_join_all;
 use hexad_model::{AnswerRows, Commit, Error, Id, Inline, Result, TermList, TermRef};
 use hexad_plan::Var;
-use hexad_runtime::Message;
 
 use super::Context;
 use crate::budget::Grant;
@@ -154,24 +152,6 @@ impl Context {
                 .for_each(|(&position, id)| found[position] = (id, interned.known_by));
         }
         Ok(found)
-    }
-
-    /// Makes the calls at once. Those to other nodes go first, so that they overlap with the local work.
-    pub async fn call_each<M: Message>(
-        &self,
-        mut calls: Vec<(ShardIndex, M)>,
-    ) -> Result<Vec<(ShardIndex, M::Reply)>> {
-        if calls.len() == 1 {
-            let (shard, message) = calls.remove(0);
-            return Ok(vec![(shard, self.call_alone(shard, message).await?)]);
-        }
-        calls.sort_by_key(|(shard, _)| self.header.node(*shard) == self.engine.env.node);
-        try_join_all(
-            calls
-                .into_iter()
-                .map(move |(shard, message)| async move { Ok((shard, self.call(shard, message).await?)) }),
-        )
-        .await
     }
 }
 

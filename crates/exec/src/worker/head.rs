@@ -1,0 +1,107 @@
+//! A head's part of a stage: it hands each task of its cell its rows, and sends on what they give back.
+//!
+//! A member that fails is named in the head's error, just as if the coordinator had called it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hexad_model::{Error, Hubs, Result};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::Instant;
+
+use super::exchange::Exchange;
+use super::{Addressed, Context, Engine, Tidy};
+use crate::protocol::{Delivery, Report, RunCell, RunTask, ShardIndex, Task};
+use crate::rows::Buffer;
+
+/// The last member to answer straggles if it comes this long after the one before.
+const STRAGGLE: Duration = Duration::from_millis(15);
+
+pub(super) async fn run(engine: Arc<Engine>, cell: RunCell) -> Result<Report> {
+    let RunCell { header, head, number, pipelines, output, deliveries, mut tasks } = cell;
+    if usize::from(head) >= header.routes.len() || tasks.iter().any(|task| task.branch >= pipelines.len()) {
+        return Err(Error::Internal("a stage for a shard or a branch that is not in the attempt".into()));
+    }
+    let _tidy = Tidy { engine: engine.clone(), attempt: header.id };
+    let layout = engine.catch_up(header.target(head), engine.host.layout(header.layout_version)).await?;
+    let width = pipelines.iter().map(|pipeline| pipeline.width).max().unwrap_or(0);
+    let context = Context::new(engine, header, head, number, 2 * (width + 1))?;
+
+    let (mut grant, mut delivered_bytes) = (context.grant(), 0);
+    for delivery in deliveries {
+        delivered_bytes += deliver(&context, &layout.hubs, delivery, &mut tasks).await?;
+        grant.need(delivered_bytes, "handing rows to the shards nearby")?;
+    }
+    let calls = tasks.into_iter().map(|task| {
+        let (header, pipeline) = (context.header.clone(), pipelines[task.branch].clone());
+        (task.shard, RunTask { header, pipeline, output: output.clone(), task })
+    });
+    let (report, returned) = run_tasks(&context, calls.collect()).await?;
+    drop(grant);
+
+    let mut exchange = Exchange::new(&context, &output, &layout.hubs, report);
+    for batch in Arc::new(returned).read() {
+        exchange.push(batch?).await?;
+    }
+    let mut report = exchange.finish_head().await?;
+    report.usage.add(std::mem::take(&mut context.usage.lock()));
+    Ok(report)
+}
+
+/// Cuts the cell's rows of one relation among the tasks that read it, and gives their size.
+async fn deliver(context: &Context, hubs: &Hubs, delivery: Delivery, tasks: &mut [Task]) -> Result<usize> {
+    let Delivery { relation, route, mut rows, held } = delivery;
+    if let Some(held) = held {
+        let name = held.relation;
+        context.await_input(held).await?;
+        for batch in context.take_input(name)?.read() {
+            rows.append(batch?);
+        }
+    }
+    let reads = |task: &&Task| task.inputs.iter().any(|input| input.relation == relation);
+    let readers: FxHashSet<_> = tasks.iter().filter(reads).map(|task| task.shard).collect();
+    let mut addressed = Addressed::new(context, hubs, &route, rows);
+    addressed.copy_to.retain(|shard| readers.contains(shard));
+    let pieces: FxHashMap<_, _> =
+        addressed.cut(|shard| shard).map(|(shard, rows)| (shard, Arc::new(rows))).collect();
+    for task in tasks {
+        let Some(rows) = pieces.get(&task.shard) else { continue };
+        for input in task.inputs.iter_mut().filter(|input| input.relation == relation) {
+            context.count_shipped(task.shard, rows.len);
+            input.rows = Some(rows.clone());
+        }
+    }
+    Ok(pieces.values().map(|rows| rows.size_bytes()).sum())
+}
+
+/// Adds up the reports. Their rows are stored as they come, so that they count against the budget.
+async fn run_tasks(context: &Context, calls: Vec<(ShardIndex, RunTask)>) -> Result<(Report, Buffer)> {
+    let (mut total, mut returned) = (Report::default(), context.buffer());
+    let mut running: FuturesUnordered<_> = context.calls(calls).collect();
+    let mut answered_at = Instant::now();
+    while let Some(finished) = running.next().await {
+        let (shard, report) = finished?;
+        let (node, gap) =
+            (context.header.node(shard), std::mem::replace(&mut answered_at, Instant::now()).elapsed());
+        if running.is_empty()
+            && gap > STRAGGLE
+            && !context.is_here(shard)
+            && context.engine.health.is_suspect(node)
+        {
+            total.usage.stragglers.push(node);
+        }
+        if let Some(rows) = report.returned {
+            context.count_shipped(shard, rows.len);
+            returned.push(rows)?;
+        }
+        total.sent.extend(report.sent);
+        total.rows += report.rows;
+        total.hub_rows += report.hub_rows;
+        total.senders += report.senders;
+        total.usage.add(report.usage);
+    }
+    context.count_spill(&returned);
+    Ok((total, returned))
+}
