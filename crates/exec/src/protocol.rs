@@ -169,17 +169,10 @@ pub(crate) enum Route {
     Object(Var),
     Hash {
         vars: Vec<Var>,
-        window: Window,
+        shards: Vec<ShardIndex>,
     },
     /// A copy to each.
     To(Vec<ShardIndex>),
-}
-
-/// `width` neighbouring shards, wrapping around.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Window {
-    pub first: ShardIndex,
-    pub width: u16,
 }
 
 /// From a task to its head, or from a head to the coordinator.

@@ -119,8 +119,8 @@ impl Coordinator<'_> {
             Route::Stay => "keep".into(),
             Route::Home { var, .. } => format!("send to the shard of {}", self.vars_text(&[*var])),
             Route::Object(var) => format!("send to the edges into {}", self.vars_text(&[*var])),
-            Route::Hash { vars, window } => {
-                format!("send by {} to {} shards", self.vars_text(vars), window.width)
+            Route::Hash { vars, shards } => {
+                format!("send by {} to {} shards", self.vars_text(vars), shards.len())
             }
             Route::To(shards) if shards[..] == [ENTRY] => "return".into(),
             Route::To(shards) => format!("copy to {} shards", shards.len()),

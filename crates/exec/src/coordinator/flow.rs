@@ -9,7 +9,7 @@ use hexad_sparql::Expr;
 
 use crate::budget::Grant;
 use crate::operator::{Fold, Op, Operand, Reduce};
-use crate::protocol::{Due, RelationId, Route, ShardIndex, Source, Window};
+use crate::protocol::{Due, RelationId, Route, ShardIndex, Source};
 use crate::rows::Batch;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
@@ -73,7 +73,7 @@ pub(super) enum Location {
     },
     Hashed {
         vars: Vec<Var>,
-        window: Window,
+        shards: Vec<ShardIndex>,
     },
     Scattered,
 }

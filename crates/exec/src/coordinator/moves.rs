@@ -6,7 +6,7 @@ use hexad_plan::{Var, VarSet};
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
 use crate::operator::{Fold, Join, JoinKind, Op, Operand, Reduce, truth};
-use crate::protocol::{Route, ShardIndex, Source, Window};
+use crate::protocol::{Route, ShardIndex, Source};
 use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
@@ -115,14 +115,18 @@ impl Coordinator<'_> {
     }
 
     /// Some shards to share `rows` rows. They differ from one exchange to the next, to spread the work.
-    pub(super) fn window(&self, rows: f64) -> Window {
-        let shards = self.shards() as u64;
-        let first = self.context.header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) % shards;
-        let rows_per_receiver = self.tuned(ROWS_PER_RECEIVER);
-        Window {
-            first: first as ShardIndex,
-            width: (rows / rows_per_receiver).ceil().clamp(1.0, shards as f64) as u16,
+    /// Deputies come first, since rows for any other shard would pass through them.
+    pub(super) fn receivers(&self, rows: f64) -> Vec<ShardIndex> {
+        let header = &self.context.header;
+        let first = header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) as usize;
+        let (mut deputies, mut others): (Vec<_>, Vec<_>) =
+            (0..self.shards() as ShardIndex).partition(|&shard| header.cells.deputy(shard) == shard);
+        for shards in [&mut deputies, &mut others] {
+            let turn = first % shards.len().max(1);
+            shards.rotate_left(turn);
         }
+        let count = (rows / self.tuned(ROWS_PER_RECEIVER)).ceil().max(1.0) as usize;
+        deputies.into_iter().chain(others).take(count).collect()
     }
 
     /// Folds rows that agree on `keys`: first in each task, and then where they meet.
@@ -138,8 +142,8 @@ impl Coordinator<'_> {
 
     /// Brings rows that agree on `keys` into one task.
     pub(super) async fn gather(&mut self, flow: Flow, keys: &VarSet) -> Result<Flow> {
-        let window = self.window(if keys.is_empty() { 1.0 } else { flow.rows });
-        self.run(flow, Route::Hash { vars: keys.to_vec(), window }).await
+        let shards = self.receivers(if keys.is_empty() { 1.0 } else { flow.rows });
+        self.run(flow, Route::Hash { vars: keys.to_vec(), shards }).await
     }
 
     /// Each different combination of `vars` once.
@@ -198,16 +202,16 @@ impl Coordinator<'_> {
             let follow = |flow: &Flow| match &flow.location {
                 _ if !flow.is_grouped_by(keys) => None,
                 Location::Home { var, .. } => Some(Route::Home { var: *var, count_hubs: false }),
-                Location::Hashed { vars, window } => {
-                    Some(Route::Hash { vars: vars.clone(), window: *window })
+                Location::Hashed { vars, shards } => {
+                    Some(Route::Hash { vars: vars.clone(), shards: shards.clone() })
                 }
                 _ => None,
             };
             if let Some(route) = follow(&left) {
                 route
             } else {
-                let window = self.window(left.rows + right.rows);
-                let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), window });
+                let shards = self.receivers(left.rows + right.rows);
+                let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), shards });
                 left = self.run(left.trim(&left_want), route.clone()).await?;
                 route
             }

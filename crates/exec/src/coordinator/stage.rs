@@ -66,7 +66,7 @@ impl Coordinator<'_> {
             Route::Stay if matches!(flow.location, Location::Home { .. } | Location::Hashed { .. }) => {
                 flow.location
             }
-            Route::Hash { vars, window } if window.width > 1 => Location::Hashed { vars, window },
+            Route::Hash { vars, shards } if shards.len() > 1 => Location::Hashed { vars, shards },
             _ => only.map_or(Location::Scattered, Location::Shard),
         };
         let returned = Addressed::new(&self.context, &self.layout.hubs, &output.route, tally.returned);

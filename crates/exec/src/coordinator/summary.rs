@@ -82,7 +82,7 @@ impl Coordinator<'_> {
         if select.offset == 0 && select.limit.is_none() {
             return self.solutions(seed, select, None).await;
         }
-        let flow = self.select_at(select, self.window(1.0).first).await?;
+        let flow = self.select_at(select, self.receivers(1.0)[0]).await?;
         let rows = flow.rows.min(select.limit.unwrap_or(u64::MAX) as f64);
         Ok(final_ops(select).into_iter().fold(Flow { rows, ..flow }, Flow::then))
     }

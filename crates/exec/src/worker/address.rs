@@ -47,10 +47,10 @@ impl Addressed {
                 let (copy_to, hub_rows) = ((0..shards as ShardIndex).collect(), copied.len as u64);
                 Self { shards, receivers: homes(&rows, *var), rows, copied, copy_to, hub_rows }
             }
-            Route::Hash { vars, window } => {
-                let within =
-                    |hash: u64| (u64::from(window.first) + hash % u64::from(window.width)) % shards as u64;
-                let receivers = hash_rows(&rows, vars, 0).into_iter().map(|hash| within(hash) as ShardIndex);
+            Route::Hash { vars, shards } => {
+                let receivers = hash_rows(&rows, vars, 0)
+                    .into_iter()
+                    .map(|hash| shards[(hash % shards.len() as u64) as usize]);
                 Self { receivers: receivers.collect(), rows, ..none }
             }
         }
