@@ -12,13 +12,13 @@ use std::io;
 use hexad_model::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::read_ahead::ReadAhead;
 
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 21;
-/// All that an idle connection holds. Larger payloads are read straight into their own buffer.
-const READ_BUFFER_BYTES: usize = 4 << 10;
 /// A payload's buffer grows by this much at a time, so a false length claims no memory.
 const READ_STEP_BYTES: usize = 256 << 10;
 
@@ -91,11 +91,11 @@ pub(super) fn malformed(reason: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.into())
 }
 
-pub(super) struct FrameReader<R>(BufReader<R>);
+pub(super) struct FrameReader<R>(ReadAhead<R>);
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(reader: R) -> Self {
-        Self(BufReader::with_capacity(READ_BUFFER_BYTES, reader))
+        Self(ReadAhead::new(reader))
     }
 
     /// Reads a frame. `progressed` is called now and then while a large one arrives.

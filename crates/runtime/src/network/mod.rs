@@ -15,6 +15,7 @@ mod handshake;
 mod inbound;
 mod outbound;
 mod outbox;
+mod read_ahead;
 mod tcp;
 
 use std::io;
