@@ -159,6 +159,35 @@ fn a_split_that_was_called_off_can_be_taken_up_again() {
 }
 
 #[test]
+fn the_log_keeps_what_the_halves_of_a_split_have_not_synced() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        (config.shards, config.settings.flush_interval) = (Some(2), Duration::from_secs(12));
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        let shard = cluster.layout().placement.shards()[1].id;
+        traffic.writes(30).await;
+        // Without its third replica the split cannot end, and the log is trimmed behind the other two.
+        traffic.kill([4]).await;
+        order(&cluster, PlacementOrder::Split(shard)).await;
+        sleep(Duration::from_secs(5)).await;
+        for _ in 0..40 {
+            sleep(Duration::from_secs(1)).await;
+            for half in shard.halves().unwrap() {
+                let replicas = [5, 6].into_iter().flat_map(|node| cluster.node(node).status().replicas);
+                let synced = replicas.filter(|it| it.shard == half).map(|it| it.durable).min().unwrap();
+                assert!(
+                    cluster.node(5).log().follow(half, synced).next().await.is_ok(),
+                    "{half} after {synced}"
+                );
+            }
+        }
+        assert!(cluster.node(5).log().follow(shard, 0).next().await.is_err(), "the log was never trimmed");
+        traffic.check().await;
+    });
+}
+
+#[test]
 fn loads_that_overlap_without_end_do_not_starve_a_split() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 6).await;

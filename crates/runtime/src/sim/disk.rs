@@ -1,7 +1,7 @@
 //! A disk in memory that keeps only the promises of [`Disk`], and fails on demand.
 //!
 //! Changes to names go into a journal. Syncing a folder secures the changes that touch it; a power cut keeps
-//! those, and the others only up to a random point.
+//! those, and of the others none, or those up to a random point, or any: POSIX promises no order.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
@@ -109,8 +109,9 @@ impl SimDisk {
         let state = &mut *self.0.lock();
         let kept =
             if state.random.chance(0.5) { 0 } else { state.random.below(state.journal.len() as u64 + 1) };
+        let is_ordered = state.random.chance(0.5);
         for (index, change) in (0..).zip(state.journal.drain(..)) {
-            if change.is_synced || index < kept {
+            if change.is_synced || if is_ordered { index < kept } else { state.random.chance(0.5) } {
                 change.apply(&mut state.durable_names);
             }
         }
