@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Error, NodeId, Result};
 use hexad_runtime::was_never_sent;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Shared;
+use super::{Shared, detour};
 use crate::record::{Outcome, Record};
 use crate::state::Key;
 use crate::voter::messages::{Append, AppendReply};
@@ -61,12 +61,12 @@ impl Delivery<'_> {
             let mut refusal = None;
             if let Some((leader, term)) = shared.leader() {
                 self.is_in_flight = true;
-                let call =
-                    shared.env.net.call(leader, Append { term, request, sent_after, record: record.clone() });
+                let (append, through) =
+                    (Append { term, request, sent_after, record: record.clone() }, shared.detour());
                 let reply = tokio::select! {
                     biased;
-                    reply = call => reply,
-                    () = term_ends(shared, term) => Ok(AppendReply::Unknown),
+                    reply = detour::send(shared, through, leader, append) => reply,
+                    () = way_ends(shared, term, through) => Ok(AppendReply::Unknown),
                 };
                 self.is_in_flight = false;
                 match reply {
@@ -100,9 +100,9 @@ impl Delivery<'_> {
     }
 }
 
-/// Completes once a later leader is known. One that is frozen or cut off would never say so itself.
-async fn term_ends(shared: &Shared, term: u64) {
-    while shared.leader().is_some_and(|(_, newest)| newest <= term) {
+/// Completes once a later leader is known, or another way to this one. One that is frozen or cut off would never say so itself.
+async fn way_ends(shared: &Shared, term: u64, through: Option<NodeId>) {
+    while shared.leader().is_some_and(|(_, newest)| newest <= term) && shared.detour() == through {
         sleep(LOOK_INTERVAL).await;
         let _ = shared.read_commit().await;
     }

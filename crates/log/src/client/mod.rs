@@ -1,6 +1,7 @@
 //! The log as every node sees it, whether or not it is a voter.
 
 mod append;
+mod detour;
 mod layouts;
 mod read;
 
@@ -91,6 +92,7 @@ impl Log {
         });
         voter::start(&shared).await?;
         feed::serve(&shared);
+        detour::serve(&shared);
         layouts::start(&shared);
         shared.env.tasks.spawn(read::run(shared.clone())).detach();
         shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
+use super::detour::Confirm;
 use crate::record::ReadPoint;
 use crate::state::majority;
 use crate::voter::messages::{Probe, ProbeReply};
@@ -27,6 +28,8 @@ use crate::voter::messages::{Probe, ProbeReply};
 const ROUNDS_MAX: usize = 3;
 /// The other voters are asked too if the usual ones take this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(15);
+/// By now the followers would miss a leader that has gone. One that does not is asked to go between.
+const DETOUR_AFTER: Duration = Duration::from_millis(400);
 /// Time for a few elections.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
@@ -36,9 +39,15 @@ pub(super) struct Reader {
     called: Notify,
     /// The voters that confirmed the last round.
     usual: Mutex<Vec<NodeId>>,
+    /// The voter that went between in the last round, if one had to.
+    detour: Mutex<Option<NodeId>>,
 }
 
 impl Shared {
+    pub(super) fn detour(&self) -> Option<NodeId> {
+        *self.reader.detour.lock()
+    }
+
     pub(crate) async fn read_commit(&self) -> Result<ReadPoint> {
         let (reply, answer) = oneshot::channel();
         self.reader.waiting.lock().push(reply);
@@ -78,6 +87,9 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
     let mut calls = FuturesUnordered::new();
     let mut targets = shared.reader.usual.lock().clone();
     let (mut ask_all_at, mut has_asked_all) = (started + HEDGE_AFTER, false);
+    let confirm = |voter: NodeId| async move { (voter, shared.env.net.call(voter, Confirm).await) };
+    let mut between: Vec<NodeId> = shared.detour().into_iter().collect();
+    let mut detours: FuturesUnordered<_> = between.iter().copied().map(confirm).collect();
     loop {
         for voter in targets.drain(..) {
             if !awaited.contains(&voter) {
@@ -90,34 +102,62 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
             ask_all_at = started;
         }
         tokio::select! {
-            biased;
-            Some((voter, reply)) = calls.next() => {
-                awaited.retain(|&other| other != voter);
-                if let Ok(reply) = &reply {
-                    shared.hear_from(voter, reply.news);
-                }
-                latest.insert(voter, reply);
-                if let Some((point, confirmers)) = confirmed(&latest) {
-                    *shared.reader.usual.lock() = confirmers;
-                    shared.heard.lock().in_touch_at = Some(Instant::now());
-                    return Ok(point);
-                }
-            }
-            () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
-            () = sleep_until(ask_all_at) => {
-                targets = shared.layouts.voters();
-                // This node first: its answer is free.
-                targets.sort_by_key(|&voter| voter != shared.env.node);
-                (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
-            }
-        }
+                   biased;
+                   Some((voter, reply)) = calls.next() => {
+                       awaited.retain(|&other| other != voter);
+                       if let Ok(reply) = &reply {
+                           shared.hear_from(voter, reply.news);
+                       }
+                       latest.insert(voter, reply);
+                       if let Some((point, confirmers)) = confirmed(&latest) {
+                           *shared.reader.usual.lock() = confirmers;
+                           *shared.reader.detour.lock() = None;
+                           shared.heard.lock().in_touch_at = Some(Instant::now());
+                           return Ok(point);
+                       }
+                   }
+                   Some((voter, reply)) = detours.next() => {
+                       if let Ok(news) = reply {
+                           shared.hear_from(voter, news);
+                           *shared.reader.detour.lock() = Some(voter);
+                           shared.heard.lock().in_touch_at = Some(Instant::now());
+                           return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
+                       }
+                   }
+                   () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
+                   () = sleep_until(ask_all_at) => {
+                       targets = shared.layouts.voters();
+                       // This node first: its answer is free.
+                       targets.sort_by_key(|&voter| voter != shared.env.node);
+                       (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
+                       if started.elapsed() >= DETOUR_AFTER
+        && let Some(voter) = go_between(shared, &latest, &between) {
+                           between.push(voter);
+                           detours.push(confirm(voter));
+                       }
+                   }
+               }
     }
+}
+
+/// A voter that heard the leader. One of this node's zone is likely to be cut off with it.
+fn go_between(
+    shared: &Shared,
+    latest: &BTreeMap<NodeId, Result<ProbeReply>>,
+    tried: &[NodeId],
+) -> Option<NodeId> {
+    let (me, layout) = (shared.env.node, shared.layouts.current());
+    let zone_of = |node| layout.placement.member(node).map(|member| &member.zone);
+    let followers =
+        latest.iter().filter(|(_, reply)| matches!(reply, Ok(it) if it.is_fresh && it.leads.is_none()));
+    let untried = followers.map(|(&voter, _)| voter).filter(|voter| *voter != me && !tried.contains(voter));
+    untried.min_by_key(|&voter| zone_of(voter) == zone_of(me))
 }
 
 /// The leader's commit, and the majority that confirms it.
 fn confirmed(latest: &BTreeMap<NodeId, Result<ProbeReply>>) -> Option<(ReadPoint, Vec<NodeId>)> {
     latest.iter().find_map(|(&leader, reply)| {
-        let ProbeReply { news, leads: Some(voters) } = reply.as_ref().ok()? else { return None };
+        let ProbeReply { news, leads: Some(voters), .. } = reply.as_ref().ok()? else { return None };
         let backs =
             |voter: &NodeId| matches!(latest.get(voter), Some(Ok(reply)) if reply.news.term <= news.term);
         let mut backers: Vec<NodeId> = voters.iter().copied().filter(backs).collect();

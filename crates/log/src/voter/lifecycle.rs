@@ -208,7 +208,7 @@ async fn answer_probe(shared: Arc<Shared>, probe: Probe) -> Result<ProbeReply> {
         let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
     }
     match shared.voter()?.view.borrow().clone() {
-        View { news, leads, has_surveyed: true, .. } => Ok(ProbeReply { news, leads }),
+        View { news, leads, is_fresh, has_surveyed: true, .. } => Ok(ProbeReply { news, leads, is_fresh }),
         View { problem, .. } => Err(shared.unreachable(
             problem.as_deref().unwrap_or("it has restarted, and waits to hear from enough other voters"),
         )),

@@ -59,6 +59,8 @@ pub(crate) struct ProbeReply {
     pub news: News,
     /// The voters, if it leads them and has applied every commit of earlier terms.
     pub leads: Option<Vec<NodeId>>,
+    /// Whether it learns of commits promptly.
+    pub is_fresh: bool,
 }
 
 impl Message for Probe {

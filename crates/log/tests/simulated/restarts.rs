@@ -66,6 +66,55 @@ fn losing_the_leaders_zone_stops_nothing_for_two_seconds() {
 }
 
 #[test]
+fn a_zone_that_is_cut_off_from_the_leaders_alone_goes_through_the_third() {
+    for seed in 0..8 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 9, if seed % 2 == 0 { 3 } else { 5 }).await;
+            let (leaders, cut) = (cluster.leader() % 3, (cluster.leader() + 1 + seed as u32 / 4) % 3);
+            let mut feed = cluster.log(cut).follow(ALL_BUCKETS, 0);
+            while !feed.next().await.unwrap().is_current {}
+            for (near, far) in (0..9).map(|pair| (leaders + pair / 3 * 3, cut + pair % 3 * 3)) {
+                cluster.world.cut(near, far);
+                cluster.world.cut(far, near);
+            }
+            for number in 0..10 {
+                let started = Instant::now();
+                let commit = cluster.write(cut + 6, insert(number)).await;
+                assert!(cluster.now(cut).await >= commit);
+                while feed.next().await.unwrap().through < commit {}
+                assert!(started.elapsed() < 2 * SECOND, "seed {seed}: {:?}", started.elapsed());
+                sleep(SECOND).await;
+            }
+            assert_eq!(cluster.leader() % 3, leaders);
+            assert_eq!(cluster.inserted(cut).await, (0..10).map(quad).collect::<Vec<_>>());
+        });
+    }
+}
+
+/// The silent voter may hold a vote for that term, which the restarted one cast and has forgotten.
+#[test]
+fn nobody_leads_the_term_after_one_in_which_a_voter_restarted_while_another_was_silent() {
+    for seed in 0..4 {
+        sim::run(seed, async |world| {
+            let mut cluster = Cluster::start(world, 6, 5).await;
+            let leader = cluster.leader();
+            let (term, silent, restarted) =
+                (cluster.log(leader).status().term, (leader + 1) % 5, (leader + 2) % 5);
+            cluster.world.kill(silent);
+            cluster.world.kill(restarted);
+            cluster.world.disk(restarted).wipe();
+            cluster.restart(restarted).await;
+            cluster.settle().await;
+            assert_eq!(cluster.log(leader).status().term, term);
+
+            cluster.world.kill(leader);
+            cluster.write(5, insert(1)).await;
+            assert!(cluster.log(5).status().term > term + 1);
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_is_heard_but_hears_nothing_is_replaced_as_quickly() {
     for seed in 0..20 {
         sim::run(seed, async |world| {

@@ -1,0 +1,74 @@
+//! Reaching the leader through another voter, when only the direct link is cut.
+//!
+//! The voter confirms a snapshot in a round of its own, which starts after the question arrived and so after
+//! the caller called. It passes a record on unchanged, with its name and its term.
+
+use std::sync::Arc;
+
+use hexad_model::{Error, NodeId, Result};
+use hexad_runtime::{Lane, Message, was_never_sent};
+use serde::{Deserialize, Serialize};
+
+use super::Shared;
+use crate::voter::messages::{Append, AppendReply, News};
+
+/// Its answer's commit is a confirmed snapshot.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Confirm;
+
+impl Message for Confirm {
+    const NAME: &'static str = "log.confirm";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+    type Reply = News;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Forward {
+    leader: NodeId,
+    append: Append,
+}
+
+impl Message for Forward {
+    const NAME: &'static str = "log.forward";
+    const LANE: Lane = Lane::Log;
+    type Reply = AppendReply;
+}
+
+pub(super) async fn send(
+    shared: &Shared,
+    through: Option<NodeId>,
+    leader: NodeId,
+    append: Append,
+) -> Result<AppendReply> {
+    match through {
+        None => shared.env.net.call(leader, append).await,
+        Some(voter) => shared.env.net.call(voter, Forward { leader, append }).await,
+    }
+}
+
+pub(super) fn serve(shared: &Arc<Shared>) {
+    let node = shared.clone();
+    shared.env.net.handle(move |_, Confirm| {
+        let node = node.clone();
+        async move {
+            if !node.voter()?.view.borrow().is_fresh {
+                return Err(node.unreachable("it does not hear the leader either"));
+            }
+            let point = node.read_commit().await?;
+            let (leader, term) = node.leader().map_or((None, 0), |(leader, term)| (Some(leader), term));
+            Ok(News { term, leader, commit: point.commit, layout_version: point.layout_version })
+        }
+    });
+    let net = shared.env.net.clone();
+    shared.env.net.handle(move |_, Forward { leader, append }| {
+        let net = net.clone();
+        async move {
+            match net.call(leader, append).await {
+                Err(error) if was_never_sent(&error) => Ok(AppendReply::NotTaken),
+                Err(Error::Unreachable { .. }) => Ok(AppendReply::Unknown),
+                reply => reply,
+            }
+        }
+    });
+}
