@@ -54,7 +54,7 @@ trip to the others, but it would trust a clock.
 
 ## Measured
 
-`cargo run --release -p hexad-log --example measure -- FOLDER 12 RATE`: twelve logs in one process, over loopback
+`cargo run --release -p hexad-log --example commits -- FOLDER 12 RATE`: twelve logs in one process, over loopback
 TCP and real files, on an otherwise idle virtual machine of 8 cores. Transactions of 500 triples and 100 new terms,
 and 1,000 snapshots a second. One run of ten seconds each.
 

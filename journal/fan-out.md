@@ -17,7 +17,7 @@ three seconds, and nobody minds if its source has died meanwhile.
 
 ## Directly, or through relays
 
-Both are built, since small clusters need the first. `cargo run --release -p hexad-log --example measure --
+Both are built, since small clusters need the first. `cargo run --release -p hexad-log --example commits --
 FOLDER 999 50000 [100000]`: 999 logs in one process, five of them voters, on an otherwise idle virtual machine of
 8 cores, with 1,000 snapshots a second. One run each.
 

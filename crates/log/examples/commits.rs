@@ -1,7 +1,7 @@
 //! Measures the log alone, over real sockets and files, with all nodes in this process.
 //!
 //! ```text
-//! cargo run --release -p hexad-log --example measure -- FOLDER NODES TRIPLES_PER_SECOND [DIRECT_FEEDS_MAX]
+//! cargo run --release -p hexad-log --example commits -- FOLDER NODES TRIPLES_PER_SECOND [DIRECT_FEEDS_MAX]
 //! ```
 //!
 //! For ten seconds it writes transactions of 500 triples and 100 new terms, and reads 1,000 snapshots a
