@@ -205,7 +205,7 @@ pub(crate) struct Usage {
     /// The nodes whose state for this attempt it relied on. A node that loses that state, and so its
     /// temporary terms, starts a new epoch.
     pub epochs: Vec<(NodeId, u64)>,
-    /// Members that kept their head waiting long after the others, and that it has found slow to answer pings.
+    /// Members that kept their head waiting long after the others.
     pub stragglers: Vec<NodeId>,
     pub rows_shipped: u64,
     pub spilled_bytes: u64,

@@ -8,6 +8,7 @@
 //! probed only while something keeps asking about it, so an idle node sends nothing. Suspicion only orders the
 //! choice of replicas: it never decides an answer, and a suspect is still tried when nobody else is left.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ const PROBE_GAP_MIN: Duration = Duration::from_millis(500);
 const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
 /// A suspect must answer this many in a row, since one that runs only now and then is sometimes prompt.
 const PROBES: usize = 5;
+/// Some node comes last in every stage. One is slow if it was this many of the latest stragglers.
+const STRAGGLES_MAX: usize = 6;
+const STRAGGLERS_REMEMBERED: usize = 24;
 /// The least times above grow by one step for this many shards. A stage on hundreds of them takes longer than
 /// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
 const SHARDS_PER_STEP: usize = 32;
@@ -64,6 +68,7 @@ pub struct Health {
 struct State {
     heard_at: FxHashMap<NodeId, Instant>,
     suspects: FxHashMap<NodeId, Suspect>,
+    stragglers: VecDeque<NodeId>,
     /// A moving average over all peers that are not suspect.
     usual_ping: Duration,
     /// As of the last attempt that this node took part in.
@@ -99,6 +104,19 @@ impl Health {
     pub fn report_failure(&self, node: NodeId) {
         let suspect = Suspect { next_probe: Some(Instant::now() + PROBE_GAP_MIN), probe_gap: PROBE_GAP_MIN };
         self.state.lock().suspects.entry(node).or_insert(suspect);
+    }
+
+    /// Notes that `node` finished well after many others that had like work.
+    pub fn report_straggler(&self, node: NodeId) {
+        let straggles = {
+            let stragglers = &mut self.state.lock().stragglers;
+            stragglers.truncate(STRAGGLERS_REMEMBERED - 1);
+            stragglers.push_front(node);
+            stragglers.iter().filter(|&&straggler| straggler == node).count()
+        };
+        if straggles >= STRAGGLES_MAX {
+            self.report_failure(node);
+        }
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {

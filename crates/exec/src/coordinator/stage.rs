@@ -218,7 +218,7 @@ impl Coordinator<'_> {
                 return Err(Error::Unreachable { node, reason: "it lost its part of the query".into() });
             }
         }
-        usage.stragglers.iter().for_each(|&node| self.context.engine.health.report_failure(node));
+        usage.stragglers.iter().for_each(|&node| self.context.engine.health.report_straggler(node));
         self.truncated |= usage.truncated;
         self.trace.add_usage(&usage);
         Ok(())

@@ -85,11 +85,7 @@ async fn run_tasks(context: &Context, calls: Vec<(ShardIndex, RunTask)>) -> Resu
         let (shard, report) = finished?;
         let (node, gap) =
             (context.header.node(shard), std::mem::replace(&mut answered_at, Instant::now()).elapsed());
-        if running.is_empty()
-            && gap > STRAGGLE
-            && !context.is_here(shard)
-            && context.engine.health.is_suspect(node)
-        {
+        if running.is_empty() && gap > STRAGGLE && !context.is_here(shard) {
             total.usage.stragglers.push(node);
         }
         if let Some(rows) = report.returned {

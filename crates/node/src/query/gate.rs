@@ -17,14 +17,19 @@ use hexad_runtime::{Env, Health, Lane, Message, Task};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::queue::Queue;
 
-/// A place is taken back after this long, so that neither a long query nor a dead node keeps others out.
-const LEASE: Duration = Duration::from_millis(500);
-/// Those beyond this are refused at once. The last in line waits for this many leases at worst.
-const WAITING_PER_PLACE: u32 = 8;
+/// A place is taken back from a query that runs this many times longer than most, so that neither a hog nor a
+/// dead node keeps others out. A fixed lease would let queries in at a fixed rate, however slow they had become.
+const LEASE_FACTOR: u32 = 4;
+const LEASE_MIN: Duration = Duration::from_millis(500);
+const LEASE_MAX: Duration = Duration::from_secs(8);
+/// Those beyond this are refused at once.
+const WAITING_PER_PLACE: usize = 16;
+/// Long enough to work off what piles up while a fault is noticed.
+const WAIT_MAX: Duration = Duration::from_secs(4);
 
 /// Answered when the ticket has a place.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +48,8 @@ impl Message for Enter {
 #[derive(Serialize, Deserialize)]
 struct Leave {
     ticket: u64,
+    /// `None` if it never had a place.
+    took: Option<Duration>,
 }
 
 impl Message for Leave {
@@ -56,16 +63,23 @@ pub(super) struct Gate {
     queue: Queue,
     /// By ticket. Each task holds a place, and frees it when it is dropped.
     leases: Mutex<FxHashMap<u64, Task<()>>>,
+    lease: Mutex<Duration>,
 }
 
 impl Gate {
     /// Any node may be asked to be a gate.
     pub fn start(env: &Env, places: usize) {
-        let queue = Queue::new(places, places * WAITING_PER_PLACE as usize, LEASE * WAITING_PER_PLACE);
-        let gate = Arc::new(Self { env: env.clone(), queue, leases: Mutex::default() });
+        let queue = Queue::new(places, places * WAITING_PER_PLACE, WAIT_MAX);
+        let gate = Arc::new(Self {
+            env: env.clone(),
+            queue,
+            leases: Mutex::default(),
+            lease: Mutex::new(LEASE_MIN),
+        });
         let this = gate.clone();
         env.net.handle(move |_, enter| this.clone().admit(enter));
-        env.net.handle(move |_, Leave { ticket }| {
+        env.net.handle(move |_, Leave { ticket, took }| {
+            took.inspect(|&took| gate.adapt_lease(took));
             gate.take_back(ticket);
             std::future::ready(Ok(()))
         });
@@ -74,14 +88,21 @@ impl Gate {
     async fn admit(self: Arc<Self>, Enter { ticket, client }: Enter) -> Result<()> {
         let refusal = || Error::Overloaded("too many wide queries are waiting in this zone".into());
         let place = self.queue.enter(&client).await.ok_or_else(refusal)?;
-        let gate = self.clone();
+        let (gate, length) = (self.clone(), *self.lease.lock());
         let lease = self.env.tasks.spawn(async move {
             let _place = place;
-            sleep(LEASE).await;
+            sleep(length).await;
             gate.take_back(ticket);
         });
         self.leases.lock().insert(ticket, lease);
         Ok(())
+    }
+
+    /// A small step up or down for each query follows their median, which a few hogs cannot move.
+    fn adapt_lease(&self, took: Duration) {
+        let mut lease = self.lease.lock();
+        let next = if took > *lease / LEASE_FACTOR { *lease * 9 / 8 } else { *lease * 8 / 9 };
+        *lease = next.clamp(LEASE_MIN, LEASE_MAX);
     }
 
     fn take_back(&self, ticket: u64) {
@@ -94,6 +115,7 @@ pub(super) struct Ticket {
     env: Env,
     gate: NodeId,
     number: u64,
+    placed_at: Option<Instant>,
 }
 
 impl Ticket {
@@ -106,15 +128,17 @@ impl Ticket {
         shards: usize,
     ) -> Result<Self> {
         // Made first, in case the caller gives up while the place is on its way.
-        let ticket = Self { env: env.clone(), gate, number: env.random.u64() };
+        let mut ticket = Self { env: env.clone(), gate, number: env.random.u64(), placed_at: None };
         health.call(gate, Enter { ticket: ticket.number, client: client.into() }, patience, shards).await?;
+        ticket.placed_at = Some(Instant::now());
         Ok(ticket)
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.env.net.send(self.gate, Leave { ticket: self.number });
+        let took = self.placed_at.map(|at| at.elapsed());
+        self.env.net.send(self.gate, Leave { ticket: self.number, took });
     }
 }
 
@@ -122,7 +146,7 @@ impl Drop for Ticket {
 mod tests {
     use futures::future::join_all;
     use hexad_runtime::sim;
-    use tokio::time::{Instant, timeout};
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -143,12 +167,25 @@ mod tests {
         sim::run(1, async |world| {
             let (take, began) = (visitor(&world), Instant::now());
             let (first, _kept) = (take("a").await.unwrap(), take("a").await.unwrap());
-            assert!(timeout(LEASE / 4, take("a")).await.is_err());
+            assert!(timeout(LEASE_MIN / 4, take("a")).await.is_err());
             drop(first);
             let _third = take("a").await.unwrap();
-            assert!(began.elapsed() < LEASE, "the one that gave up has left the line");
+            assert!(began.elapsed() < LEASE_MIN, "the one that gave up has left the line");
             take("a").await.unwrap();
-            assert!(began.elapsed() >= LEASE);
+            assert!(began.elapsed() >= LEASE_MIN);
+        });
+    }
+
+    #[test]
+    fn when_every_query_is_slow_none_loses_its_place() {
+        sim::run(1, async |world| {
+            let (take, slow) = (visitor(&world), LEASE_MIN * 2);
+            for _ in 0..30 {
+                let _ticket = take("a").await.unwrap();
+                sleep(slow).await;
+            }
+            let _tickets = (take("a").await.unwrap(), take("a").await.unwrap());
+            assert!(timeout(slow, take("a")).await.is_err());
         });
     }
 
@@ -158,13 +195,13 @@ mod tests {
             let (take, began) = (visitor(&world), Instant::now());
             let flood = join_all((0..100).map(async |_| (take("flood").await, began.elapsed())));
             let other = async {
-                sleep(LEASE * 3 / 2).await;
+                sleep(LEASE_MIN * 3 / 2).await;
                 take("other").await
             };
             let (flood, other) = tokio::join!(flood, other);
             let refusals = flood.iter().filter(|(ticket, _)| matches!(ticket, Err(Error::Overloaded(_))));
-            let at_once = refusals.filter(|(_, after)| *after < LEASE).count();
-            assert_eq!(at_once, 100 - PLACES * (1 + WAITING_PER_PLACE as usize));
+            let at_once = refusals.filter(|(_, after)| *after < LEASE_MIN).count();
+            assert_eq!(at_once, 100 - PLACES * (1 + WAITING_PER_PLACE));
             assert!(other.is_ok());
         });
     }

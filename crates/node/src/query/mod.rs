@@ -91,7 +91,7 @@ impl Queries {
         };
         let engine =
             Engine::start(env, health, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
-        Gate::start(env, admission::places(threads));
+        Gate::start(env, admission::places(threads) / 2);
         Ok(Self { engine, admission: Admission::new(threads), zones: Zones::new(threads) })
     }
 }
