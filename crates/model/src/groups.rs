@@ -13,7 +13,8 @@ const SHARDS_MAX: usize = 64;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Group {
     pub buckets: ShardId,
-    /// A node of the machine that serves most of the group. Voters have other work, so there may be none.
+    /// The last node of the machine that serves most of the group, since clients favour the first. Voters have
+    /// other work, so there may be none.
     pub deputy: Option<NodeId>,
 }
 
@@ -42,7 +43,7 @@ impl Placement {
                 let on_machines =
                     holders[start..end].chunk_by(|a, b| a.map(Member::host) == b.map(Member::host));
                 let most = on_machines
-                    .filter_map(|nodes| Some((nodes.len(), nodes.iter().flatten().find(|it| !it.voter)?)));
+                    .filter_map(|nodes| Some((nodes.len(), nodes.iter().flatten().rfind(|it| !it.voter)?)));
                 let deputy = most.min_by_key(|&(count, _)| Reverse(count)).map(|(_, member)| member);
                 let buckets = ShardId { start: shards[start].id.start, end: shards[end - 1].id.end };
                 groups.push(Group { buckets, deputy: deputy.map(|member| member.id) });
