@@ -38,6 +38,17 @@ after its node falls silent, and gives way when the log reaches half the size at
 Spooling the feed to the borrower's disk would have spared the voters, at the price of a second way of applying
 commits. It was not built.
 
+## Who counts the silence
+
+Only the leader watches for dead nodes, and each new one began `dead_after` again. That is probably why an overloaded cluster of
+1,000 nodes never began a repair. Putting suspects into the layout would have sent every suspicion to every node, and
+having all voters watch would have made five times the questions. Instead the leader tells the other voters, after each review, for how
+long it has watched each silent node (42d83ed). Only watched time counts, so an hour without a leader condemns nobody.
+
+On 250 nodes over ten VMs, with 100 million triples and `dead_after` at 30 s, a machine with 25 shards and a voter was frozen for good
+(9ce8d1b; `hexad bench --rate 100 --failover 0.5`; one run). Its shards were assigned after 32 s, and all served again after 60 s. The
+cluster was overloaded throughout, from before the fault, so copying is not starved by itself. The 25 copies took up to 13 s, side by side.
+
 ## Disks that fail
 
 A failed flush loses nothing, since the deltas stay in memory and the log keeps their commits. The replica goes
@@ -62,8 +73,9 @@ The simulated tests passed almost at once, which proves little. So I planted twe
 | copy without verifying | no | `damage_that_a_lender_has_not_noticed_is_not_copied` |
 | copy without syncing | no | `a_node_with_an_old_disk_is_copied_…` |
 | leave a hub's local entries unmoved | no | `a_split_that_was_called_off_…` |
-| let the log be trimmed past what a half has synced | no | **still no test** |
+| let the log be trimmed past what a half has synced | no | `the_log_keeps_what_the_halves_of_a_split_have_not_synced` |
 
 Seven of twelve survived, although one of the tests throws random faults at moving shards. The reason is the
 same for most: three copies and self-repair hide a bug that costs only one copy. Each needed a test that first
-takes the other copies away. The last needs a power cut on every replica within a moment of a split's end.
+takes the other copies away. For the last I long looked for a power cut at the right moment. It was simpler to hold a
+split open, and ask the log each second for what the halves would need.

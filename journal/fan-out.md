@@ -33,7 +33,7 @@ two cores of a voter that shares its machine. Relays are used above 48 replicas.
 The first measurement with relays gave 11,500 for the busiest node, where arithmetic said about 3,000. A replica that
 had once fallen back on a voter gave its relay another chance by asking both, and keeping the quicker. But a voter
 is always one hop quicker, so replicas drifted to the voters and stayed. Nothing failed, so no test had noticed.
-The relay is now asked alone, with a short patience (142d405).
+The relay was then asked alone, with a short patience (142d405), and [now in the background](silent-machines.md).
 
 In the run with relays, 38 of 976 writes failed, and the tool did not yet say why. Five other runs with relays had
 no failure. One process with 999 logs holds up to 19,500 of its 20,000 files, which is my guess, and no more than that.

@@ -88,8 +88,8 @@ and 20 million triples were measured before that fix.
   nothing, so I planted nine bugs. The suite caught seven.
 - One survivor showed a quad twice when its versions lay either side of the boundary of two uniform blocks.
   Random data almost never does that. It has a test of its own now.
-- The other leaves out the sync of the folder before the manifest is replaced. The simulated disk keeps name
-  changes in order, so it cannot show that. The sync stays; POSIX promises no such order.
+- The other leaves out the sync of the folder before the manifest is replaced. The simulated disk kept name
+  changes in order, which POSIX does not promise. Now half of its power cuts keep any of them, and the suite catches it.
 - The decoders are fuzzed (`crates/store/fuzz`): ten minutes and 9 million inputs on the first version, and again
   on the last, found nothing. They are written so that bad bytes give nonsense rather than a panic; it is the
   checksums that keep nonsense out.

@@ -90,11 +90,11 @@ Each of these was planted by hand, and `cargo test -p hexad-log --test simulated
 | a heartbeat's commit is believed | 3 | 7 |
 | the tail is only synced at a start | 1 | 0 |
 | a leaving voter counts | 0 at first, now 1 | 0 |
-| no fence | **0** | **0** |
+| no fence | 0 at first, now 1 | 0 |
 
 The test for the leaving voter passed with the bug in place, because an earlier check refused the swap before it
-got that far; it now asserts which of the two happens. The fence rests on the argument above alone: its race needs
-a particular order of three messages and a restart, which no seed has produced.
+got that far; it now asserts which of the two happens. The fence's test shows only that nobody leads the fenced term. That
+this is enough rests on the argument above: the race needs an order of three messages and a restart that no seed has produced.
 
 ## What is not covered
 
