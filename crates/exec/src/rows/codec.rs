@@ -1,7 +1,8 @@
 //! A batch as bytes, for the wire and for spill files.
 //!
-//! Each column is its least value and, for each row, the difference in as few whole bytes as the largest
-//! needs. Ids of one kind are dense, so that is about three bytes an id, at the speed of a copy.
+//! Each column is its least value and, for each row, the difference in as few bits as the largest needs. Ids
+//! of one kind are dense, so that is under three bytes an id. A join repeats a row once for each of its matches,
+//! so where many values equal the one before, only the changes are kept, with a bit for each row to mark them.
 
 use bytes::Bytes;
 use hexad_model::Id;
@@ -13,17 +14,30 @@ use super::{Batch, Notes};
 /// No batch is anywhere near this, and a decoder must not allocate on a stranger's word.
 const CELLS_MAX: usize = 1 << 24;
 
+/// A wider value might not lie within the eight bytes from its first, so it takes all 64 bits.
+const SHIFTED_BITS_MAX: u32 = 56;
+
 #[derive(Serialize, Deserialize)]
 struct Packed {
     least: u64,
-    width: u8,
+    bits: u8,
     bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Column {
+    Plain(Packed),
+    /// `changes` has a bit for each row, which is set if the row takes the next of the `values`.
+    Runs {
+        changes: Bytes,
+        values: Packed,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
 struct Encoded {
     len: usize,
-    columns: Vec<(Var, Packed)>,
+    columns: Vec<(Var, Column)>,
     weights: Option<Packed>,
     notes: Option<(Packed, Bytes)>,
 }
@@ -32,27 +46,69 @@ impl Packed {
     fn new(values: impl ExactSizeIterator<Item = u64> + Clone) -> Self {
         let (least, most) =
             values.clone().fold((u64::MAX, 0), |(least, most), v| (least.min(v), most.max(v)));
-        let width = (64 - most.saturating_sub(least).leading_zeros() as usize).div_ceil(8);
-        let size = values.len() * width;
-        // Every value is written as eight bytes, of which the next overwrites the unused ones.
-        let mut bytes = vec![0; size + 8];
+        let needed = u64::BITS - most.saturating_sub(least).leading_zeros();
+        let bits = if needed > SHIFTED_BITS_MAX { 64 } else { needed as usize };
+        let size = (values.len() * bits).div_ceil(8);
+        // Eight bytes are written for every value, beginning with the bits left over from the one before.
+        let (mut bytes, mut word) = (vec![0; size + 8], 0);
         for (row, value) in values.enumerate() {
-            bytes[row * width..][..8].copy_from_slice(&(value - least).to_le_bytes());
+            let (start, shift) = (row * bits / 8, row * bits % 8);
+            word |= (value - least) << shift;
+            bytes[start..][..8].copy_from_slice(&word.to_le_bytes());
+            word = word.unbounded_shr((shift + bits) as u32 & !7);
         }
         bytes.truncate(size);
-        Self { least, width: width as u8, bytes: bytes.into() }
+        Self { least, bits: bits as u8, bytes: bytes.into() }
     }
 
     fn unpack<T>(&self, len: usize, convert: impl Fn(u64) -> T) -> Option<Vec<T>> {
-        let width = usize::from(self.width);
-        if width > 8 || self.bytes.len() != len * width {
+        let bits = usize::from(self.bits);
+        if bits > 64 || self.bytes.len() != (len * bits).div_ceil(8) {
             return None;
         }
-        let mask = u64::MAX.checked_shr(64 - 8 * width as u32).unwrap_or(0);
+        let mask = u64::MAX.unbounded_shr(64 - bits as u32);
         let padded = [&self.bytes[..], &[0; 8]].concat();
-        let word =
-            |row: usize| u64::from_le_bytes(padded[row * width..][..8].try_into().expect("eight bytes"));
-        Some((0..len).map(|row| convert(self.least.wrapping_add(word(row) & mask))).collect())
+        let word = |bit: usize| {
+            u64::from_le_bytes(padded[bit / 8..][..8].try_into().expect("eight bytes")) >> (bit % 8)
+        };
+        Some((0..len).map(|row| convert(self.least.wrapping_add(word(row * bits) & mask))).collect())
+    }
+}
+
+impl Column {
+    fn new(ids: &[Id]) -> Self {
+        let runs = 1 + ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
+        if runs == 1 || runs * 2 > ids.len() {
+            return Self::Plain(Packed::new(ids.iter().map(|id| id.0)));
+        }
+        // Without a branch, since the ends of runs cannot be predicted.
+        let (mut changes, mut values, mut run) = (vec![0u8; ids.len().div_ceil(8)], vec![0; runs], 0);
+        let mut previous = ids[0];
+        for (byte, ids) in changes.iter_mut().zip(ids.chunks(8)) {
+            for (bit, &id) in ids.iter().enumerate() {
+                let is_change = std::mem::replace(&mut previous, id) != id;
+                *byte |= u8::from(is_change) << bit;
+                run += usize::from(is_change);
+                values[run] = id.0;
+            }
+        }
+        Self::Runs { changes: changes.into(), values: Packed::new(values.iter().copied()) }
+    }
+
+    fn unpack(&self, len: usize) -> Option<Vec<Id>> {
+        match self {
+            Self::Plain(values) => values.unpack(len, Id),
+            Self::Runs { changes, .. } if changes.len() != len.div_ceil(8) => None,
+            Self::Runs { changes, values } => {
+                let runs = 1 + changes.iter().map(|byte| byte.count_ones() as usize).sum::<usize>();
+                let (values, mut run) = (values.unpack(runs, Id)?, 0);
+                let value = |row: usize| {
+                    run += usize::from(changes[row / 8] >> (row % 8) & 1);
+                    values[run]
+                };
+                Some((0..len).map(value).collect())
+            }
+        }
     }
 }
 
@@ -62,7 +118,7 @@ impl Encoded {
         if len.checked_mul(self.columns.len() + 1)? > CELLS_MAX {
             return None;
         }
-        let columns = self.columns.iter().map(|(var, packed)| Some((*var, packed.unpack(len, Id)?)));
+        let columns = self.columns.iter().map(|(var, column)| Some((*var, column.unpack(len)?)));
         let mut batch = Batch { len, columns: columns.collect::<Option<_>>()?, weights: None, notes: None };
         if let Some(packed) = self.weights {
             batch.weights = Some(packed.unpack(len, |weight| weight)?);
@@ -85,11 +141,7 @@ impl Serialize for Batch {
         };
         let encoded = Encoded {
             len: self.len,
-            columns: self
-                .columns
-                .iter()
-                .map(|(var, ids)| (*var, Packed::new(ids.iter().map(|id| id.0))))
-                .collect(),
+            columns: self.columns.iter().map(|(var, ids)| (*var, Column::new(ids))).collect(),
             weights: self.weights.as_ref().map(|weights| Packed::new(weights.iter().copied())),
             notes: self.notes.as_ref().map(pack_notes),
         };
@@ -114,12 +166,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_batch_survives_the_wire(values in vec(any::<u64>(), 0..50), shift in 0..64u32, damage: (usize, u8)) {
+        fn a_batch_survives_the_wire(values in vec(any::<u64>(), 0..50), shift in 0..64u32, run in 1..9usize, damage: (usize, u8)) {
             let mut notes = Notes::default();
             values.iter().for_each(|value| notes.push(&value.to_le_bytes()[..(value % 8) as usize]));
             let batch = Batch {
                 len: values.len(),
-                columns: vec![(7, values.iter().map(|value| Id(value >> shift)).collect())],
+                columns: vec![
+                    (7, values.iter().map(|value| Id(value >> shift)).collect()),
+                    (8, (0..values.len()).map(|row| Id(values[row - row % run] >> shift)).collect()),
+                ],
                 weights: Some(values.clone()),
                 notes: Some(notes),
             };
