@@ -131,13 +131,13 @@ impl Coordinator<'_> {
 
     /// Folds rows that agree on `keys`: first in each task, and then where they meet.
     pub(super) async fn reduce(&mut self, flow: Flow, keys: &VarSet, fold: Fold) -> Result<Flow> {
-        let op = |complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold: fold.clone(), complete });
+        let op = |fold, complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete });
         let flow = if flow.branches.len() == 1 && (flow.is_grouped_by(keys) || self.shards() == 1) {
             flow
         } else {
-            self.gather(flow.then(op(false)).narrowed(keys), keys).await?
+            self.gather(flow.then(op(fold.before_shipping(), false)).narrowed(keys), keys).await?
         };
-        Ok(Flow { may_repeat: false, ..flow.then(op(true)).narrowed(keys) })
+        Ok(Flow { may_repeat: false, ..flow.then(op(fold, true)).narrowed(keys) })
     }
 
     /// Brings rows that agree on `keys` into one task.

@@ -50,6 +50,16 @@ pub(crate) enum Fold {
     Aggregates(Vec<Function>),
 }
 
+impl Fold {
+    /// `COUNT(*)` needs only the rows' weights, which are far smaller and quicker than partial aggregates.
+    pub fn before_shipping(&self) -> Self {
+        match self {
+            Self::Aggregates(functions) if functions.iter().all(|it| it.argument.is_none()) => Self::Weights,
+            _ => self.clone(),
+        }
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Function {
     pub var: Var,
