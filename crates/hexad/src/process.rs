@@ -3,13 +3,11 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
+use hexad_runtime::STACK_BYTES;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tracing_subscriber::EnvFilter;
 
-/// Planning and evaluating recurse on the depth of a query, which the parser bounds to fit in this. Pages
-/// that are never touched cost nothing.
-const STACK_BYTES: usize = 8 << 20;
 /// A busy thread's stack and its cache of the allocator's come to a megabyte or two, which nobody reserves.
 const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
 /// Threads for the disk come and go, so that an idle node has a handful.

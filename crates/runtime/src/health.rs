@@ -169,14 +169,18 @@ impl Health {
             if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
                 continue;
             }
-            let sent_at = Instant::now();
-            if timeout(patience, self.env.net.call(node, Ping)).await != Ok(Ok(())) {
+            // A task of its own, since the caller may be one that has to wait for a core.
+            let net = self.env.net.clone();
+            let ping = self.env.tasks.spawn(async move {
+                let sent_at = Instant::now();
+                (timeout(patience, net.call(node, Ping)).await == Ok(Ok(()))).then(|| sent_at.elapsed())
+            });
+            let Some(took) = ping.await else {
                 return Error::Unreachable {
                     node,
                     reason: format!("silent for {} ms", patience.as_millis()),
                 };
-            }
-            let took = sent_at.elapsed();
+            };
             if took > self.slow() {
                 self.report_failure(node);
             }

@@ -4,8 +4,10 @@
 //! [`Env::start`] backs them with the real things. [`sim::World`] backs them with simulated ones, so that
 //! a whole cluster of the same code runs on one thread, under faults that a seed replays.
 
+mod background;
 mod disk;
 mod env;
+mod fair;
 mod health;
 mod memory;
 mod network;
@@ -13,8 +15,10 @@ mod random;
 pub mod sim;
 mod tasks;
 
+pub use background::STACK_BYTES;
 pub use disk::{Disk, File};
 pub use env::{Env, EnvConfig};
+pub use fair::{ClientKey, FairQueue, Place};
 pub use health::{Health, Probe};
 pub use memory::{Memory, Pool, Reservation};
 pub use network::{Lane, MAX_MESSAGE_BYTES, Message, Network, PeerTls, Traffic, was_never_sent};

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinHandle};
 use tracing::Span;
 
+use crate::background::Background;
 use crate::sim::Delays;
 
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
@@ -40,7 +41,7 @@ struct Shared {
 }
 
 enum Blocking {
-    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore> },
+    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore>, background: Background },
     Inline(Delays),
 }
 
@@ -56,6 +57,7 @@ impl Tasks {
             Blocking::Threads {
                 ordinary: Arc::new(Semaphore::new(BLOCKING_THREADS)),
                 urgent: Arc::new(Semaphore::new(URGENT_THREADS)),
+                background: Background::default(),
             },
             Span::none(),
         )
@@ -84,6 +86,25 @@ impl Tasks {
         Task(Some(tokio::spawn(gated(self.0.clone(), Box::pin(future)))))
     }
 
+    /// Runs `future` here until it `is_long`, and from its next `await` on in the [`Background`].
+    pub async fn making_way<F>(&self, is_long: impl Fn() -> bool, future: F) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let mut future = Box::pin(future);
+        let while_short = poll_fn(|context| match is_long() {
+            true => Poll::Ready(None),
+            false => future.as_mut().poll(context).map(Some),
+        });
+        match (while_short.await, &self.0.blocking) {
+            (Some(output), _) => output,
+            (None, Blocking::Threads { background, .. }) => {
+                Task(Some(background.spawn(gated(self.0.clone(), future)))).await
+            }
+            (None, Blocking::Inline(_)) => future.await,
+        }
+    }
+
     /// Runs `work` where it may block. Once begun it runs to its end, even if the future is dropped.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_blocking(false, work).await
@@ -100,7 +121,7 @@ impl Tasks {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match &self.0.blocking {
-            Blocking::Threads { ordinary, urgent } => {
+            Blocking::Threads { ordinary, urgent, .. } => {
                 let threads = if is_urgent { urgent } else { ordinary };
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
                 #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
