@@ -1,24 +1,51 @@
 //! How queries share their part of the node's memory, disk and cores.
 //!
-//! Memory is asked for in two ways. An operator that could spill or use smaller batches *would like* more,
-//! and gets it only while the pool is less than [`ELECTIVE_PERCENT`] full. The rest is kept for what a task
-//! *needs* in order to run at all, so that large queries cannot lock out small ones.
+//! The node has one [`Budget`], and each attempt that is at work here has a [`Share`] of it. An attempt begins
+//! as *short*, and becomes *long* once it is plain that it has much to do. Long ones make way for short ones.
+//!
+//! **Memory** is asked for in two ways. An operator that could spill or use smaller batches *would like* more.
+//! It gets that only up to a mark, which is lower for long attempts, and a long one gets no more than a fair
+//! part. The rest is kept for what a task *needs* to run at all.
+//!
+//! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
+//! as that is plain, and not after minutes of work.
+//!
+//! **Cores.** Long attempts run on threads of low priority, and take turns there, a client at a time. Of one client's, that which
+//! has done least goes first, since it is the likeliest to end soon. Among huge ones the oldest does: fifty
+//! that crawled side by side would all finish last.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use hexad_model::{Error, Result};
-use hexad_runtime::{Disk, Env, Pool, Reservation};
-use tokio::sync::Semaphore;
+use hexad_runtime::{ClientKey, Disk, Env, FairQueue, Place, Pool, Reservation};
+use parking_lot::Mutex;
 
-const ELECTIVE_PERCENT: usize = 60;
+/// An attempt is long once it is on course to handle this many rows on this node. Time is no guide: on a busy
+/// node, the short ones are late too.
+const LONG_ROWS: u64 = 4 << 20;
+const HUGE_ROWS: u64 = 8 << 20;
+
+/// How full the pool may be made by what long attempts would like, and by what short ones would.
+const LONG_PERCENT: usize = 60;
+const SHORT_PERCENT: usize = 80;
+/// One holder of a long attempt gets at most a quarter of the pool, and this many parts more are cut for each rival.
+const PARTS_PER_RIVAL: usize = 8;
 /// Spilling less than this would cost more than it frees.
 const SMALL_BYTES: usize = 32 << 10;
+
 /// Spills leave this much of the disk to the commit log and to flushes, or as much as they take themselves.
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 /// With less than this spilled, a full disk is not the queries' doing.
 const DISK_BLAME_BYTES: u64 = 16 << 20;
+/// The disk's free space is looked at whenever the spills pass a multiple of this.
+const DISK_LOOK_BYTES: u64 = 1 << 20;
+/// A spill is forecast once it has taken one part in so many of the quota.
+const FORECAST_AFTER_PARTS: u64 = 1_024;
+/// A forecast can be wrong, as when a scan meets its largest keys first. So it is believed only when one part in
+/// so many of the quota is taken, or sooner by the number of spills that contend for it.
+const BELIEVED_AFTER_PARTS: u64 = 16;
 pub(crate) const SPILL_DIR: &str = "spill";
 
 #[derive(Debug, Clone, Copy)]
@@ -35,11 +62,14 @@ pub struct Limits {
 }
 
 pub(crate) struct Budget {
-    env: Env,
+    pub env: Env,
     pub limits: Limits,
+    long_shares: AtomicUsize,
     spilled_bytes: AtomicU64,
     spill_files: AtomicUsize,
-    pub long_task_turns: Semaphore,
+    /// How many there are, and their sum.
+    forecasts: Mutex<(u64, u128)>,
+    turns: FairQueue,
 }
 
 impl Budget {
@@ -52,18 +82,24 @@ impl Budget {
         Ok(Arc::new(Self {
             env: env.clone(),
             limits,
+            long_shares: AtomicUsize::new(0),
             spilled_bytes: AtomicU64::new(0),
             spill_files: AtomicUsize::new(0),
-            long_task_turns: Semaphore::new(limits.long_tasks.max(1)),
+            forecasts: Mutex::default(),
+            turns: FairQueue::new(limits.long_tasks),
         }))
     }
 
-    pub fn grant(self: &Arc<Self>) -> Grant {
-        Grant { budget: self.clone(), reservation: self.env.memory.empty(Pool::Query) }
+    pub fn share(self: &Arc<Self>) -> Arc<Share> {
+        Arc::new(Share { budget: self.clone(), handled_rows: 0.into(), is_long: false.into() })
     }
 
     pub fn disk(&self) -> &Disk {
         &self.env.disk
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.spilled_bytes.load(Relaxed)
     }
 
     pub fn next_spill_path(&self) -> String {
@@ -71,18 +107,25 @@ impl Budget {
     }
 
     pub fn take_spill(&self, bytes: u64) -> Result<()> {
-        let free_bytes = self.disk().free_bytes().map_err(|error| self.cannot_spill(error))?;
-        let spilled_bytes = self.spilled_bytes.load(Relaxed);
-        if spilled_bytes > DISK_BLAME_BYTES && free_bytes < spilled_bytes.min(DISK_RESERVE_BYTES) {
-            return Err(Error::OverBudget("queries have spilled all that a node's disk has room for".into()));
+        let (quota, before) = (self.limits.spill_bytes, self.spilled_bytes());
+        if before > DISK_BLAME_BYTES && (before + bytes) / DISK_LOOK_BYTES > before / DISK_LOOK_BYTES {
+            let free_bytes = self.disk().free_bytes().map_err(|error| self.cannot_spill(error))?;
+            if free_bytes < before.min(DISK_RESERVE_BYTES) {
+                return Err(Error::OverBudget(
+                    "queries have spilled all that a node's disk has room for".into(),
+                ));
+            }
         }
-        let quota = self.limits.spill_bytes;
         let taken = self
             .spilled_bytes
             .fetch_update(Relaxed, Relaxed, |used| Some(used + bytes).filter(|&n| n <= quota));
         taken
             .map(drop)
             .map_err(|_| Error::OverBudget(format!("queries may spill at most {quota} bytes on a node")))
+    }
+
+    pub fn forecast(self: &Arc<Self>) -> Forecast {
+        Forecast { budget: self.clone(), expected_bytes: 0 }
     }
 
     /// A disk that fails is this node's fault and not the query's, so another replica may be tried.
@@ -95,27 +138,128 @@ impl Budget {
     }
 }
 
+/// How large one spill is expected to become.
+pub(crate) struct Forecast {
+    budget: Arc<Budget>,
+    expected_bytes: u64,
+}
+
+impl Forecast {
+    /// For a spill of `bytes` that is to become `growth` times as large. Fails if the node's spills are on
+    /// course to pass the quota, and this one to pass its equal part.
+    pub fn revise(&mut self, bytes: u64, growth: u32) -> Result<()> {
+        let quota = self.budget.limits.spill_bytes;
+        if bytes <= quota / FORECAST_AFTER_PARTS {
+            return Ok(());
+        }
+        let (spills, all_bytes) = self.set(bytes.saturating_mul(growth.into()));
+        let is_believed = growth > 1 && self.budget.spilled_bytes() > quota / BELIEVED_AFTER_PARTS / spills;
+        if is_believed && all_bytes > u128::from(quota) && self.expected_bytes > quota / spills {
+            let own_bytes = self.expected_bytes;
+            // At once, so that no other is refused for the room that this one leaves.
+            self.set(0);
+            return Err(Error::OverBudget(format!(
+                "the query is on course to spill {own_bytes} bytes on a node, where all may spill {quota} together"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Gives the number of all forecasts, and their sum.
+    fn set(&mut self, expected_bytes: u64) -> (u64, u128) {
+        let before = std::mem::replace(&mut self.expected_bytes, expected_bytes);
+        let (spills, all_bytes) = &mut *self.budget.forecasts.lock();
+        *spills = *spills + u64::from(expected_bytes > 0) - u64::from(before > 0);
+        *all_bytes = *all_bytes + u128::from(expected_bytes) - u128::from(before);
+        (*spills, *all_bytes)
+    }
+}
+
+impl Drop for Forecast {
+    fn drop(&mut self) {
+        if self.expected_bytes > 0 {
+            self.set(0);
+        }
+    }
+}
+
+/// One attempt's part of the budget.
+pub(crate) struct Share {
+    pub budget: Arc<Budget>,
+    handled_rows: AtomicU64,
+    is_long: AtomicBool,
+}
+
+impl Share {
+    pub fn grant(self: &Arc<Self>) -> Grant {
+        Grant { share: self.clone(), reservation: self.budget.env.memory.empty(Pool::Query) }
+    }
+
+    /// Counts `rows` that a task has handled, and the rows that it expects still to come.
+    pub fn count_rows(&self, rows: u64, coming_rows: u64) {
+        let handled_rows = self.handled_rows.fetch_add(rows, Relaxed) + rows;
+        if handled_rows.saturating_add(coming_rows) > LONG_ROWS && !self.is_long.swap(true, Relaxed) {
+            self.budget.long_shares.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.is_long.load(Relaxed)
+    }
+
+    fn is_huge(&self) -> bool {
+        self.handled_rows.load(Relaxed) >= HUGE_ROWS
+    }
+
+    /// A short attempt needs none. All nodes rank huge ones alike, by when their query began.
+    pub async fn take_turn(&self, client: ClientKey, began_unix_ms: i64) -> Option<Place> {
+        if !self.is_long() {
+            return None;
+        }
+        let rank = match self.is_huge() {
+            true => HUGE_ROWS + began_unix_ms.max(0) as u64,
+            false => self.handled_rows.load(Relaxed),
+        };
+        Some(self.budget.turns.enter(client, rank).await)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.budget.long_shares.fetch_sub(self.is_long().into(), Relaxed);
+    }
+}
+
 /// One holder's memory, released on drop.
 pub(crate) struct Grant {
-    budget: Arc<Budget>,
+    share: Arc<Share>,
     reservation: Reservation,
 }
 
 impl Grant {
     /// Resizes to `bytes`, unless the holder had better make do with less.
     pub fn would_like(&mut self, bytes: usize) -> bool {
-        let more = bytes.saturating_sub(self.reservation.bytes());
-        let memory = &self.budget.env.memory;
-        let crowded = memory.used(Pool::Query) + more > memory.limit(Pool::Query) / 100 * ELECTIVE_PERCENT;
-        if bytes > self.budget.limits.operator_bytes || (more > 0 && crowded && bytes > SMALL_BYTES) {
-            return false;
+        bytes <= self.share.budget.limits.operator_bytes
+            && (bytes <= SMALL_BYTES.max(self.reservation.bytes()) || self.has_room_for(bytes))
+            && self.reservation.try_resize(bytes)
+    }
+
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let Budget { env, limits, long_shares, .. } = &*self.share.budget;
+        let limit = env.memory.limit(Pool::Query);
+        let percent = (env.memory.used(Pool::Query) + bytes - self.reservation.bytes()) * 100 / limit;
+        if !self.share.is_long() {
+            return percent < SHORT_PERCENT;
         }
-        self.reservation.try_resize(bytes)
+        let others = long_shares.load(Relaxed).saturating_sub(1);
+        // Of huge attempts, only those that have the turns will ask for more.
+        let rivals = if self.share.is_huge() { others.min(limits.long_tasks) } else { others };
+        percent < LONG_PERCENT && bytes <= limit / (4 + PARTS_PER_RIVAL * rivals)
     }
 
     /// Resizes to `bytes`, or fails the query.
     pub fn need(&mut self, bytes: usize, what: &str) -> Result<()> {
-        let limit = self.budget.env.memory.limit(Pool::Query);
+        let limit = self.share.budget.env.memory.limit(Pool::Query);
         if bytes > limit / 2 {
             return Err(Error::OverBudget(format!(
                 "{what} needs more than {} bytes of memory on one node",
@@ -130,5 +274,65 @@ impl Grant {
 
     pub fn release(&mut self) {
         self.reservation.shrink(usize::MAX);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_runtime::sim;
+
+    use super::*;
+
+    const QUOTA: u64 = 1 << 20;
+
+    fn budget(env: &Env) -> Arc<Budget> {
+        let (operator_bytes, batch_rows) = (usize::MAX, 1);
+        let limits =
+            Limits { operator_bytes, batch_rows, scramble_plans: false, spill_bytes: QUOTA, long_tasks: 1 };
+        Budget::new(env, limits).unwrap()
+    }
+
+    #[test]
+    fn long_attempts_leave_memory_for_a_short_one() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let hog = |_| {
+                let share = budget.share();
+                share.count_rows(1, LONG_ROWS);
+                let (mut grant, mut bytes) = (share.grant(), SMALL_BYTES);
+                while grant.would_like(bytes) {
+                    bytes += SMALL_BYTES;
+                }
+                grant
+            };
+            let _hogs: Vec<Grant> = (0..50).map(hog).collect();
+            assert!(budget.share().grant().would_like(budget.env.memory.limit(Pool::Query) / 8));
+        });
+    }
+
+    #[test]
+    fn a_hopeless_spill_is_refused_early_but_not_on_its_first_rows() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let mut forecast = budget.forecast();
+            budget.take_spill(QUOTA / 32).unwrap();
+            assert!(forecast.revise(QUOTA / 32, 1_000).is_ok());
+            budget.take_spill(QUOTA / 8 - QUOTA / 32).unwrap();
+            assert!(forecast.revise(QUOTA / 8, 8).is_ok());
+            assert!(matches!(forecast.revise(QUOTA / 8, 16), Err(Error::OverBudget(_))));
+        });
+    }
+
+    #[test]
+    fn of_spills_that_do_not_fit_together_only_a_large_one_is_refused() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let [mut first, mut second, mut small] = [(); 3].map(|()| budget.forecast());
+            budget.take_spill(QUOTA / 4).unwrap();
+            assert!(first.revise(QUOTA / 10, 5).is_ok() && second.revise(QUOTA / 10, 5).is_ok());
+            assert!(small.revise(QUOTA / 20, 4).is_ok());
+            assert!(second.revise(QUOTA / 10, 5).is_err());
+            assert!(first.revise(QUOTA / 10, 5).is_ok());
+        });
     }
 }

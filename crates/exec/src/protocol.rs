@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hexad_model::{Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
 use hexad_plan::Var;
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{ClientKey, Lane, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::cells::{Cells, ShardSet};
@@ -32,6 +32,7 @@ pub(crate) struct AttemptId {
 pub(crate) struct Header {
     pub id: AttemptId,
     pub query_id: u64,
+    pub client: ClientKey,
     pub commit: Commit,
     pub layout_version: Commit,
     /// Every shard, with the replica that this attempt uses.
@@ -237,6 +238,8 @@ pub(crate) struct Push {
     pub to: ShardIndex,
     pub task: u32,
     pub sequence: u32,
+    /// The sender expects to send this many times as much in all as it has so far.
+    pub growth: u32,
     pub batch: Batch,
 }
 

@@ -76,6 +76,9 @@ fn add_node(page: &mut Page, server: &Server) {
     page.gauge("hexad_commit", "The newest commit that it has heard of.", status.commit);
     let tasks = server.node.tasks_running() as u64;
     page.gauge("hexad_tasks_running", "Pieces of any node's queries that run here.", tasks);
+    page.gauge("hexad_spilled_bytes", "The size of queries' spill files.", server.node.spilled_bytes());
+    let failed = server.node.failed_attempts() as f64;
+    page.counter("hexad_failed_attempts_total", "Queries that were begun again on other replicas.", failed);
     page.gauge(
         "hexad_requests_running",
         "Queries and updates that entered here.",

@@ -30,7 +30,7 @@ use hexad_model::{
     AnswerRows, Commit, GraphTarget, Id, Inline, Layout, NodeId, Quad, Result, ShardChanges, Term,
 };
 use hexad_plan::{Program, Slot, Var};
-use hexad_runtime::{Env, Pool, Reservation};
+use hexad_runtime::{ClientKey, Env, Pool, Reservation};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -80,6 +80,7 @@ pub trait AnswerSink: Send {
 pub struct Attempt<'a> {
     /// For the logs; the same for all attempts of a query.
     pub query_id: u64,
+    pub client: ClientKey,
     pub program: &'a Program,
     pub commit: Commit,
     /// No older than `commit`.
@@ -133,6 +134,7 @@ impl Engine {
         let header = Arc::new(Header {
             id: self.begin(),
             query_id: attempt.query_id,
+            client: attempt.client,
             commit: attempt.commit,
             layout_version: attempt.layout.version,
             routes: shards.zip(attempt.replicas.iter().copied()).collect(),

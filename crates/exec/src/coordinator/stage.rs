@@ -189,8 +189,8 @@ impl Coordinator<'_> {
                 if output.is_for_entry() {
                     self.next_number += 1;
                     let (attempt, relation, task) = (context.header.id, output.relation, self.next_number);
-                    let push = Push { attempt, relation, to: ENTRY, task, sequence: 0, batch };
-                    context.state.accept(&context.engine.budget, push)?;
+                    let push = Push { attempt, relation, to: ENTRY, task, sequence: 0, growth: 1, batch };
+                    context.state.accept(push)?;
                     tally.parts.entry(ENTRY).or_default().push(Due { task, from: head, batches: 1 });
                 } else {
                     tally.returned.append(batch);

@@ -92,12 +92,16 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
             let (keys, groups) = Groups::of(&batch, pattern);
             let (batch, groups) = groups.merge_equal_rows(batch, pattern)?;
             let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
+            let mut range = Range::of(&batch, &keys);
             let mut scan = context.snapshot().scan(pattern.order, pattern.prefix_len(), keys);
             let (mut rows_max, mut previous) = (context.batch_rows(batch.len), None);
             while scan.next(&mut matches, rows_max)? {
                 context.pace(matches.len()).await?;
                 // A scan that fills a batch is likely to go on for many more.
                 let was_full = matches.len() * 2 > rows_max;
+                if let Some(range) = range.as_mut().filter(|_| was_full) {
+                    range.note_read(context, pattern, matches.len())?;
+                }
                 discard_misfits(&mut matches, pattern, &mut previous);
                 if only_counts {
                     matches.key.iter().for_each(|&key| counts[key as usize] += 1);
@@ -117,6 +121,30 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
             }
         }
     })
+}
+
+/// The range of an index that a pipeline starts from. How much of it is read tells how far on the task is.
+struct Range {
+    key: [Id; 3],
+    read_entries: u64,
+    /// Looked up only if the range turns out to be long.
+    all_entries: Option<u64>,
+}
+
+impl Range {
+    fn of(batch: &Batch, keys: &[[Id; 3]]) -> Option<Self> {
+        batch.columns.is_empty().then(|| Self { key: keys[0], read_entries: 0, all_entries: None })
+    }
+
+    fn note_read(&mut self, context: &Context, pattern: &Match, entries: usize) -> Result<()> {
+        let all_entries = match self.all_entries {
+            Some(entries) => entries,
+            None => context.snapshot().estimate(pattern.order, &self.key[..pattern.prefix_len()])?.entries,
+        };
+        (self.read_entries, self.all_entries) = (self.read_entries + entries as u64, Some(all_entries));
+        context.note_progress(self.read_entries, all_entries);
+        Ok(())
+    }
 }
 
 /// A batch's rows, by key: those of key `k` are `rows[starts[k]..starts[k + 1]]`.

@@ -24,6 +24,7 @@ pub(crate) use self::matching::{Graphs, Match, Place};
 pub(crate) use self::reduce::{Fold, Function, Reduce};
 pub(crate) use self::service::Call;
 pub use self::service::Federation;
+use crate::budget::Forecast;
 use crate::protocol::RelationId;
 use crate::rows::{Batch, Buffer, hash_rows};
 use crate::worker::Context;
@@ -109,6 +110,10 @@ impl Op {
 }
 
 pub(crate) fn pipeline<'a>(context: &'a Context, ops: &'a [Op], input: Rows<'a>) -> Rows<'a> {
+    // These stop or dwindle by themselves, so what is left of the input says nothing of what is to come.
+    if ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_) | Op::Unseen { .. })) {
+        context.note_progress(1, 1);
+    }
     ops.iter().fold(input, |input, op| match op {
         Op::Match(pattern) => matching::join_index(context, pattern, input),
         Op::Join(join) => join::join(context, join, input),
@@ -162,17 +167,34 @@ pub(crate) fn read(context: &Context, buffer: Arc<Buffer>) -> Rows<'_> {
     })
 }
 
+/// As [`read`], for the rows that a task starts from.
+pub(crate) fn read_source(context: &Context, buffer: Arc<Buffer>) -> Rows<'_> {
+    let (mut read_rows, all_rows) = (0, buffer.rows as u64);
+    map(read(context, buffer), move |batch| {
+        read_rows += batch.len as u64;
+        context.note_progress(read_rows, all_rows);
+        batch
+    })
+}
+
 /// Rows on disk, cut by a hash of some columns so that each part can be handled alone.
 struct Parts<'a> {
     context: &'a Context,
     vars: &'a [Var],
     depth: u64,
     buffers: Vec<Buffer>,
+    forecast: Forecast,
 }
 
 impl<'a> Parts<'a> {
     fn new(context: &'a Context, vars: &'a [Var], depth: u64) -> Self {
-        Self { context, vars, depth, buffers: (0..SPILL_PARTS).map(|_| context.buffer()).collect() }
+        Self {
+            context,
+            vars,
+            depth,
+            buffers: (0..SPILL_PARTS).map(|_| context.buffer()).collect(),
+            forecast: context.engine.budget.forecast(),
+        }
     }
 
     fn push(&mut self, batch: Batch) -> Result<()> {
@@ -181,7 +203,9 @@ impl<'a> Parts<'a> {
         batch
             .split(SPILL_PARTS, &parts)
             .into_iter()
-            .try_for_each(|(part, rows)| self.buffers[part].push_to_disk(&rows))
+            .try_for_each(|(part, rows)| self.buffers[part].push_to_disk(&rows))?;
+        let spilled_bytes = self.buffers.iter().map(Buffer::spilled_bytes).sum();
+        self.forecast.revise(spilled_bytes, self.context.growth())
     }
 
     async fn fill(mut self, mut rows: Rows<'_>) -> Result<Vec<Arc<Buffer>>> {

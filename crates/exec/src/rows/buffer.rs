@@ -8,10 +8,11 @@ use hexad_runtime::File;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Batch;
-use crate::budget::{Budget, Grant, SPILL_DIR};
+use crate::budget::{Budget, Grant, SPILL_DIR, Share};
 
 /// A spilled batch's length and checksum.
 const HEADER_BYTES: usize = 16;
+const REMOVED_IN_PLACE_BYTES_MAX: u64 = 1 << 20;
 
 /// Gives its batches back in the order in which they came.
 pub(crate) struct Buffer {
@@ -26,8 +27,8 @@ pub(crate) struct Buffer {
 }
 
 impl Buffer {
-    pub fn new(budget: &Arc<Budget>) -> Self {
-        let (budget, grant) = (budget.clone(), budget.grant());
+    pub fn new(share: &Arc<Share>) -> Self {
+        let (budget, grant) = (share.budget.clone(), share.grant());
         Self { budget, held: VecDeque::new(), held_bytes: 0, grant, spill: None, rows: 0, bytes: 0 }
     }
 
@@ -80,7 +81,8 @@ impl Buffer {
 struct SpillFile {
     budget: Arc<Budget>,
     path: String,
-    file: File,
+    /// Its pages are freed by whoever closes it last.
+    file: Arc<File>,
     len: u64,
 }
 
@@ -91,7 +93,7 @@ impl SpillFile {
             budget.disk().create_dir(SPILL_DIR).map_err(|error| budget.cannot_spill(error))?;
         }
         let file = budget.disk().create(&path).map_err(|error| budget.cannot_spill(error))?;
-        Ok(Self { budget: budget.clone(), path, file, len: 0 })
+        Ok(Self { budget: budget.clone(), path, file: Arc::new(file), len: 0 })
     }
 
     fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -127,10 +129,23 @@ impl SpillFile {
 }
 
 impl Drop for SpillFile {
+    /// Freeing a gigabyte of cached pages takes a large part of a second, so it is done on another thread.
     fn drop(&mut self) {
-        self.budget.return_spill(self.len);
-        if let Err(error) = self.budget.disk().remove(&self.path) {
-            tracing::warn!(path = self.path, %error, "a spill file stays until the next start");
+        let (budget, path, len) = (self.budget.clone(), std::mem::take(&mut self.path), self.len);
+        let remove = move || {
+            if let Err(error) = budget.disk().remove(&path) {
+                tracing::warn!(path, %error, "a spill file stays until the next start");
+            }
+            budget.return_spill(len);
+        };
+        if len < REMOVED_IN_PLACE_BYTES_MAX {
+            return remove();
         }
+        let (tasks, file) = (self.budget.env.tasks.clone(), self.file.clone());
+        self.budget
+            .env
+            .tasks
+            .spawn(async move { tasks.blocking(move || (remove(), drop(file))).await })
+            .detach();
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{BUCKETS, Bucket, Error, Id, NodeId, Result, ShardId};
-use hexad_runtime::Message;
+use hexad_runtime::{Message, Place};
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -21,10 +21,6 @@ use crate::rows::Buffer;
 const BATCH_ROWS_MIN: usize = 512;
 /// A task lets others run after about this many rows.
 const TURN_ROWS: usize = 32 << 10;
-/// A task that has handled this many rows is long, and queues for its turns.
-const LONG_TASK_ROWS: usize = 2 << 20;
-/// So is any task of an attempt this old. Otherwise fifty huge queries would each get a fresh start in every stage.
-const LONG_ATTEMPT: Duration = Duration::from_millis(500);
 
 /// Finds the shard of an id without a search.
 pub(crate) struct Router(Vec<ShardIndex>);
@@ -68,9 +64,11 @@ struct Working {
     /// What one more row in each batch of the pipeline costs.
     row_bytes: usize,
     batch_rows: usize,
-    handled_rows: usize,
-    /// Whether it holds one of the turns for long tasks.
-    has_turn: bool,
+    /// Handled since it last let others run.
+    turn_rows: usize,
+    earlier_rows: u64,
+    turn: Option<Place>,
+    growth: Option<u32>,
 }
 
 impl Context {
@@ -84,15 +82,23 @@ impl Context {
     ) -> Result<Self> {
         let row_bytes = 8 * cells;
         let batch_rows = BATCH_ROWS_MIN.min(engine.budget.limits.batch_rows).min((1 << 20) / row_bytes + 1);
-        let mut grant = engine.budget.grant();
-        grant.need(row_bytes * batch_rows, "a task")?;
         let state = engine.state(header.id)?;
+        let mut grant = state.share.grant();
+        grant.need(row_bytes * batch_rows, "a task")?;
         Ok(Self {
             usage: Mutex::default(),
             router: Router::new(&header.routes),
             snapshot: None,
             inputs: Mutex::default(),
-            working: Mutex::new(Working { grant, row_bytes, batch_rows, handled_rows: 0, has_turn: false }),
+            working: Mutex::new(Working {
+                grant,
+                row_bytes,
+                batch_rows,
+                turn_rows: 0,
+                earlier_rows: 0,
+                turn: None,
+                growth: None,
+            }),
             engine,
             header,
             state,
@@ -110,11 +116,11 @@ impl Context {
     }
 
     pub fn grant(&self) -> Grant {
-        self.engine.budget.grant()
+        self.state.share.grant()
     }
 
     pub fn buffer(&self) -> Buffer {
-        Buffer::new(&self.engine.budget)
+        Buffer::new(&self.state.share)
     }
 
     /// How many rows a batch may have. It grows towards `wanted` if there is memory to spare.
@@ -128,29 +134,45 @@ impl Context {
         working.batch_rows
     }
 
-    /// To be called as work gets done. Long tasks take turns on fewer threads than there are, so that short
-    /// ones always find a free thread.
+    /// To be called as work gets done. It lets other tasks run, and makes a long one wait for its turn.
     pub async fn pace(&self, rows: usize) -> Result<()> {
-        let turns = &self.engine.budget.long_task_turns;
-        let is_long = {
+        {
             let mut working = self.working.lock();
-            let before = working.handled_rows;
-            working.handled_rows += rows + 1;
-            if before / TURN_ROWS == working.handled_rows / TURN_ROWS {
+            working.turn_rows += rows + 1;
+            if working.turn_rows < TURN_ROWS {
                 return Ok(());
             }
-            turns.add_permits(std::mem::take(&mut working.has_turn).into());
-            working.handled_rows > LONG_TASK_ROWS || self.state.started_at.elapsed() > LONG_ATTEMPT
-        };
+            let rows = std::mem::take(&mut working.turn_rows) as u64;
+            working.earlier_rows += rows;
+            let coming_rows = working.earlier_rows.saturating_mul(u64::from(working.growth.unwrap_or(1) - 1));
+            self.state.share.count_rows(rows, coming_rows);
+        }
+        self.end_turn();
         if self.state.is_closed() {
             return Err(self.engine.cannot("the attempt was abandoned"));
         }
         tokio::task::yield_now().await;
-        if is_long {
-            turns.acquire().await.expect("the semaphore is never closed").forget();
-            turns.add_permits(std::mem::replace(&mut self.working.lock().has_turn, true).into());
-        }
+        let turn = self.state.share.take_turn(self.header.client, self.header.context.now_unix_ms).await;
+        self.working.lock().turn = turn;
         Ok(())
+    }
+
+    /// Notes that the task has taken in `done` of its `all` rows. If it has several sources, the one that is
+    /// furthest on counts, so forecasts err on the low side.
+    pub fn note_progress(&self, done: u64, all: u64) {
+        // With a `LIMIT`, say, it has already said that the rest of its input means nothing.
+        if self.working.lock().growth == Some(1) {
+            return;
+        }
+        let growth = u32::try_from(all / done.max(1)).unwrap_or(u32::MAX).max(1);
+        self.state.share.count_rows(0, all.saturating_sub(done));
+        let mut working = self.working.lock();
+        working.growth = Some(working.growth.map_or(growth, |before| before.min(growth)));
+    }
+
+    /// It is expected to give this many times as much in all as it has so far.
+    pub fn growth(&self) -> u32 {
+        self.working.lock().growth.unwrap_or(1)
     }
 
     /// Waits for something that may take any time, or need a turn itself, without keeping this task's turn.
@@ -167,14 +189,12 @@ impl Context {
     }
 
     pub fn end_turn(&self) {
-        if std::mem::take(&mut self.working.lock().has_turn) {
-            self.engine.budget.long_task_turns.add_permits(1);
-        }
+        self.working.lock().turn = None;
     }
 
     pub async fn await_input(&self, input: Input) -> Result<()> {
         let relation = input.relation;
-        let buffer = self.state.collect(&self.engine.budget, &self.header, self.shard, input).await?;
+        let buffer = self.state.collect(&self.header, self.shard, input).await?;
         self.count_spill(&buffer);
         self.inputs.lock().insert(relation, buffer);
         Ok(())
@@ -199,10 +219,10 @@ impl Context {
         self.usage.lock().spilled_bytes += buffer.spilled_bytes();
     }
 
+    /// It keeps its turn meanwhile, so the handler must not need one.
     pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
         let (me, node) = (self.engine.env.node, self.header.node(shard));
         if node != me {
-            self.end_turn();
             self.measure(node, &message);
         }
         let patience = Duration::from_millis(self.header.patience_ms.into());
@@ -239,11 +259,5 @@ impl Context {
         if !epochs.contains(&entry) {
             epochs.push(entry);
         }
-    }
-}
-
-impl Drop for Context {
-    fn drop(&mut self) {
-        self.end_turn();
     }
 }

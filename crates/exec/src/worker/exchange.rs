@@ -133,11 +133,18 @@ impl<'a> Exchange<'a> {
     /// Numbers a batch, and stores it if it is for this node.
     async fn post(&mut self, relation: RelationId, to: ShardIndex, batch: Batch) -> Result<()> {
         let (context, sent) = (self.context, self.sent.entry((relation, to)).or_default());
-        let push =
-            Push { attempt: context.header.id, relation, to, task: context.task, sequence: *sent, batch };
+        let push = Push {
+            attempt: context.header.id,
+            relation,
+            to,
+            task: context.task,
+            sequence: *sent,
+            growth: context.growth(),
+            batch,
+        };
         *sent += 1;
         if context.is_here(to) {
-            return context.state.accept(&context.engine.budget, push);
+            return context.state.accept(push);
         }
         context.count_shipped(to, push.batch.len);
         self.outgoing_bytes += push.batch.size_bytes();

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::dictionary::TemporaryTerms;
-use crate::budget::{Budget, Grant};
+use crate::budget::{Budget, Forecast, Grant, Share};
 use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex};
 use crate::rows::{Buffer, Table};
 
@@ -27,6 +27,7 @@ type Part = (RelationId, ShardIndex);
 pub(crate) struct AttemptState {
     pub epoch: u64,
     pub started_at: Instant,
+    pub share: Arc<Share>,
     pub temporary_terms: Mutex<TemporaryTerms>,
     /// Held from reading the dictionary to giving out ids. Otherwise a call that read it before a term was
     /// written could make up an id after a later call had given out the stored one.
@@ -43,6 +44,9 @@ struct Inbox {
     /// The task and sequence number of each batch.
     received: BTreeSet<(u32, u32)>,
     buffer: Arc<Buffer>,
+    /// The least [`Push::growth`] so far, which is that of the sender that is furthest on.
+    growth: u32,
+    forecast: Forecast,
     /// Why a batch could not be kept. Its sender may not have waited to hear.
     failure: Option<Error>,
 }
@@ -57,10 +61,12 @@ impl Inbox {
 
 impl AttemptState {
     pub fn new(epoch: u64, budget: &Arc<Budget>) -> Self {
+        let share = budget.share();
         Self {
             epoch,
             started_at: Instant::now(),
-            temporary_terms: Mutex::new(TemporaryTerms::new(budget.grant())),
+            temporary_terms: Mutex::new(TemporaryTerms::new(share.grant())),
+            share,
             interning: tokio::sync::Mutex::default(),
             seen: Mutex::default(),
             inboxes: Mutex::default(),
@@ -92,18 +98,29 @@ impl AttemptState {
         self.inboxes.lock().is_empty() && !self.is_lasting()
     }
 
-    fn inbox(&self, budget: &Arc<Budget>, relation: RelationId, shard: ShardIndex) -> Arc<Mutex<Inbox>> {
-        let new =
-            || Inbox { received: BTreeSet::new(), buffer: Arc::new(Buffer::new(budget)), failure: None };
+    fn inbox(&self, relation: RelationId, shard: ShardIndex) -> Arc<Mutex<Inbox>> {
+        let new = || Inbox {
+            received: BTreeSet::new(),
+            buffer: Arc::new(Buffer::new(&self.share)),
+            growth: u32::MAX,
+            forecast: self.share.budget.forecast(),
+            failure: None,
+        };
         self.inboxes.lock().entry((relation, shard)).or_insert_with(|| Arc::new(Mutex::new(new()))).clone()
     }
 
-    pub fn accept(&self, budget: &Arc<Budget>, push: Push) -> Result<()> {
-        let inbox = self.inbox(budget, push.relation, push.to);
-        let mut inbox = inbox.lock();
+    pub fn accept(&self, push: Push) -> Result<()> {
+        let inbox = self.inbox(push.relation, push.to);
+        let inbox = &mut *inbox.lock();
         if inbox.failure.is_none() && inbox.received.insert((push.task, push.sequence)) {
+            inbox.growth = inbox.growth.min(push.growth.max(1));
+            let held_rows = (inbox.buffer.rows + push.batch.len) as u64;
+            self.share.count_rows(0, held_rows.saturating_mul(inbox.growth.into()));
             inbox.failure = match Arc::get_mut(&mut inbox.buffer) {
-                Some(buffer) => buffer.push(push.batch).err(),
+                Some(buffer) => buffer
+                    .push(push.batch)
+                    .and_then(|()| inbox.forecast.revise(buffer.spilled_bytes(), inbox.growth))
+                    .err(),
                 None => Some(Error::Internal("a batch that nobody reported came after reading began".into())),
             };
         }
@@ -112,14 +129,8 @@ impl AttemptState {
     }
 
     /// Waits until exactly the batches that are due have come.
-    pub async fn collect(
-        &self,
-        budget: &Arc<Budget>,
-        header: &Header,
-        shard: ShardIndex,
-        mut input: Input,
-    ) -> Result<Arc<Buffer>> {
-        let inbox = self.inbox(budget, input.relation, shard);
+    pub async fn collect(&self, header: &Header, shard: ShardIndex, mut input: Input) -> Result<Arc<Buffer>> {
+        let inbox = self.inbox(input.relation, shard);
         let patience = Duration::from_millis(header.patience_ms.into()) * 2 + BATCH_DELAY;
         loop {
             let mut arrival = pin!(self.arrival.notified());
@@ -137,10 +148,15 @@ impl AttemptState {
         // These come last, as they were sent. A relation that is read again brings them again, under one name.
         if let Some(rows) = input.rows {
             let (relation, batch) = (input.relation, Arc::unwrap_or_clone(rows));
-            self.accept(
-                budget,
-                Push { attempt: header.id, relation, to: shard, task: relation, sequence: 0, batch },
-            )?;
+            self.accept(Push {
+                attempt: header.id,
+                relation,
+                to: shard,
+                task: relation,
+                sequence: 0,
+                growth: 1,
+                batch,
+            })?;
             input.due.push(Due { task: relation, from: shard, batches: 1 });
         }
         if input.last_use {

@@ -31,7 +31,7 @@ pub(crate) use self::terms::Terms;
 use crate::budget::{Budget, Limits};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
-use crate::protocol::{AttemptId, Estimate, Finish, Intern, IsRunning, Push, Target, TermsOf};
+use crate::protocol::{AttemptId, Estimate, Finish, Intern, IsRunning, Push, RunTask, Target, TermsOf};
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
 const FINISH_DELAY: Duration = Duration::from_millis(20);
@@ -85,16 +85,18 @@ impl Engine {
             tasks_running: AtomicUsize::new(0),
         });
         engine.serve(head::run);
-        engine.serve(task::run);
-        engine.serve(dictionary::terms_of);
+        engine.serve(|engine, task: RunTask| {
+            engine.clone().making_way(task.header.id, task::run(engine, task))
+        });
+        engine.serve(|engine, request: TermsOf| {
+            engine.clone().making_way(request.target.attempt, dictionary::terms_of(engine, request))
+        });
         engine.serve(dictionary::intern);
         engine.serve(task::estimate);
         engine.serve(calls::pass_on::<TermsOf>);
         engine.serve(calls::pass_on::<Intern>);
         engine.serve(calls::pass_on::<Estimate>);
-        engine.serve(
-            |engine, push: Push| async move { engine.state(push.attempt)?.accept(&engine.budget, push) },
-        );
+        engine.serve(|engine, push: Push| async move { engine.state(push.attempt)?.accept(push) });
         engine.serve(|engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains(&id)) });
         engine.serve(|engine, Finish { attempts, abandoned }| async move {
             for (id, others) in attempts {
@@ -110,12 +112,25 @@ impl Engine {
         self.tasks_running.load(Relaxed)
     }
 
+    pub fn spilled_bytes(&self) -> u64 {
+        self.budget.spilled_bytes()
+    }
+
     fn serve<M: Message, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, M) -> F + Send + Sync + 'static)
     where
         F: Future<Output = Result<M::Reply>> + Send + 'static,
     {
         let engine = self.clone();
         self.env.net.handle(move |_, message| handler(engine.clone(), message));
+    }
+
+    /// Moves an attempt's work to the background as soon as the attempt is long.
+    async fn making_way<F>(self: Arc<Self>, id: AttemptId, work: F) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let is_long = || self.attempts.lock().states.get(&id).is_some_and(|state| state.share.is_long());
+        self.env.tasks.making_way(is_long, work).await
     }
 
     pub(crate) fn state(&self, id: AttemptId) -> Result<Arc<AttemptState>> {

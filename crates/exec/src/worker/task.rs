@@ -79,7 +79,7 @@ async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
 fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
     Ok(match source {
         Source::Rows(batch) => operator::once(context, batch),
-        Source::Relation(relation) => operator::read(context, context.take_input(relation)?),
+        Source::Relation(relation) => operator::read_source(context, context.take_input(relation)?),
         Source::Graphs(var) => {
             let graphs = context.snapshot().graphs()?;
             operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]))

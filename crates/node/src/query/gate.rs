@@ -30,6 +30,13 @@ const LEASE_MAX: Duration = Duration::from_secs(8);
 const WAITING_PER_PLACE: usize = 16;
 /// Long enough to work off what piles up while a fault is noticed.
 const WAIT_MAX: Duration = Duration::from_secs(4);
+const PLACES_PER_THREAD: usize = 2;
+const PLACES_MIN: usize = 8;
+
+/// How many wide queries are worth running at once.
+pub(super) fn places(threads: usize) -> usize {
+    (threads * PLACES_PER_THREAD).max(PLACES_MIN)
+}
 
 /// Answered when the ticket has a place.
 #[derive(Serialize, Deserialize)]

@@ -11,6 +11,8 @@ mod queue;
 mod routes;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
@@ -18,7 +20,7 @@ use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits,
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Commit, Error, Layout, Result, ShardId};
 use hexad_plan::Program;
-use hexad_runtime::{Env, Health};
+use hexad_runtime::{ClientKey, Env, Health};
 use hexad_store::Snapshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -52,6 +54,7 @@ pub(crate) struct Queries {
     engine: Arc<Engine>,
     admission: Admission,
     zones: Zones,
+    failed_attempts: AtomicU64,
 }
 
 struct NodeHost {
@@ -87,12 +90,17 @@ impl Queries {
             batch_rows: settings.batch_rows_max,
             scramble_plans: settings.scramble_plans,
             spill_bytes: settings.spill_bytes_max,
-            long_tasks: threads / 2,
+            long_tasks: (threads / 2).max(2),
         };
         let engine =
             Engine::start(env, health, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
-        Gate::start(env, admission::places(threads) / 2);
-        Ok(Self { engine, admission: Admission::new(threads), zones: Zones::new(threads) })
+        Gate::start(env, gate::places(threads));
+        Ok(Self {
+            engine,
+            admission: Admission::new(threads),
+            zones: Zones::new(threads),
+            failed_attempts: 0.into(),
+        })
     }
 }
 
@@ -137,6 +145,15 @@ impl Node {
         self.queries.engine.tasks_running()
     }
 
+    pub fn spilled_bytes(&self) -> u64 {
+        self.queries.engine.spilled_bytes()
+    }
+
+    /// Of the queries that entered here. Their work was thrown away.
+    pub fn failed_attempts(&self) -> u64 {
+        self.queries.failed_attempts.load(Relaxed)
+    }
+
     async fn attempts<S: AnswerSink>(
         &self,
         request: &QueryRequest,
@@ -164,6 +181,7 @@ impl Node {
             };
             let attempt = Attempt {
                 query_id: request.id,
+                client: ClientKey::of(&request.client),
                 program,
                 commit: point.commit,
                 layout: layout.clone(),
@@ -181,6 +199,7 @@ impl Node {
                 Err(Error::Unreachable { node, reason }) => (node, reason),
                 Err(error) => return Err(error),
             };
+            self.queries.failed_attempts.fetch_add(1, Relaxed);
             tracing::info!(node, reason, commit = point.commit, "an attempt failed");
             // Whole machines fail, and a query cannot wait for each of their nodes in turn.
             routes::machine_of(&layout.placement, node).for_each(|node| health.report_failure(node));
