@@ -45,10 +45,16 @@ impl Node {
     /// Only after [`Error::Timeout`] may a failed update have taken effect.
     pub async fn update(self: &Arc<Self>, request: UpdateRequest) -> Result<Commit> {
         let request = Arc::new(request);
+        let conflict = || {
+            Error::Conflict("other writes kept changing what this update reads; nothing was changed".into())
+        };
+        let mut refusal = conflict();
         for number in 1..=ATTEMPTS_MAX {
             let began = Instant::now();
             match attempt::run(self, &request).await {
-                Err(Error::Conflict(_)) => {}
+                Err(Error::Conflict(_)) => refusal = conflict(),
+                // Writers are slowed, not dropped.
+                Err(error @ Error::Overloaded(_)) => refusal = error,
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
                 Err(error @ (Error::Invalid(_) | Error::OverBudget(_))) if request.key.is_some() => {
                     return self.earlier_commit(&request).await?.ok_or(error);
@@ -57,13 +63,13 @@ impl Node {
             }
             let longest = Duration::from_millis(1 << number).min(BACK_OFF_MAX);
             let back_off = self.env().random.duration(Duration::ZERO, longest);
-            // A conflict says that nothing changed, which a timeout could not.
+            // A refusal says that nothing changed, which a timeout could not.
             if Instant::now() + back_off + began.elapsed() * 2 >= request.deadline {
                 break;
             }
             sleep(back_off).await;
         }
-        Err(Error::Conflict("other writes kept changing what this update reads; nothing was changed".into()))
+        Err(refusal)
     }
 
     /// The commit that was made under the request's key, if any. We ask with a write that the log cannot

@@ -76,7 +76,8 @@ impl<'a> View<'a> {
             deadline: self.request.deadline,
             explain: Explain::No,
             restartable: true,
-            client: self.request.client.clone(),
+            // A line of their own, so that a client's flood of queries does not hold up its writes.
+            client: format!("{} (updates)", self.request.client),
             at: Some(self.at),
             overlay: self.overlay.clone(),
         };
