@@ -56,8 +56,10 @@ pub struct Run {
     pub answered_queries_per_s: f64,
     /// Answers whose last byte came within the window. Under overload, the others are only a backlog.
     pub finished_queries_per_s: f64,
-    /// Of the queries that failed, those that got a 429.
-    pub refused_queries: usize,
+    /// Of the queries that failed, those that got a 429, and how long they waited for it.
+    pub refused: Waits,
+    /// Those that did not fail.
+    pub answered: Waits,
     pub seconds: f64,
     /// The p99 is under a second, and the writes reached their rate.
     pub kept_up: bool,
@@ -188,6 +190,10 @@ impl Measured {
         self.asked.iter().filter(|asked| asked.scheduled_s >= 0.0)
     }
 
+    fn waits_of(&self, is_wanted: impl Fn(&Asked) -> bool) -> Waits {
+        Waits::of(self.measured().filter(|asked| is_wanted(asked)).map(|asked| asked.wait_ms))
+    }
+
     fn finished(&self) -> usize {
         let ends_s = self.asked.iter().map(|asked| asked.scheduled_s + wait_ms(asked) / 1000.0);
         ends_s.filter(|end_s| (0.0..self.seconds).contains(end_s)).count()
@@ -257,10 +263,9 @@ impl Run {
         Run {
             offered_queries_per_s: measured.rate,
             finished_queries_per_s: measured.finished() as f64 / measured.seconds,
-            refused_queries: measured
-                .measured()
-                .filter(|asked| asked.answer.as_ref().is_err_and(|why| why.starts_with("429")))
-                .count(),
+            refused: measured
+                .waits_of(|asked| asked.answer.as_ref().is_err_and(|why| why.starts_with("429"))),
+            answered: measured.waits_of(|asked| asked.answer.is_ok()),
             answered_queries_per_s: (queries.count - queries.errors) as f64 / measured.seconds,
             seconds: measured.seconds,
             kept_up,

@@ -43,9 +43,9 @@ async fn both_ends(
     let (mut bytes, mut differing) = ([0.0; 3], 0);
     for (gene, disease) in ends {
         let mut patterns = chain(gene);
-        // The planner cannot see a constant through this filter, so all that it can do is walk forward.
-        let forward = patterns.concat()
-            + &format!("?t lg:condition ?d FILTER(IF(sameTerm(?d, {disease}), true, false))");
+        // The planner cannot start from a test, so all that it can do is walk forward. The test itself is one
+        // seek where the rows end up. A comparison would fetch text, and flatter the planner.
+        let forward = patterns.concat() + &format!("FILTER EXISTS {{ ?t lg:condition {disease} }}");
         patterns.push(format!("?t lg:condition {disease} ."));
         let as_written = patterns.concat();
         patterns.reverse();

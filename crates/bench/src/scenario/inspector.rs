@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::graph::{Entity, Kind, LG, RDFS};
+use crate::report::Run;
 use crate::session::Session;
 use crate::traffic::{Client, sum_of};
 
@@ -90,6 +91,15 @@ impl<'a> Inspector<'a> {
         let reply = self.session.client.update(text.into(), key).await?;
         ensure!(reply.status.is_success(), "{}", reply.complaint());
         Ok(())
+    }
+
+    /// With the attempts that were given up, warm-up included, for every hundred queries answered in the window.
+    pub async fn main_job(&self, rate: f64, step: u64) -> Result<(Run, f64)> {
+        const FAILED: &str = "hexad_failed_attempts_total";
+        let before = self.total(FAILED).await?;
+        let run = self.session.measure(Some(rate), self.session.args.pace(), None, step).await?;
+        let percent = 100.0 * (self.total(FAILED).await? - before) / run.answered.count.max(1) as f64;
+        Ok((run, percent))
     }
 
     /// A metric of each node, summed over its labels.
