@@ -7,6 +7,7 @@
 
 use std::fs::{OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub(crate) trait OpenFile: Send + Sync {
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
         self.read_at(offset, buffer).is_ok()
     }
+    fn expect_random_reads(&self) {}
+    fn read_ahead(&self, _bytes: Range<u64>) {}
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn len(&self) -> io::Result<u64>;
@@ -164,6 +167,17 @@ impl File {
         self.open.try_read_at(offset, buffer)
     }
 
+    /// Has the operating system fetch only what is read, and what [`File::read_ahead`] names. Left to guess, it
+    /// takes two neighbouring reads for a stream, and fetches up to megabytes that push useful pages out.
+    pub fn expect_random_reads(&self) {
+        self.open.expect_random_reads();
+    }
+
+    /// Starts fetching bytes that will be read soon. Only a hint.
+    pub fn read_ahead(&self, bytes: Range<u64>) {
+        self.open.read_ahead(bytes);
+    }
+
     /// If it fails, a part of `bytes` may have been appended.
     pub fn append(&self, bytes: &[u8]) -> Result<()> {
         self.open.append(bytes).map_err(failed("write", &self.path))
@@ -271,6 +285,18 @@ impl OpenFile for std::fs::File {
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
         let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
         rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(len)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn expect_random_reads(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_ahead(&self, bytes: Range<u64>) {
+        if let Some(len) = std::num::NonZero::new(bytes.end.saturating_sub(bytes.start)) {
+            let _ = rustix::fs::fadvise(self, bytes.start, Some(len), rustix::fs::Advice::WillNeed);
+        }
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

@@ -72,6 +72,7 @@ impl Run {
             return Err(Error::Corrupt(format!("{path} is missing")));
         }
         let file = Arc::new(disk.open(path)?);
+        file.expect_random_reads();
         let (root, checksum) = unseal(&file)?;
         let run_file = RunFile {
             name: RunName { number, checksum, adopted_at },

@@ -48,6 +48,10 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
+    fn end(self) -> u64 {
+        self.offset.saturating_add(self.len.into())
+    }
+
     fn read(self, file: &File) -> Result<Vec<u8>> {
         let mut bytes = vec![0; self.len as usize];
         file.read_at(self.offset, &mut bytes)?;

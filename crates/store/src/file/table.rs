@@ -61,9 +61,17 @@ impl Directory {
         chapter.filter(is_sound).ok_or_else(|| corrupt(file.path(), "a chapter is malformed"))
     }
 
+    /// Starts fetching all of its pages, for a reader that will go through them.
+    fn read_ahead(&self, file: &File) {
+        if let Some(((first, _), (last, _))) = self.pages.first().zip(self.pages.last()) {
+            file.read_ahead(first.offset..last.end());
+        }
+    }
+
     /// Checks a chapter and its blocks on disk. Returns the bytes read.
     pub fn verify_chapter(&self, file: &File, index: usize) -> Result<u64> {
         let (blocks, _) = self.read_chapter(file, index)?;
+        blocks.read_ahead(file);
         let sizes = blocks.pages.iter().map(|(extent, _)| Ok(extent.read(file)?.len() as u64));
         Ok(sizes.sum::<Result<u64>>()? + u64::from(self.pages[index].0.len))
     }
@@ -262,6 +270,9 @@ impl<B: Block> Stream<B> {
 
     pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
         self.position.advance(table)?;
+        if let Some((chapter, 0)) = self.position.get() {
+            chapter.blocks.read_ahead(&table.file);
+        }
         self.block =
             self.position.get().map(|(chapter, index)| table.block(chapter, index, false)).transpose()?;
         Ok(())
