@@ -6,7 +6,7 @@
 //! later sync succeeds.
 
 use std::fs::{OpenOptions, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -31,8 +31,11 @@ pub(crate) trait Volume: Send + Sync {
 
 pub(crate) trait OpenFile: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        self.read_at(offset, buffer).is_ok()
+    fn try_read_at(&self, mut offset: u64, buffers: &mut [IoSliceMut<'_>]) -> bool {
+        buffers.iter_mut().all(|buffer| {
+            offset += buffer.len() as u64;
+            self.read_at(offset - buffer.len() as u64, buffer).is_ok()
+        })
     }
     fn expect_random_reads(&self) {}
     fn read_ahead(&self, _bytes: Range<u64>) {}
@@ -160,11 +163,12 @@ impl File {
         })
     }
 
-    /// Fills `buffer` if that takes no wait for the device. Otherwise the device starts on it, so that several
-    /// reads can be under way before [`File::read_at`] waits for the first. Errors are left for that to report.
+    /// Fills `buffers` from consecutive bytes, if that takes no wait for the device. Otherwise the device starts
+    /// on them, so that several reads can be under way before [`File::read_at`] waits for the first. Errors are
+    /// left for that to report.
     #[must_use]
-    pub fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        self.open.try_read_at(offset, buffer)
+    pub fn try_read_at(&self, offset: u64, buffers: &mut [IoSliceMut<'_>]) -> bool {
+        self.open.try_read_at(offset, buffers)
     }
 
     /// Has the operating system fetch only what is read, and what [`File::read_ahead`] names. Left to guess, it
@@ -282,9 +286,9 @@ impl OpenFile for std::fs::File {
     }
 
     #[cfg(target_os = "linux")]
-    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        let (len, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
-        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags) == Ok(len)
+    fn try_read_at(&self, offset: u64, buffers: &mut [IoSliceMut<'_>]) -> bool {
+        let len = buffers.iter().map(|buffer| buffer.len()).sum();
+        rustix::io::preadv2(self, buffers, offset, rustix::io::ReadWriteFlags::NOWAIT) == Ok(len)
     }
 
     #[cfg(target_os = "linux")]

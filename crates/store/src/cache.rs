@@ -3,6 +3,10 @@
 //! There is no hash table. Whoever knows where a page is on disk also owns a slot for it on a [`Shelf`], so
 //! a hit is an array index and a reference count. Eviction is CLOCK over a queue of the filled slots. A page
 //! is charged until its last reader lets go, whether or not it is still on its shelf.
+//!
+//! A full cache keeps only one in eight of the blocks that are read (after Qureshi and others, 2007). Joins
+//! sweep ranges that are larger than the cache, and keeping every block would replace each before its next use.
+//! A block that is used often still gets in soon, and one that passes by takes no lock and evicts nothing.
 
 use std::collections::VecDeque;
 use std::ops::Deref;
@@ -10,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use hexad_model::Result;
 use hexad_runtime::{Memory, Pool, Reservation};
 use parking_lot::Mutex;
 
@@ -20,6 +23,12 @@ use crate::prefetch::prefetch;
 const PAGE_OVERHEAD_BYTES: usize = 96;
 /// The queue is not swept for the slots of dropped shelves while it is shorter than this.
 const SWEEP_LEN_MIN: usize = 1024;
+/// A full cache keeps one in this many blocks.
+const KEPT_ONE_IN: u64 = 8;
+/// It counts as full with less than this part of it free.
+const FULL_BELOW_PARTS: usize = 16;
+/// A larger block, which holds some very long term, always has room made for it.
+const PASSING_BYTES_MAX: usize = 32 << 10;
 
 /// One for each node, shared by its shards.
 #[derive(Clone)]
@@ -46,6 +55,10 @@ impl<T> Page<T> {
     /// A page that passes the cache by. Its reader has reserved the memory.
     pub fn uncached(value: T) -> Arc<Self> {
         Arc::new(Self { value, _charge: None })
+    }
+
+    fn size_bytes(heap_bytes: usize) -> usize {
+        heap_bytes + size_of::<Self>() + PAGE_OVERHEAD_BYTES
     }
 }
 
@@ -116,7 +129,7 @@ impl Cache {
         Self(Arc::new(Inner { memory: memory.clone(), queue: Mutex::default(), misses: 0.into() }))
     }
 
-    /// Pages read from disk so far.
+    /// Blocks read from disk so far.
     pub fn misses(&self) -> u64 {
         self.0.misses.load(Relaxed)
     }
@@ -143,21 +156,40 @@ impl Cache {
         charge
     }
 
-    /// Fills a slot that was found empty. `read` gives the page and its size on the heap.
-    #[cold]
-    pub(crate) fn load<T: Send + Sync + 'static>(
+    /// Takes a block whose slot was found empty, and may keep it there.
+    pub(crate) fn offer<T: Send + Sync + 'static>(
         &self,
         shelf: &Arc<Shelf<T>>,
         index: usize,
-        read: impl FnOnce() -> Result<(T, usize)>,
-    ) -> Result<Arc<Page<T>>> {
-        self.0.misses.fetch_add(1, Relaxed);
-        let (value, heap_bytes) = read()?;
+        value: T,
+        heap_bytes: usize,
+    ) -> Arc<Page<T>> {
+        let (used, limit) = (self.0.memory.used(Pool::Cache), self.0.memory.limit(Pool::Cache));
+        // Multiples of the golden ratio, which fall in with no period of the reader's.
+        let draw = self.0.misses.fetch_add(1, Relaxed).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let bytes = Page::<T>::size_bytes(heap_bytes);
+        let may_pass = used > limit - limit / FULL_BELOW_PARTS && bytes <= PASSING_BYTES_MAX;
+        if !may_pass || draw < u64::MAX / KEPT_ONE_IN {
+            return self.keep(shelf, index, value, heap_bytes);
+        }
+        let mut charge = self.0.memory.empty(Pool::Cache);
+        charge.force_grow(bytes);
+        Arc::new(Page { value, _charge: Some(charge) })
+    }
+
+    /// Fills a slot that was found empty.
+    pub(crate) fn keep<T: Send + Sync + 'static>(
+        &self,
+        shelf: &Arc<Shelf<T>>,
+        index: usize,
+        value: T,
+        heap_bytes: usize,
+    ) -> Arc<Page<T>> {
         let mut queue = self.0.queue.lock();
         if let Some(page) = shelf.get(index) {
-            return Ok(page);
+            return page;
         }
-        let charge = self.make_room(&mut queue, heap_bytes + size_of::<Page<T>>() + PAGE_OVERHEAD_BYTES);
+        let charge = self.make_room(&mut queue, Page::<T>::size_bytes(heap_bytes));
         let page = Arc::new(Page { value, _charge: Some(charge) });
         *shelf.0[index].page.lock() = Some(page.clone());
         queue.slots.push_back((Arc::downgrade(shelf) as Weak<dyn Evict>, index));
@@ -165,7 +197,7 @@ impl Cache {
             queue.slots.retain(|(shelf, _)| shelf.strong_count() > 0);
             queue.len_after_sweep = queue.slots.len();
         }
-        Ok(page)
+        page
     }
 }
 
@@ -179,12 +211,23 @@ mod tests {
         let cache = Cache::new(&memory);
         let shelf = Shelf::new(10_000);
         for index in 0..10_000 {
-            cache.load(&shelf, index, || Ok((index, 4096))).unwrap();
+            cache.offer(&shelf, index, index, 4096);
             assert!(memory.used(Pool::Cache) <= memory.limit(Pool::Cache));
             assert!(shelf.get(0).is_some(), "a page in constant use was evicted");
         }
         assert!(shelf.get(1).is_none());
         drop(shelf);
         assert_eq!(memory.used(Pool::Cache), 0);
+    }
+
+    #[test]
+    fn sweeps_of_twice_its_size_still_hit() {
+        let memory = Memory::new(8 << 20);
+        let (cache, blocks) = (Cache::new(&memory), 2 * memory.limit(Pool::Cache) / 4096);
+        let shelf = Shelf::new(blocks);
+        for index in (0..10).flat_map(|_| 0..blocks) {
+            shelf.get(index).unwrap_or_else(|| cache.offer(&shelf, index, index, 4096));
+        }
+        assert!(cache.misses() < 7 * blocks as u64, "{} misses of {blocks} blocks", cache.misses());
     }
 }

@@ -58,12 +58,6 @@ impl Extent {
         self.check(file, bytes)
     }
 
-    /// `None` if it would have to wait for the device, which is then at work on it.
-    fn try_read(self, file: &File) -> Result<Option<Vec<u8>>> {
-        let mut bytes = vec![0; self.len as usize];
-        file.try_read_at(self.offset, &mut bytes).then(|| self.check(file, bytes)).transpose()
-    }
-
     fn check(self, file: &File, bytes: Vec<u8>) -> Result<Vec<u8>> {
         if xxh3_64(&bytes) != self.checksum {
             return Err(corrupt(

@@ -4,12 +4,13 @@
 //! each is a miss in the processor's caches, and waiting for them one by one is most of the cost. So a sweep
 //! takes one step for a whole group of blocks, asking for what the next step will read, before it takes the
 //! next. Its callers carry on in the same way inside the blocks. The same goes for a cold disk, which is given
-//! the whole group before the first block is waited for.
+//! the whole group before the first block is waited for, and neighbouring blocks in one request.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::Result;
+use smallvec::SmallVec;
 
 use super::table::{Chapter, Position, Table};
 use crate::cache::Page;
@@ -57,7 +58,7 @@ impl<B: Block> Sweep<B> {
         visits: &mut Vec<Visit<B>>,
     ) -> Result<bool> {
         visits.clear();
-        let mut located = smallvec::SmallVec::<[_; GROUP_BLOCKS]>::new();
+        let mut located = SmallVec::<[_; GROUP_BLOCKS]>::new();
         while self.next_key < keys.len() && located.len() < GROUP_BLOCKS {
             let start = self.next_key;
             if self.is_continuing {
@@ -75,15 +76,25 @@ impl<B: Block> Sweep<B> {
             self.is_continuing =
                 prefix_len.is_some_and(|len| share_prefix(&key_of(&keys[end - 1]), last, len));
             self.next_key = end - usize::from(self.is_continuing);
-            located.push((chapter.clone(), index, start..end, None));
+            located.push((chapter.clone(), index, start..end));
         }
         located.iter().for_each(|(chapter, index, ..)| chapter.shelf.prefetch_page(*index));
-        for (chapter, index, _, block) in &mut located {
-            *block = table.try_block(chapter, *index)?;
+        let mut blocks: SmallVec<[_; GROUP_BLOCKS]> =
+            located.iter().map(|(chapter, index, _)| chapter.shelf.get(*index)).collect();
+        let mut end = 0;
+        while let Some(start) = (end..blocks.len()).find(|place| blocks[*place].is_none()) {
+            let (chapter, first, _) = &located[start];
+            let joins_previous = |place: usize| {
+                blocks[place].is_none()
+                    && Arc::ptr_eq(&located[place].0, chapter)
+                    && chapter.are_adjacent(located[place - 1].1, located[place].1)
+            };
+            end = (start + 1..blocks.len()).find(|place| !joins_previous(*place)).unwrap_or(blocks.len());
+            table.try_read_blocks(chapter, *first, &mut blocks[start..end])?;
         }
         visits.reserve(located.len());
-        for (chapter, index, keys, block) in located {
-            let block = block.map_or_else(|| table.block(&chapter, index, true), Ok)?;
+        for ((chapter, index, keys), block) in located.into_iter().zip(blocks) {
+            let block = block.map_or_else(|| table.block(&chapter, index), Ok)?;
             visits.push(Visit { keys, block, chapter });
         }
         Ok(!visits.is_empty())

@@ -1,12 +1,14 @@
 //! Finding blocks in a table.
 
+use std::io::IoSliceMut;
 use std::sync::Arc;
 
 use hexad_model::Result;
 use hexad_runtime::{File, Reservation};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::{Extent, corrupt};
+use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, Page, Shelf};
 use crate::codec::Block;
 use crate::entry::{Key, gallop, precedes};
@@ -89,6 +91,15 @@ impl<B: Block> Chapter<B> {
     pub fn last(&self, block: usize) -> &Key {
         &self.blocks.lasts[block]
     }
+
+    fn extent(&self, block: usize) -> Extent {
+        self.blocks.pages[block].0
+    }
+
+    /// Whether one block starts in the file where the other ends.
+    pub fn are_adjacent(&self, block: usize, next: usize) -> bool {
+        self.extent(block).end() == self.extent(next).offset
+    }
 }
 
 pub(crate) struct Table<B: Block> {
@@ -115,48 +126,51 @@ impl<B: Block> Table<B> {
 
     #[inline]
     fn chapter(&self, index: usize, uses_cache: bool) -> Result<Arc<Page<Chapter<B>>>> {
-        self.page(&self.shelf, index, uses_cache, || {
-            let (blocks, shared) = self.chapters.read_chapter(&self.file, index)?;
-            let heap_bytes = blocks.size_bytes() + blocks.len() * Shelf::<B>::SLOT_BYTES;
-            Ok((
-                Chapter { shelf: Shelf::new(blocks.len()), blocks, shared: B::decode_shared(&shared)? },
-                heap_bytes,
-            ))
-        })
-    }
-
-    #[inline]
-    pub(super) fn block(&self, chapter: &Chapter<B>, index: usize, uses_cache: bool) -> Result<Arc<Page<B>>> {
-        self.page(&chapter.shelf, index, uses_cache, || {
-            let extent = chapter.blocks.pages[index].0;
-            Ok((B::decode(extent.read(&self.file)?)?, extent.len as usize))
-        })
-    }
-
-    /// The block, if the cache or the operating system has it at hand.
-    #[inline]
-    pub(super) fn try_block(&self, chapter: &Chapter<B>, index: usize) -> Result<Option<Arc<Page<B>>>> {
-        if let Some(block) = chapter.shelf.get(index) {
-            return Ok(Some(block));
+        if let Some(chapter) = uses_cache.then(|| self.shelf.get(index)).flatten() {
+            return Ok(chapter);
         }
-        let extent = chapter.blocks.pages[index].0;
-        let load =
-            |bytes| self.cache.load(&chapter.shelf, index, || Ok((B::decode(bytes)?, extent.len as usize)));
-        extent.try_read(&self.file)?.map(load).transpose()
+        let (blocks, shared) = self.chapters.read_chapter(&self.file, index)?;
+        let heap_bytes = blocks.size_bytes() + blocks.len() * Shelf::<B>::SLOT_BYTES;
+        let chapter = Chapter { shelf: Shelf::new(blocks.len()), blocks, shared: B::decode_shared(&shared)? };
+        Ok(if uses_cache {
+            self.cache.keep(&self.shelf, index, chapter, heap_bytes)
+        } else {
+            Page::uncached(chapter)
+        })
     }
 
     #[inline]
-    fn page<T: Send + Sync + 'static>(
+    pub(super) fn block(&self, chapter: &Chapter<B>, index: usize) -> Result<Arc<Page<B>>> {
+        let read = || self.offer(chapter, index, chapter.extent(index).read(&self.file)?);
+        chapter.shelf.get(index).map_or_else(read, Ok)
+    }
+
+    /// Reads adjacent blocks from `first` on in one system call, if the operating system has them at hand.
+    /// Otherwise it starts fetching them, and `blocks` stay empty.
+    pub(super) fn try_read_blocks(
         &self,
-        shelf: &Arc<Shelf<T>>,
-        index: usize,
-        uses_cache: bool,
-        read: impl FnOnce() -> Result<(T, usize)>,
-    ) -> Result<Arc<Page<T>>> {
-        if !uses_cache {
-            return Ok(Page::uncached(read()?.0));
+        chapter: &Chapter<B>,
+        first: usize,
+        blocks: &mut [Option<Arc<Page<B>>>],
+    ) -> Result<()> {
+        let indexes = first..first + blocks.len();
+        let mut buffers: SmallVec<[_; GROUP_BLOCKS]> =
+            indexes.clone().map(|index| vec![0; chapter.extent(index).len as usize]).collect();
+        let mut slices: SmallVec<[_; GROUP_BLOCKS]> =
+            buffers.iter_mut().map(|bytes| IoSliceMut::new(bytes)).collect();
+        if !self.file.try_read_at(chapter.extent(first).offset, &mut slices) {
+            return Ok(());
         }
-        shelf.get(index).map_or_else(|| self.cache.load(shelf, index, read), Ok)
+        drop(slices);
+        for ((block, index), bytes) in blocks.iter_mut().zip(indexes).zip(buffers) {
+            *block = Some(self.offer(chapter, index, chapter.extent(index).check(&self.file, bytes)?)?);
+        }
+        Ok(())
+    }
+
+    fn offer(&self, chapter: &Chapter<B>, index: usize, bytes: Vec<u8>) -> Result<Arc<Page<B>>> {
+        let heap_bytes = bytes.len();
+        Ok(self.cache.offer(&chapter.shelf, index, B::decode(bytes)?, heap_bytes))
     }
 
     /// The first block that ends at or after `key`, and the rank of its first entry.
@@ -164,7 +178,7 @@ impl<B: Block> Table<B> {
         let mut position = Position::new(true);
         position.seek(self, key)?;
         let Some((chapter, index)) = position.get() else { return Ok(None) };
-        Ok(Some((self.block(chapter, index, true)?, chapter.blocks.pages[index].1)))
+        Ok(Some((self.block(chapter, index)?, chapter.blocks.pages[index].1)))
     }
 }
 
@@ -254,7 +268,7 @@ fn interpolate(lasts: &[Key], low: &Key, high: &Key, key: &Key) -> usize {
 /// useful.
 pub(crate) struct Stream<B: Block> {
     position: Position<B>,
-    block: Option<Arc<Page<B>>>,
+    block: Option<B>,
 }
 
 impl<B: Block> Stream<B> {
@@ -273,8 +287,8 @@ impl<B: Block> Stream<B> {
         if let Some((chapter, 0)) = self.position.get() {
             chapter.blocks.read_ahead(&table.file);
         }
-        self.block =
-            self.position.get().map(|(chapter, index)| table.block(chapter, index, false)).transpose()?;
+        let read = |chapter: &Chapter<B>, index| B::decode(chapter.extent(index).read(&table.file)?);
+        self.block = self.position.get().map(|(chapter, index)| read(chapter, index)).transpose()?;
         Ok(())
     }
 }
