@@ -1,8 +1,13 @@
 //! The last step: the final rows come to the entry node, and only now do their ids become text.
+//!
+//! The shards look up the text of the next rows while this node writes the last ones out.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use async_stream::try_stream;
+use futures::future::try_join;
+use futures::{Stream, TryStreamExt};
 use hexad_model::{AnswerRows, Id, Inline, Result, TermParts};
 use hexad_plan::Var;
 use rustc_hash::FxHashMap;
@@ -10,32 +15,21 @@ use rustc_hash::FxHashMap;
 use super::flow::Start;
 use super::summary::final_ops;
 use super::{AnswerSink, Coordinator, Flow, stage};
-use crate::operator;
+use crate::operator::{self, Rows};
 use crate::protocol::{ENTRY, Route};
 use crate::rows::{Batch, Buffer};
-use crate::worker::Terms;
+use crate::worker::{Context, Terms};
 
 impl Coordinator<'_> {
     pub(super) async fn answer(&mut self, sink: &mut impl AnswerSink) -> Result<()> {
         let select = &self.program.select;
         let flow = self.select_at(select, ENTRY).await?;
         let (context, ops) = (&self.context, final_ops(select));
-        let mut batches =
-            operator::pipeline(context, &ops, operator::read(context, self.received(flow).await?));
-        while let Some(batch) = batches.try_next().await? {
-            let rows_max =
-                context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
-            for rows in batch.expand(rows_max) {
-                let mut start = 0;
-                while start < rows.len {
-                    let mut terms = context.terms(&rows, &select.columns, start).await?;
-                    start = terms.rows.end;
-                    context
-                        .stand_aside_for(sink.rows(answer_rows(&rows, &select.columns, &mut terms)))
-                        .await?;
-                    context.pace(4 * terms.rows.len()).await?;
-                }
-            }
+        let batches = operator::pipeline(context, &ops, operator::read(context, self.received(flow).await?));
+        let mut pieces = pin!(with_text(context, &select.columns, batches));
+        let mut next = pieces.try_next().await?;
+        while let Some((rows, _terms)) = next {
+            (next, ()) = try_join(pieces.try_next(), context.stand_aside_for(sink.rows(rows))).await?;
         }
         Ok(())
     }
@@ -52,6 +46,28 @@ impl Coordinator<'_> {
         };
         self.context.await_input(stage::input(&relation, ENTRY)).await?;
         self.context.take_input(relation.id)
+    }
+}
+
+/// Each piece comes with the [`Terms`] whose grant covers its text.
+fn with_text<'a>(
+    context: &'a Context,
+    columns: &'a [Var],
+    mut batches: Rows<'a>,
+) -> impl Stream<Item = Result<(AnswerRows, Terms)>> {
+    try_stream! {
+        while let Some(batch) = batches.try_next().await? {
+            let rows_max = context.batch_rows(if batch.weights.is_some() { 2 * batch.len } else { batch.len });
+            for rows in batch.expand(rows_max) {
+                let mut start = 0;
+                while start < rows.len {
+                    let mut terms = context.terms(&rows, columns, start).await?;
+                    start = terms.rows.end;
+                    context.pace(4 * terms.rows.len()).await?;
+                    yield (answer_rows(&rows, columns, &mut terms), terms);
+                }
+            }
+        }
     }
 }
 
