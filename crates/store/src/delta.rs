@@ -71,11 +71,10 @@ impl Delta {
     pub fn merge(older: &Self, newer: &Self, memory: &Memory) -> Option<Self> {
         let charge =
             memory.try_reserve(Pool::Delta, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
-        let is_before = |a: &Entry, b: &Entry| a.quad() < b.quad();
         Some(Self {
             first_commit: older.first_commit,
             indexes: std::array::from_fn(|order| {
-                merge(&older.indexes[order], &newer.indexes[order], is_before)
+                merge(&older.indexes[order], &newer.indexes[order], Entry::precedes)
             }),
             terms: DeltaTerms::merge(&older.terms, &newer.terms),
             charge,

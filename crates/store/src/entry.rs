@@ -48,6 +48,18 @@ impl Entry {
         (pair(a, b), pair(c, d))
     }
 
+    /// Whether its quad sorts before the other's. This has no branch.
+    #[inline(always)]
+    pub fn precedes(&self, other: &Self) -> bool {
+        let (ours, theirs) = (self.quad(), other.quad());
+        (ours.0 < theirs.0) | ((ours.0 == theirs.0) & (ours.1 < theirs.1))
+    }
+
+    #[inline(always)]
+    pub fn is_of_same_quad(&self, other: &Self) -> bool {
+        (0..4).fold(0, |bits, column| bits | (self.columns[column] ^ other.columns[column])) == 0
+    }
+
     /// Index order: by columns, and the newest version of a quad first.
     #[inline]
     pub fn order(&self, other: &Self) -> Ordering {

@@ -74,8 +74,20 @@ impl Layer {
     }
 
     #[inline]
-    pub fn take(&mut self, rows: usize) {
-        self.taken += rows;
+    pub fn take_through(&mut self, bound: (u128, u128)) -> &[Row] {
+        let start = self.taken;
+        self.taken += self.rows().partition_point(|row| row.quad() <= bound);
+        &self.batch.rows[start..self.taken]
+    }
+
+    /// Trades its buffer for an empty one, which saves a copy, if that is the same as taking through `bound`.
+    #[inline]
+    pub fn swap_if_all_within(&mut self, bound: (u128, u128), empty: &mut Vec<Row>) -> bool {
+        let is_whole = self.taken == 0 && self.rows().last().is_some_and(|row| row.quad() <= bound);
+        if is_whole {
+            std::mem::swap(&mut self.batch.rows, empty);
+        }
+        is_whole
     }
 
     #[inline]
@@ -131,7 +143,7 @@ impl Batch {
             if hits.is_empty() || block.uniform().is_some_and(|all| !is_visible(all)) {
                 continue;
             }
-            if block.uniform().is_none() && !(is_all_visible && block.has_distinct_quads()) {
+            if block.uniform().is_none() && !is_all_visible {
                 for &(position, span) in hits {
                     let start = self.rows.len();
                     block.read(join.prefix_len, &key(position), span, run.adopted_stamp(), &mut self.rows);
@@ -139,7 +151,7 @@ impl Batch {
                 }
                 continue;
             }
-            // The usual case: every entry is a row, and no commit needs to be looked at.
+            // The usual case: the first entry of each quad is a row, and no commit needs to be looked at.
             let start = self.rows.len();
             for &(position, span) in hits {
                 block.read(
@@ -151,11 +163,11 @@ impl Batch {
                 );
                 self.has_tombstones |= block.mark_tombstones(span, &mut self.rows);
             }
-            let previous = self.previous;
-            self.previous = self.rows.last().map(|row| row.columns);
-            if self.rows.get(start).is_some_and(|row| Some(row.columns) == previous) {
-                self.rows.remove(start);
+            let repeats_previous = self.rows.get(start).is_some_and(|row| Some(row.columns) == self.previous);
+            if repeats_previous || !block.has_distinct_quads() {
+                self.drop_older_versions(start);
             }
+            self.previous = self.rows.last().map(|row| row.columns).or(self.previous);
         }
         Ok(())
     }
@@ -202,6 +214,16 @@ impl Batch {
     fn skip_keys_before(&mut self, join: &Join<'_>, next: &Key) {
         self.key += 1;
         self.key += gallop(&join.keys[self.key..], |key| precedes(&key_of(key), next));
+    }
+
+    fn drop_older_versions(&mut self, start: usize) {
+        let (mut kept, mut previous) = (start, self.previous.map(|columns| Row { columns, stamp: 0 }));
+        for index in start..self.rows.len() {
+            let row = self.rows[index];
+            self.rows[kept] = row;
+            kept += usize::from(!previous.replace(row).is_some_and(|newer| newer.is_of_same_quad(&row)));
+        }
+        self.rows.truncate(kept);
     }
 
     /// Turns the stored entries from `start` on into rows. A cleared version needs no tombstone in its place,

@@ -2,8 +2,8 @@
 //!
 //! A snapshot is a stack of layers: runs, deltas and overlays. Each layer is joined with the keys on its own,
 //! a batch at a time, and each side of that join gallops to the other's next value. So a young layer with
-//! nothing for these keys costs a few seeks in all, not one for each key. Only the *matches* are merged, and
-//! in stretches: the layer with the least row hands over everything below the runner-up's.
+//! nothing for these keys costs a few seeks in all, not one for each key. Only the *matches* are merged, two
+//! layers at a time from the youngest up, so that the many rows of the oldest are compared only once.
 
 mod layer;
 mod seeker;
@@ -13,7 +13,6 @@ use std::sync::Arc;
 use hexad_model::{Id, Order, Result};
 use hexad_runtime::{Pool, Reservation};
 
-use crate::entry::gallop;
 use crate::snapshot::View;
 use layer::{Join, Layer, Row};
 
@@ -56,7 +55,11 @@ pub struct Scan {
     keys: Arc<Vec<[Id; 3]>>,
     /// Those that may have rows left, oldest first.
     layers: Vec<Layer>,
-    /// For the layers' buffers, once they are large enough to matter.
+    /// Visible rows, of which `taken` have been handed out.
+    merged: Vec<Row>,
+    taken: usize,
+    spare: Vec<Row>,
+    /// For the buffers, once they are large enough to matter.
     charge: Option<Reservation>,
 }
 
@@ -66,7 +69,17 @@ impl Scan {
         debug_assert!(keys.is_sorted_by(|a, b| a < b), "the keys of a scan are sorted and distinct");
         debug_assert!(prefix_len == 0 || keys.iter().all(|key| key[prefix_len..].iter().all(|id| id.0 == 0)));
         let layers = Layer::all(&view, order);
-        Self { view, order, prefix_len, keys, layers, charge: None }
+        Self {
+            view,
+            order,
+            prefix_len,
+            keys,
+            layers,
+            merged: Vec::new(),
+            taken: 0,
+            spare: Vec::new(),
+            charge: None,
+        }
     }
 
     /// Replaces `matches` with the next rows, at most `max_rows` of them. False when none were left.
@@ -75,12 +88,16 @@ impl Scan {
         matches.columns.iter_mut().for_each(Vec::clear);
         let max_rows = max_rows.max(1);
         while matches.len() < max_rows {
-            let wanted = max_rows - matches.len();
-            self.refill(max_rows.min(LAYER_BATCH_ROWS))?;
-            if self.layers.is_empty() {
-                break;
+            if self.taken == self.merged.len() {
+                self.refill(max_rows.min(LAYER_BATCH_ROWS))?;
+                if !self.merge_layers() {
+                    break;
+                }
             }
-            self.merge_stretch(matches, wanted);
+            let rows = &self.merged[self.taken..];
+            let rows = &rows[..rows.len().min(max_rows - matches.len())];
+            matches.extend(rows, self.prefix_len);
+            self.taken += rows.len();
         }
         self.account();
         Ok(!matches.is_empty())
@@ -89,7 +106,8 @@ impl Scan {
     /// The buffers are bounded, and a scan cannot do without them, so this never fails. It makes the operators
     /// around it spill a little sooner.
     fn account(&mut self) {
-        let bytes: usize = self.layers.iter().map(Layer::buffer_bytes).sum();
+        let bytes = self.layers.iter().map(Layer::buffer_bytes).sum::<usize>()
+            + (self.merged.capacity() + self.spare.capacity()) * size_of::<Row>();
         if self.charge.is_some() || bytes > UNCHARGED_BYTES_MAX {
             let charge = self.charge.get_or_insert_with(|| self.view.memory.empty(Pool::Query));
             charge.shrink(charge.bytes().saturating_sub(bytes));
@@ -112,36 +130,44 @@ impl Scan {
         Ok(())
     }
 
-    fn merge_stretch(&mut self, matches: &mut Matches, max_rows: usize) {
-        let head = |layer: &Layer| layer.rows()[0].quad();
-        // On a tie the newer layer wins.
-        let (mut least, mut runner_up) = (0, None);
-        for index in 1..self.layers.len() {
-            let (quad, least_quad) = (head(&self.layers[index]), head(&self.layers[least]));
-            if quad <= least_quad {
-                (least, runner_up) = (index, Some(least_quad));
-            } else if runner_up.is_none_or(|runner_up| quad < runner_up) {
-                runner_up = Some(quad);
+    /// Merges as far as every layer has read, which uses up one layer's rows. False if none was left.
+    fn merge_layers(&mut self) -> bool {
+        let Some(bound) = self.layers.iter().filter_map(|layer| layer.rows().last()).map(Row::quad).min()
+        else {
+            return false;
+        };
+        self.merged.clear();
+        self.taken = 0;
+        for layer in self.layers.iter_mut().rev() {
+            if self.merged.is_empty() && layer.swap_if_all_within(bound, &mut self.merged) {
+                continue;
+            }
+            let older = layer.take_through(bound);
+            if !older.is_empty() {
+                overlay(older, &self.merged, &mut self.spare);
+                std::mem::swap(&mut self.merged, &mut self.spare);
             }
         }
-        let quad = head(&self.layers[least]);
-        let len = if runner_up == Some(quad) {
-            self.layers[..least]
-                .iter_mut()
-                .filter(|layer| head(layer) == quad)
-                .for_each(|layer| layer.take(1));
-            1
-        } else {
-            let rows = self.layers[least].rows();
-            runner_up.map_or(rows.len(), |bound| gallop(rows, |row| row.quad() < bound)).min(max_rows)
-        };
-        let layer = &mut self.layers[least];
-        let rows = &layer.rows()[..len];
-        if layer.has_tombstones() {
-            rows.split(|row| !row.is_insert()).for_each(|rows| matches.extend(rows, self.prefix_len));
-        } else {
-            matches.extend(rows, self.prefix_len);
+        if self.layers.iter().any(Layer::has_tombstones) {
+            self.merged.retain(Row::is_insert);
         }
-        layer.take(len);
+        true
     }
+}
+
+/// Replaces `out` with the rows of both, in order. A quad that is in both is taken from `newer`.
+fn overlay(mut older: &[Row], newer: &[Row], out: &mut Vec<Row>) {
+    out.clear();
+    out.reserve(older.len() + newer.len());
+    for row in newer {
+        while let [first, rest @ ..] = older
+            && first.precedes(row)
+        {
+            out.push(*first);
+            older = rest;
+        }
+        older = &older[usize::from(older.first().is_some_and(|first| first.is_of_same_quad(row)))..];
+        out.push(*row);
+    }
+    out.extend_from_slice(older);
 }
