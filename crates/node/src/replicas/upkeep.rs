@@ -13,6 +13,8 @@ use super::{Replica, Role, Shared};
 
 /// How soon a disk that failed is tried again.
 pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
+/// A step of compaction that takes longer has waited for the disk, which earns it no rest.
+const STEP_TIME_MAX: Duration = Duration::from_millis(50);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
 /// The rest between two scrubs of a store is the flush interval times this.
@@ -90,8 +92,11 @@ async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardSt
 async fn compact(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Result<()> {
     while store.needs_compaction() {
         replica.note_backlog(store.is_backlogged());
-        let (_turn, store) = (shared.compactions.acquire().await, store.clone());
-        shared.env.tasks.blocking(move || store.compact_step()).await?;
+        let turn = shared.compactions.acquire().await;
+        let (start, stepping) = (Instant::now(), store.clone());
+        shared.env.tasks.blocking(move || stepping.compact_step()).await?;
+        drop(turn);
+        sleep(start.elapsed().min(STEP_TIME_MAX) * store.rest_per_compact_step()).await;
     }
     replica.note_backlog(false);
     Ok(())

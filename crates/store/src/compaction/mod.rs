@@ -27,6 +27,8 @@ const MERGE_WIDTH_MAX: usize = 16;
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 /// A step takes some milliseconds.
 const STEP_ENTRIES: usize = 256 << 10;
+/// With this many runs in one list, merges take no rest.
+const HURRY_RUNS: usize = 12;
 /// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
 const DEAD_SHARE: u64 = 4;
 const CLEARS_ALLOWED: u64 = 1000;
@@ -129,6 +131,13 @@ impl ShardStore {
         let Some(jobs) = self.jobs.try_lock() else { return true };
         let (layers, horizon) = self.layers_and_horizon();
         !jobs.is_empty() || plan(&layers, horizon, &[]).is_some()
+    }
+
+    /// How many times as long as a step took to rest after it. Shards grow alike, so all replicas on a machine
+    /// start their large merges together, and without rests would take every core for seconds. The more runs
+    /// pile up, the shorter the rest, so merging finds the pace that the writers need.
+    pub fn rest_per_compact_step(&self) -> u32 {
+        HURRY_RUNS.saturating_sub(self.layers().runs.depth()) as u32
     }
 
     /// Does some milliseconds of the most urgent merge. False if there was nothing to do. An error abandons
