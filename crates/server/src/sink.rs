@@ -87,7 +87,7 @@ impl Destination {
                 if *may_gzip && (gzip.is_some() || chunk.len() >= GZIP_BYTES_MIN) {
                     chunk = gzip.get_or_insert_with(Gzip::new).compress(&chunk, last);
                 }
-                spool.push(chunk).await
+                spool.push(chunk, last).await
             }
             Self::Stream(client) => {
                 let piece = if last { Streamed::Last(chunk) } else { Streamed::Chunk(chunk) };
@@ -99,9 +99,12 @@ impl Destination {
 
     fn size_bytes(&self) -> usize {
         match self {
-            Self::Spool { gzip: Some(_), .. } => Gzip::SIZE_BYTES,
+            Self::Spool { spool, gzip, .. } => {
+                usize::from(spool.is_writing()) * CHUNK_CAPACITY_BYTES
+                    + gzip.as_ref().map_or(0, |_| Gzip::SIZE_BYTES)
+            }
             Self::Stream(client) => (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Gzip::SIZE_BYTES,
-            _ => 0,
+            Self::Nowhere => 0,
         }
     }
 }

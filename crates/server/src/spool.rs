@@ -3,7 +3,8 @@
 //! No way of reporting a failure after `200` reaches every client, so the status line is sent only when the
 //! last row is here. That also lets the engine start again on other replicas, unseen, and frees the cluster
 //! before a slow client has read a byte. The start of an answer is kept in reserved memory. What does not fit
-//! goes to a file without a name, which cannot outlive its answer even if the node is killed.
+//! goes to a file without a name, which cannot outlive its answer even if the node is killed. Each chunk is
+//! written while the next is being made.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,6 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Env, File, Pool, Reservation};
 
@@ -45,6 +48,7 @@ impl Spools {
             chunks: VecDeque::new(),
             reservation: self.env.memory.empty(Pool::Client),
             file: None,
+            writing: None,
             file_bytes: 0,
             len_bytes: 0,
         }
@@ -70,27 +74,46 @@ pub struct Spool {
     reservation: Reservation,
     /// What follows the chunks.
     file: Option<Arc<File>>,
+    /// It has the file meanwhile.
+    writing: Option<BoxFuture<'static, Result<Arc<File>>>>,
     file_bytes: u64,
     len_bytes: u64,
 }
 
 impl Spool {
-    pub async fn push(&mut self, chunk: Vec<u8>) -> Result<()> {
-        let is_small_start = self.len_bytes == 0 && chunk.capacity() < READ_BYTES / 8;
-        self.len_bytes += chunk.len() as u64;
-        let may_stay =
-            self.file.is_none() && (is_small_start || self.spools.has_memory_for(chunk.capacity()));
-        if may_stay && self.reservation.try_grow(chunk.capacity()) {
-            self.chunks.push_back(chunk);
-            return Ok(());
-        }
-        self.write(chunk).await.map_err(|error| match error {
+    /// The spool can be read once the last chunk is in.
+    pub async fn push(&mut self, chunk: Vec<u8>, is_last: bool) -> Result<()> {
+        let pushed = async {
+            self.keep(chunk).await?;
+            if is_last { self.finish_writing().await } else { Ok(()) }
+        };
+        pushed.await.map_err(|error| match error {
             Error::Disk(reason) => Error::OverBudget(format!("the answer cannot be spooled: {reason}")),
             other => other,
         })
     }
 
-    async fn write(&mut self, chunk: Vec<u8>) -> Result<()> {
+    async fn keep(&mut self, chunk: Vec<u8>) -> Result<()> {
+        let is_small_start = self.len_bytes == 0 && chunk.capacity() < READ_BYTES / 8;
+        self.len_bytes += chunk.len() as u64;
+        let may_stay =
+            self.file_bytes == 0 && (is_small_start || self.spools.has_memory_for(chunk.capacity()));
+        if may_stay && self.reservation.try_grow(chunk.capacity()) {
+            self.chunks.push_back(chunk);
+            return Ok(());
+        }
+        self.finish_writing().await?;
+        self.start_writing(chunk)
+    }
+
+    async fn finish_writing(&mut self) -> Result<()> {
+        if let Some(writing) = self.writing.take() {
+            self.file = Some(writing.await?);
+        }
+        Ok(())
+    }
+
+    fn start_writing(&mut self, chunk: Vec<u8>) -> Result<()> {
         let (spools, file, bytes) = (self.spools.clone(), self.file.take(), chunk.len() as u64);
         let check_disk = self.file_bytes % DISK_CHECK_INTERVAL_BYTES + bytes >= DISK_CHECK_INTERVAL_BYTES;
         self.file_bytes += bytes;
@@ -105,8 +128,19 @@ impl Spool {
             let file = file.map_or_else(|| spools.nameless_file().map(Arc::new), Ok)?;
             file.append(&chunk).map(|()| file)
         };
-        self.file = Some(self.spools.env.tasks.blocking(write).await?);
+        let tasks = self.spools.env.tasks.clone();
+        let mut writing = async move { tasks.blocking(write).await }.boxed();
+        // The first poll hands it to a thread. A spawned task would not start until this one paused.
+        match writing.as_mut().now_or_never() {
+            Some(file) => self.file = Some(file?),
+            None => self.writing = Some(writing),
+        }
         Ok(())
+    }
+
+    /// Whether a chunk is on its way to the file.
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
     }
 
     pub fn len_bytes(&self) -> u64 {
@@ -156,7 +190,7 @@ mod tests {
         let mut expected = Vec::new();
         for byte in 0..=255 {
             expected.extend(vec![byte; CHUNK_BYTES]);
-            spool.push(vec![byte; CHUNK_BYTES]).await.unwrap();
+            spool.push(vec![byte; CHUNK_BYTES], byte == 255).await.unwrap();
         }
         assert!(spools.disk_bytes() > 0 && env.memory.used(Pool::Client) > 0);
         assert_eq!(env.disk.list(FOLDER).unwrap(), [""; 0]);
@@ -173,7 +207,7 @@ mod tests {
         let mut spool = spools.open();
         let fill = async {
             for _ in 0..256 {
-                spool.push(vec![0; CHUNK_BYTES]).await?;
+                spool.push(vec![0; CHUNK_BYTES], false).await?;
             }
             Ok(())
         };

@@ -14,10 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{Memory, Pool, Reservation, prefetch};
 use parking_lot::Mutex;
-
-use crate::prefetch::prefetch;
 
 /// A page's reference counts, its place in the queue, and the allocator's headers.
 const PAGE_OVERHEAD_BYTES: usize = 96;

@@ -28,7 +28,6 @@ mod entry;
 mod estimate;
 mod file;
 mod manifest;
-mod prefetch;
 mod run;
 mod scan;
 mod scrub;

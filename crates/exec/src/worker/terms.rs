@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use futures::future::try_join_all;
 use hexad_model::{AnswerRows, Commit, Error, Id, Inline, Result, TermList, TermRef};
 use hexad_plan::Var;
 
@@ -14,6 +15,12 @@ use crate::rows::{Batch, sorted_rows};
 /// The room that a term is given before the rows are fetched in smaller groups.
 const TERM_BYTES_EXPECTED: usize = 96;
 const FETCH_BYTES_MIN: usize = 32 << 10;
+/// A shard is asked for about this many terms in one request. Its threads then share a large batch, and the
+/// text that each sorts stays in the processor's cache.
+const REQUEST_TERMS: usize = 8 << 10;
+const REQUESTS_PER_SHARD_MAX: usize = 8;
+/// Requests take turns by this many buckets, so that few blocks of the dictionary are read for two of them.
+const REQUEST_BUCKETS: usize = 64;
 const NO_TERM: u32 = AnswerRows::UNBOUND;
 
 /// The terms of some columns, for a range of rows. Inline and unbound ids have none.
@@ -76,14 +83,20 @@ impl Context {
         rows: Range<usize>,
         max_bytes: usize,
     ) -> Result<Option<(TermList, Vec<(Var, Vec<u32>)>)>> {
-        // First each cell is a position in its shard's request.
-        let mut wanted: Vec<Vec<Id>> = vec![Vec::new(); self.shards()];
+        let turns = (rows.len() * vars.len()).div_ceil(self.shards() * REQUEST_TERMS);
+        let (shards, turns) = (self.shards(), turns.next_power_of_two().min(REQUESTS_PER_SHARD_MAX));
+        let request_of = |id: Id| {
+            let turn = (usize::from(id.bucket()) / REQUEST_BUCKETS) & (turns - 1);
+            turn * shards + usize::from(self.router.home(id))
+        };
+        // First each cell is a position in its request.
+        let mut wanted: Vec<Vec<Id>> = vec![Vec::new(); turns * shards];
         let mut columns = Vec::new();
         for &var in vars {
             let (ids, mut cells) = (&batch.column(var)[rows.clone()], vec![NO_TERM; rows.len()]);
             for row in sorted_rows(ids).into_iter().map(|row| row as usize).filter(|&row| has_text(ids[row]))
             {
-                let request = &mut wanted[usize::from(self.router.home(ids[row]))];
+                let request = &mut wanted[request_of(ids[row])];
                 if request.last() != Some(&ids[row]) {
                     request.push(ids[row]);
                 }
@@ -93,32 +106,31 @@ impl Context {
         }
 
         let total: usize = wanted.iter().map(Vec::len).sum();
-        let asked = wanted.into_iter().enumerate().filter(|(_, ids)| !ids.is_empty());
-        let replies = self.call_each(
-            asked
-                .map(|(shard, ids)| {
-                    let share =
-                        (max_bytes / total).saturating_mul(ids.len()).max(FETCH_BYTES_MIN.min(max_bytes));
-                    let ids = Batch::blank(ids.len()).bind([(0, ids)]);
-                    (
-                        shard as ShardIndex,
-                        TermsOf { target: self.header.target(shard as ShardIndex), ids, max_bytes: share },
-                    )
-                })
-                .collect(),
-        );
-        let (mut list, mut offsets) = (TermList::default(), vec![0; self.shards()]);
-        for (shard, (terms, epoch)) in replies.await? {
-            self.note_epoch(shard, epoch);
-            let Some(terms) = terms else { return Ok(None) };
-            offsets[usize::from(shard)] = list.len() as u32;
-            list.append(terms);
+        let ask = |(shard, ids): (ShardIndex, &mut Vec<Id>)| {
+            let max_bytes = (max_bytes / total).saturating_mul(ids.len()).max(FETCH_BYTES_MIN.min(max_bytes));
+            let ids = Batch::blank(ids.len()).bind([(0, std::mem::take(ids))]);
+            (shard, TermsOf { target: self.header.target(shard), ids, max_bytes })
+        };
+        let mut calls = Vec::new();
+        for of_turn in wanted.chunks_mut(shards) {
+            calls.push(
+                self.call_each((0..).zip(of_turn).filter(|(_, ids)| !ids.is_empty()).map(ask).collect()),
+            );
+        }
+        let (mut list, mut offsets) = (TermList::default(), vec![0; turns * shards]);
+        for (turn, replies) in try_join_all(calls).await?.into_iter().enumerate() {
+            for (shard, (terms, epoch)) in replies {
+                self.note_epoch(shard, epoch);
+                let Some(terms) = terms else { return Ok(None) };
+                offsets[turn * shards + usize::from(shard)] = list.len() as u32;
+                list.append(terms);
+            }
         }
         for (var, cells) in &mut columns {
             for (cell, id) in
                 cells.iter_mut().zip(&batch.column(*var)[rows.clone()]).filter(|(cell, _)| **cell != NO_TERM)
             {
-                *cell += offsets[usize::from(self.router.home(*id))];
+                *cell += offsets[request_of(*id)];
             }
         }
         Ok(Some((list, columns)))

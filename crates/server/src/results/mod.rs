@@ -13,11 +13,16 @@ mod punctuation;
 mod tests;
 
 use hexad_model::{AnswerRows, Result};
+use hexad_runtime::prefetch;
 
 pub use format::Format;
 pub(crate) use format::weighted;
 use library::LibraryWriter;
 use punctuation::Punctuation;
+
+/// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
+const LOOK_AHEAD_CELLS: usize = 16;
+const PREFETCH_TERM_BYTES: usize = 96;
 
 /// What kind of answer a query has.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -100,6 +105,7 @@ impl ResultWriter {
                 Syntax::Punctuated(punctuation) => {
                     let cells = &batch.cells[row * batch.width..][..batch.width];
                     let escaped = &self.escaped;
+                    escaped.prefetch(&batch.cells[row * batch.width..], batch.width);
                     punctuation.write_row(self.rows_written == 0, cells, |cell| escaped.get(cell), out);
                 }
             }
@@ -131,6 +137,16 @@ impl ResultWriter {
 }
 
 impl EscapedTerms {
+    /// Asks for the text of `count` of the coming cells, and for the places of as many beyond those.
+    #[inline]
+    fn prefetch(&self, cells: &[u32], count: usize) {
+        let ahead = |distance: usize| cells.iter().skip(distance).take(count).map(|&cell| cell as usize);
+        ahead(2 * LOOK_AHEAD_CELLS).for_each(|cell| prefetch(self.starts.as_ptr().wrapping_add(cell), 1));
+        for start in ahead(LOOK_AHEAD_CELLS).filter_map(|cell| self.starts.get(cell)) {
+            prefetch(self.text.as_ptr().wrapping_add(*start), PREFETCH_TERM_BYTES);
+        }
+    }
+
     #[inline]
     fn get(&self, index: u32) -> &[u8] {
         &self.text[self.starts[index as usize]..self.starts[index as usize + 1]]

@@ -16,9 +16,9 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use hexad_model::Result;
+use hexad_runtime::{CACHE_LINE_BYTES, prefetch};
 
 use super::{Reader, malformed};
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch};
 
 pub(super) const SLOPE_FRACTION_BITS: u32 = 16;
 /// Keeps `slope * index` within 64 bits.

@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use fsst::{Compressor, ESCAPE_CODE};
 use hexad_model::Result;
+use hexad_runtime::prefetch;
 
 use super::column::Column;
 use super::column_encoder::ColumnEncoder;
 use super::{Block, PADDING, Reader, malformed, put_varint};
-use crate::prefetch::prefetch;
 
 const BLOCK_TERMS_MAX: usize = 256;
 /// Before compression. A block is cut once it has this much, so one long term makes a long block.

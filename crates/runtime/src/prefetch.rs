@@ -1,10 +1,10 @@
 //! Asking the processor for memory ahead of its use.
 
-pub(crate) const CACHE_LINE_BYTES: usize = 64;
+pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading `len` bytes at `address`, which need not be valid. Only a hint.
 #[inline(always)]
-pub(crate) fn prefetch<T>(address: *const T, len: usize) {
+pub fn prefetch<T>(address: *const T, len: usize) {
     let misalignment = address.addr() % CACHE_LINE_BYTES;
     for offset in (0..misalignment + len).step_by(CACHE_LINE_BYTES) {
         prefetch_line(address.cast::<i8>().wrapping_sub(misalignment).wrapping_add(offset));
