@@ -144,7 +144,7 @@ impl<'a> ChunkBuilder<'a> {
         let mut object_counts = vec![0u32; terms.len()];
         for quad in self.quads.as_chunks_mut::<4>().0 {
             object_counts[quad[2] as usize] += 1;
-            *quad = quad.map(|number| renumbered[number as usize]);
+            quad.iter_mut().for_each(|number| *number = renumbered[*number as usize]);
         }
         let chunk = Chunk {
             quads: self.quad_scratch.put(bytemuck::cast_slice(&self.quads))?,

@@ -1,6 +1,7 @@
 //! Merges sorted pieces into one sorted stream without repeats, with a tree of losers (Knuth 5.4.1).
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use hexad_model::Result;
@@ -61,22 +62,27 @@ fn merge_at_once(
             emit([(high >> 64) as u64, high as u64, (low >> 64) as u64, low as u64])?;
             previous = (high, low);
         }
-        heads[winner] = next_key(&mut readers[winner])?;
+        // The winner's key is carried up rather than read again, so that no read waits for a comparison.
+        let mut ours = next_key(&mut readers[winner])?;
+        heads[winner] = ours;
         let mut node = (ways + winner) / 2;
         while node > 0 {
             let rival = losers[node];
-            let (ours, theirs) = (heads[winner], heads[rival]);
+            let theirs = heads[rival];
             // Who wins is a coin toss, so a branch here would be mispredicted half the time.
             let beaten = (theirs.0 < ours.0) | ((theirs.0 == ours.0) & (theirs.1 < ours.1));
-            (winner, losers[node]) =
-                std::hint::select_unpredictable(beaten, (rival, winner), (winner, rival));
+            (winner, losers[node]) = select_unpredictable(beaten, (rival, winner), (winner, rival));
+            ours = (
+                select_unpredictable(beaten, theirs.0, ours.0),
+                select_unpredictable(beaten, theirs.1, ours.1),
+            );
             node /= 2;
         }
     }
     Ok(())
 }
 
-#[inline]
+#[inline(always)]
 fn next_key(reader: &mut SortedReader) -> Result<Key> {
     let join = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
     Ok(reader.next()?.map_or(ENDED, |[a, b, c, d]| (join(a, b), join(c, d))))

@@ -18,6 +18,8 @@ use crate::scratch::{Extent, Scratch, WRITE_BYTES};
 use crate::staging::{self, BuiltFile};
 use crate::terms::Numbered;
 
+const GATHERED_ENTRIES: usize = 256;
+
 /// The sorted pieces of one run.
 pub(crate) struct Pieces {
     /// A position in the placement.
@@ -86,7 +88,7 @@ fn sort_chunk(
         .collect();
 
     let mut pieces = Vec::new();
-    let mut keys = vec![0u128; quads.len()];
+    let (mut keys, mut entries) = (vec![0u128; quads.len()], Vec::new());
     for side in Side::BOTH {
         let shard_of = |&[subject, _, object, _]: &LocalQuad| match (side, as_object[object as usize]) {
             (Side::Subject, _) | (Side::Object, HUB) => as_subject[subject as usize],
@@ -110,8 +112,14 @@ fn sort_chunk(
                 let keys = &mut keys[bounds[0]..bounds[1]];
                 keys.sort_unstable();
                 let mut writer = SortedWriter::new(&mut scratches[order as usize]);
-                for key in keys {
-                    writer.push([96, 64, 32, 0].map(|shift| ids[(*key >> shift) as u32 as usize].0))?;
+                for keys in keys.chunks(GATHERED_ENTRIES) {
+                    // In a loop of its own, so that the misses in `ids` overlap.
+                    entries.clear();
+                    entries.extend(keys.iter().map(|key| {
+                        let id = |shift: u32| ids[(key >> shift) as u32 as usize].0;
+                        [id(96), id(64), id(32), id(0)]
+                    }));
+                    entries.iter().try_for_each(|entry| writer.push(*entry))?;
                 }
                 pieces.push((order, shard, writer.finish()?));
             }
@@ -129,12 +137,12 @@ pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) ->
         let start = scratch.len();
         let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
         let mut entries = 0;
-        merge::merge(run.extents, job.settings.chunk_bytes(), job.space, |entry| {
+        merge::merge(run.extents, job.settings.chunk_bytes(), job.space, |[a, b, c, graph]| {
             if entries % CHECK_EVERY_ENTRIES == 0 {
                 job.session.cluster.stop.check()?;
             }
             entries += 1;
-            writer.push(entry.map(Id))
+            writer.push([Id(a), Id(b), Id(c), Id(graph)])
         })?;
         writer.finish()?;
         let name = format!("{:?}", run.order).to_lowercase();
