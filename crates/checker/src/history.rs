@@ -34,6 +34,10 @@ pub enum Event {
         what: String,
         held: bool,
     },
+    /// How long `hexad cluster status` took during a fault.
+    Status {
+        took_us: u64,
+    },
     /// A new peak of `RssAnon` + `RssShmem` for one process.
     Memory {
         node: NodeId,

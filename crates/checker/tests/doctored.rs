@@ -406,3 +406,10 @@ fn a_request_of_the_main_job_that_fails_for_one_lost_zone_is_caught() {
     assert_eq!(fail(Due::Service), [Promise::Available]);
     assert_eq!(fail(Due::Nothing), []);
 }
+
+#[test]
+fn a_slow_status_is_caught() {
+    let status = |took_us| broken(|store| store.events.push(Event::Status { took_us }));
+    assert_eq!(status(2_000_000), []);
+    assert_eq!(status(2_000_001), [Promise::Available]);
+}

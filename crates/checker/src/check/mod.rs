@@ -15,6 +15,7 @@ use crate::history::{Answer, Change, Event, Failure, Promise, Read, Window, Writ
 use crate::lane::Style;
 use crate::question::Question;
 
+const STATUS_MAX_US: u64 = 2_000_000;
 const VIOLATIONS_SHOWN_PER_PROMISE: usize = 8;
 
 #[derive(Default)]
@@ -69,7 +70,10 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
                 verdict.broken(*promise, format!("not so: {what}"))
             }
             Event::Observed { promise: Promise::Evidence, what, .. } => verdict.notes.push(what.clone()),
-            Event::Observed { .. } | Event::Memory { .. } | Event::Effect { .. } => {}
+            Event::Status { took_us } if timed && *took_us > STATUS_MAX_US => {
+                verdict.broken(Promise::Available, format!("`hexad cluster status` took {took_us} us"))
+            }
+            Event::Observed { .. } | Event::Status { .. } | Event::Memory { .. } | Event::Effect { .. } => {}
         }
     }
     history.fates = fates(&history.writes, &mut verdict);

@@ -18,6 +18,12 @@ pub fn mount(dir: &Path) -> Result<()> {
     run(Command::new("mount").args(["-t", "tmpfs", "-o", ROOM, "checker"]).arg(dir)).map(drop)
 }
 
+/// For copies of many nodes' folders.
+pub fn mount_large(dir: &Path) -> Result<()> {
+    mount(dir)?;
+    resize(dir, "size=75%")
+}
+
 pub fn unmount(dir: &Path) -> Result<()> {
     run(Command::new("umount").arg(dir)).map(drop)
 }

@@ -73,7 +73,7 @@ pub fn record(options: &Options) -> Result<()> {
     let plan = plan::plan(&options.faults, &mut random)?;
     network::heal().context("nftables is needed")?;
     let (dir, images) = (options.dir.join("cluster"), options.dir.join("images"));
-    disk::mount(&images)?;
+    disk::mount_large(&images)?;
     let recorder = Arc::new(Recorder::create(&options.history())?);
     let mut cluster =
         Cluster::new(&options.clients.binary, dir.clone(), options.memory_mib, recorder.clone());

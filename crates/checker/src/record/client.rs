@@ -84,6 +84,13 @@ impl<'a> Client<'a> {
         outcome
     }
 
+    pub fn is_idle(&self, node: &Endpoint) -> bool {
+        let request =
+            self.agent.get(format!("{}/metrics", node.url)).config().timeout_global(Some(10 * GRACE));
+        let metrics = request.build().call().and_then(|mut reply| reply.body_mut().read_to_string());
+        metrics.is_ok_and(|text| text.lines().any(|line| line == "hexad_tasks_running 0"))
+    }
+
     fn call(&self, to: &Endpoint, start_us: u64) -> Call {
         Call { node: to.node, start_us, end_us: self.recorder.now_us() }
     }

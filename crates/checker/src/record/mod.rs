@@ -169,6 +169,12 @@ impl<'a> Clients<'a> {
                 });
             }
         });
+        let is_idle = eventually(patience, || endpoints.iter().all(|node| self.client().is_idle(node)));
+        self.recorder.observe(
+            Promise::Repairs,
+            "no node has a task left once the clients have gone",
+            is_idle,
+        );
     }
 
     pub fn client(&self) -> Client<'a> {

@@ -189,7 +189,10 @@ impl Nemesis<'_> {
 
     /// If any nodes were spared, they must be seen to commit, however slow the machine.
     fn hold(&self, blow: &Blow, time: Duration) -> Result<()> {
-        sleep(time);
+        let began = Instant::now();
+        self.cluster.nodes()?;
+        self.recorder.add(&Event::Status { took_us: began.elapsed().as_micros() as u64 });
+        sleep(time.saturating_sub(began.elapsed()));
         if !blow.spared.is_empty() && !self.clients.wait_for_writes() {
             self.recorder.observe(Promise::Available, format!("writes go on during {}", blow.fault), false);
         }
