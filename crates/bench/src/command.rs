@@ -69,6 +69,9 @@ pub struct BenchArgs {
     /// How long to run before measuring [default: 30, or 5 for each step of a search]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub warm_up: Option<Duration>,
+    /// Begins the warm-up at this time, in seconds since 1970, so that a fault can be timed to the run.
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub start_at: Option<Duration>,
     /// Queries of each class, in serial mode.
     #[arg(long, value_name = "N", default_value_t = 100)]
     pub rounds: usize,

@@ -1,7 +1,7 @@
 //! One use of `hexad bench`, from making sure of the store to the finished report.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tokio::sync::watch;
@@ -66,6 +66,11 @@ impl Session {
              a new one.\n{}",
             verdict.faults.join("\n")
         );
+        if let Some(start) = session.args.start_at {
+            let wait =
+                start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?).context("--start-at has passed")?;
+            tokio::time::sleep(wait).await;
+        }
         Ok(session)
     }
 
