@@ -32,10 +32,12 @@ const WAITING_PER_PLACE: usize = 16;
 const WAIT_MAX: Duration = Duration::from_secs(4);
 const PLACES_PER_THREAD: usize = 2;
 const PLACES_MIN: usize = 8;
+/// Every stage waits for its slowest shard, so the more there are, the more queries it takes to keep them busy.
+const SHARDS_PER_PLACE: usize = 16;
 
 /// How many wide queries are worth running at once.
-pub(super) fn places(threads: usize) -> usize {
-    (threads * PLACES_PER_THREAD).max(PLACES_MIN)
+pub(super) fn places(threads: usize, shards: usize) -> usize {
+    (threads * PLACES_PER_THREAD).max(shards / SHARDS_PER_PLACE).max(PLACES_MIN)
 }
 
 /// Answered when the ticket has a place.

@@ -94,7 +94,7 @@ impl Queries {
         };
         let engine =
             Engine::start(env, health, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
-        Gate::start(env, gate::places(threads));
+        Gate::start(env, gate::places(threads, log.layout().placement.shards().len()));
         Ok(Self {
             engine,
             admission: Admission::new(threads),
