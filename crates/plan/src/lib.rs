@@ -11,7 +11,7 @@ pub mod order;
 mod tree;
 mod vars;
 
-pub use lower::lower;
+pub use lower::{Keyed, lower};
 pub use tree::{
     Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote, RemoteColumn, Select,
     Service, Slot, SortKey, Template, Triple,

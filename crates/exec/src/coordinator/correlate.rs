@@ -7,6 +7,7 @@
 use futures::future::BoxFuture;
 use hexad_model::{Result, Side};
 use hexad_plan::{Formula, Group, Kind, Plan, Service, Var, VarSet};
+use hexad_sparql::Expr;
 
 use super::{Coordinator, Flow, Want};
 use crate::operator::{Call, JoinKind, Match, Op, Operand};
@@ -129,6 +130,12 @@ impl Coordinator<'_> {
         let shared = left.vars.intersection(&right.vars).difference(&want.outer);
         if shared.is_empty() || left.is_empty() {
             return Ok(left);
+        }
+        // With a star, every row shares a bound variable, and then `MINUS` is `NOT EXISTS`.
+        if local_star(&left, right).is_some() {
+            let outcome = self.fresh_var();
+            let tested = self.exists(left, right, outcome, &want.and(&right.mentions.with([outcome]))).await?;
+            return Ok(tested.then(Op::Filter(Expr::Not(Box::new(Expr::Exists(outcome))))));
         }
         let sure = shared.intersection(&left.certain).intersection(&right.certain);
         let keys = sure.union(&want.outer.intersection(&right.mentions));

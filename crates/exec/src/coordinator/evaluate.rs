@@ -7,7 +7,7 @@
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use hexad_model::{Id, Result};
-use hexad_plan::{Formula, Kind, Plan, Slot, Var, VarSet};
+use hexad_plan::{Formula, Keyed, Kind, Plan, Slot, Var, VarSet};
 use hexad_sparql::Expr;
 
 use super::flow::Start;
@@ -38,6 +38,14 @@ impl Coordinator<'_> {
                 )
             {
                 return self.evaluate(input, plan, want).await;
+            }
+            if let Some(keyed) = plan.keyed()
+                && input.certain.contains(keyed.key)
+                && !input.vars.contains(keyed.var)
+                && want.outer.is_empty()
+                && !plan.may_vary()
+            {
+                return self.seek_keyed(input, plan, keyed, want).await;
             }
             let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
             let keys = input.certain.intersection(&plan.certain);
@@ -70,6 +78,21 @@ impl Coordinator<'_> {
             let bound = self.join_flows(bound, solutions.clone(), want).await?;
             Ok(Flow::union([bound, self.join_flows(unbound, solutions, want).await?]))
         })
+    }
+
+    /// The rows whose key is a term look that term up. Only the others need the whole of `plan`.
+    async fn seek_keyed(&mut self, input: Flow, plan: &Plan, keyed: Keyed, want: &Want) -> Result<Flow> {
+        let before = want.and(&plan.mentions);
+        let input = self.share(input, &before).await?;
+        let is_shared = Expr::SameTerm(Box::new([Expr::Column(keyed.key), Expr::Inline(keyed.shared)]));
+        let own = input.clone().then(Op::Filter(Expr::Not(Box::new(is_shared.clone()))));
+        let sought = self.join(own.assign(keyed.var, Operand::Var(keyed.key)), plan, want).await?;
+        let others = self.share(input.then(Op::Filter(is_shared)), &before).await?;
+        if others.is_empty() {
+            return Ok(sought);
+        }
+        let whole = self.evaluate(Flow::unit(), plan, &want.and(&others.vars)).await?;
+        Ok(Flow::union([sought, self.join_flows(others, whole, want).await?]))
     }
 
     /// The rows, and each different combination of their `keys`.

@@ -188,8 +188,8 @@ impl Coordinator<'_> {
             |var| Column { var, distinct: rows, domain: UNKNOWN_DOMAIN, filtered: filtered.contains(var) };
         let access = match member.kind {
             Kind::Values { .. } => Access::Values,
-            // A computed join key cannot be sought.
-            Kind::Extend { var, .. } if member.certain.contains(var) => Access::Values,
+            // Seeking a computed key may evaluate the plan twice.
+            _ if member.keyed().is_some() && member.may_vary() => Access::Values,
             _ => Access::Nested,
         };
         Ok(Atom { rows, columns: member.vars.iter().map(column).collect(), access })

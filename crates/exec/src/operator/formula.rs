@@ -92,7 +92,7 @@ pub(super) fn separately<'a>(context: &'a Context, expr: &Expr, mut input: Rows<
     })
 }
 
-fn work(terms: &Terms) -> usize {
+pub(super) fn work(terms: &Terms) -> usize {
     terms.rows.len() * if terms.list.is_empty() { 1 } else { TEXT_ROW_WORK }
 }
 

@@ -10,10 +10,10 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Error, Result};
 use hexad_plan::Var;
-use hexad_sparql::{Accumulator, AggregateKind, Expr};
+use hexad_sparql::{Accumulator, AggregateKind, Expr, Row as _};
 use serde::{Deserialize, Serialize};
 
-use super::formula::{Metered, Row, Values};
+use super::formula::{Metered, Row, Values, work};
 use super::reshape::project;
 use super::{Parts, Rows, read, truth};
 use crate::budget::Grant;
@@ -234,16 +234,24 @@ impl<'a> Groups<'a> {
             return (0..batch.len)
                 .try_for_each(|row| self.accumulators[slot(row)].add(anything, None, batch.weight(row)));
         };
-        let vars =
-            if function.kind.needs_terms() { argument.columns() } else { argument.columns_needing_terms() };
+        let vars = match argument {
+            _ if function.kind.needs_terms() => argument.columns(),
+            Expr::Column(_) => Vec::new(),
+            _ => argument.columns_needing_terms(),
+        };
         let (mut metered, mut start) = (Metered::new(context, argument)?, 0);
         let mut reserved_bytes = self.heap_bytes;
         while start < batch.len {
             let terms = context.terms(batch, &vars, start).await?;
             for row in terms.rows.clone() {
                 let fields = Row { batch, terms: &terms, row };
-                let value = metered.evaluator.value(&fields)?;
-                let (id, term) = fields.spell(&value);
+                let value;
+                let (id, term) = if let Expr::Column(var) = *argument {
+                    (fields.id(var), terms.get(var, row))
+                } else {
+                    value = metered.evaluator.value(&fields)?;
+                    fields.spell(&value)
+                };
                 self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))?;
                 // A batch's size says nothing of how long its texts are, or how often each occurs.
                 if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
@@ -253,6 +261,7 @@ impl<'a> Groups<'a> {
                 metered.pay(context).await?;
             }
             start = terms.rows.end;
+            context.pace(work(&terms)).await?;
         }
         Ok(())
     }

@@ -54,6 +54,9 @@ impl Table {
 
     /// The number of each row's key. New keys get the next numbers.
     pub fn insert(&mut self, batch: &Batch) -> Vec<u32> {
+        if self.vars.is_empty() && self.len == 1 {
+            return vec![0; batch.len];
+        }
         self.make_room(batch.len);
         let columns = batch.columns_of(&self.vars);
         let mut numbers = Vec::with_capacity(batch.len);

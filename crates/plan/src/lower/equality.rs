@@ -2,9 +2,10 @@
 //!
 //! `=` compares values, so different terms can be equal, and ids alone will not do. Each side gets a key that
 //! equal values are sure to share: the term itself for IRIs, blank nodes and strings, and one constant for all
-//! other literals. The sides are joined on that key, and the filter still decides.
+//! other literals. The sides are joined on that key, and the filter still decides. A small side's
+//! keys can be sought in the other, since all but the constant are the very terms to look for.
 
-use hexad_model::{Inline, Term};
+use hexad_model::{Id, Inline, Term};
 use hexad_sparql::{Comparison, Expr, Function};
 use oxrdf::vocab::{rdf, xsd};
 
@@ -48,6 +49,25 @@ impl Lowering {
         }
         let members = sides.into_iter().zip([*x, *y]).map(|(side, var)| with_key(side, var, key)).collect();
         Plan::new(Kind::Group(Group { triples: Vec::new(), members, filters: spanning }))
+    }
+}
+
+/// One side of such a join. Its `key` is `var` itself, or else `shared`.
+#[derive(Debug, Clone, Copy)]
+pub struct Keyed {
+    pub key: Var,
+    pub var: Var,
+    pub shared: Id,
+}
+
+impl Plan {
+    pub fn keyed(&self) -> Option<Keyed> {
+        let Kind::Extend { var: key, formula: Formula { expr: Expr::If(operands), .. }, .. } = &self.kind
+        else {
+            return None;
+        };
+        let [_, Expr::Column(var), Expr::Inline(shared)] = **operands else { return None };
+        self.certain.contains(*key).then_some(Keyed { key: *key, var, shared })
     }
 }
 

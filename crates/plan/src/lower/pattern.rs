@@ -124,7 +124,11 @@ impl Lowering {
                     let (argument, column);
                     (input, argument, column) = self.argument(input, expr, *distinct)?;
                     let distinct = column.filter(|_| *distinct).map(|column| vec![column]);
-                    Aggregate { var, kind: AggregateKind::compile(name)?, argument: Some(argument), distinct }
+                    let kind = AggregateKind::compile(name)?;
+                    // Counting a variable that is always bound counts rows, and so does not need its values.
+                    let counts_rows = kind == AggregateKind::Count
+                        && column.is_some_and(|column| input.certain.contains(column));
+                    Aggregate { var, kind, argument: (!counts_rows).then_some(argument), distinct }
                 }
             });
         }
