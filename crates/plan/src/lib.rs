@@ -6,6 +6,7 @@
 //! sizes of all that came before it.
 
 mod describe;
+mod identity;
 mod lower;
 pub mod order;
 mod tree;

@@ -3,6 +3,7 @@
 
 use hexad_model::Term;
 use hexad_sparql::{AggregateKind, Expr};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Var, VarSet};
@@ -13,6 +14,7 @@ pub struct Program {
     pub select: Select,
     /// What [`Slot::Const`] points into.
     pub constants: Vec<Term>,
+    pub constant_numbers: FxHashMap<Term, usize>,
     /// For each variable; empty for those that the planner made up.
     pub names: Vec<String>,
     pub dataset: Dataset,

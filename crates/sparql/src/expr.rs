@@ -11,7 +11,7 @@ use crate::value::{Arithmetic, XSD};
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Column(usize),
-    /// A constant that is held in its id.
+    /// A constant that is held in its id. In a [`Expr::SameTerm`] with a column, it may be any term's id.
     Inline(Id),
     /// Any other constant.
     Constant(Term),
@@ -178,12 +178,21 @@ impl Expr {
     #[must_use]
     pub fn map_columns(&self, mut renumber: impl FnMut(usize) -> usize) -> Self {
         let mut mapped = self.clone();
-        let mut pending = vec![&mut mapped];
+        mapped.edit(|expr| {
+            if let Self::Column(column) | Self::Bound(column) | Self::Exists(column) = expr {
+                *column = renumber(*column);
+            }
+        });
+        mapped
+    }
+
+    /// Calls `change` on itself and then on each operand that it has afterwards, at any depth.
+    pub fn edit(&mut self, mut change: impl FnMut(&mut Self)) {
+        let mut pending = vec![self];
         while let Some(expr) = pending.pop() {
+            change(expr);
             match expr {
-                Self::Column(column) | Self::Bound(column) | Self::Exists(column) => {
-                    *column = renumber(*column)
-                }
+                Self::Column(_) | Self::Bound(_) | Self::Exists(_) => {}
                 Self::Inline(_) | Self::Constant(_) | Self::Error => {}
                 Self::Or(list) | Self::And(list) | Self::Coalesce(list) | Self::Call(_, list) => {
                     pending.extend(list);
@@ -196,7 +205,6 @@ impl Expr {
                 Self::If(operands) => pending.extend(operands.iter_mut()),
             }
         }
-        mapped
     }
 
     /// Whether equal rows always give equal values within one query. `NOW()` does; `RAND()` does not.

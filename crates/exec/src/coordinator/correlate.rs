@@ -134,7 +134,8 @@ impl Coordinator<'_> {
         // With a star, every row shares a bound variable, and then `MINUS` is `NOT EXISTS`.
         if local_star(&left, right).is_some() {
             let outcome = self.fresh_var();
-            let tested = self.exists(left, right, outcome, &want.and(&right.mentions.with([outcome]))).await?;
+            let tested =
+                self.exists(left, right, outcome, &want.and(&right.mentions.with([outcome]))).await?;
             return Ok(tested.then(Op::Filter(Expr::Not(Box::new(Expr::Exists(outcome))))));
         }
         let sure = shared.intersection(&left.certain).intersection(&right.certain);

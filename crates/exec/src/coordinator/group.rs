@@ -1,6 +1,6 @@
 //! Solves a group: takes the planner's steps, and asks it again when the rows are not what it expected.
 
-use hexad_model::Result;
+use hexad_model::{Result, Side};
 use hexad_plan::order::{self, Access, Action, Atom, Column, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, VarSet};
 use hexad_sparql::Expr;
@@ -133,8 +133,11 @@ impl Coordinator<'_> {
         if input.is_empty() {
             return Ok(input);
         }
+        let filters = group.filters_by_id(|iri| {
+            self.program.constant_numbers.get(iri).map(|&constant| self.constants[constant])
+        });
         let filters: Vec<(&Expr, VarSet)> =
-            group.filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
+            filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
         let mut later = want.clone();
         if !correlated.is_empty() {
             later.vars.extend(correlated.iter().flat_map(|member| member.mentions.iter()));
@@ -208,7 +211,15 @@ impl Coordinator<'_> {
             return Ok(true);
         }
 
-        let (side, was_at) = (side_of(triple, step.side, &flow.certain), flow.site());
+        // A scan for objects alone reads them in order, and on the shards that have their text.
+        let is_new = |slot: Slot| slot.var().is_some_and(|var| !flow.vars.contains(var));
+        let is_read = |slot: Slot| slot.var().is_some_and(|var| after.vars.contains(var));
+        let lists_objects = is_new(triple.subject)
+            && is_new(triple.object)
+            && !is_read(triple.subject)
+            && is_read(triple.object);
+        let side = if lists_objects { Side::Object } else { side_of(triple, step.side, &flow.certain) };
+        let was_at = flow.site();
         let is_object_later =
             |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);
         flow = self.approach(flow, triple, side, progress.parts.iter().any(is_object_later), &before).await?;

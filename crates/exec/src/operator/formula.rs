@@ -8,7 +8,7 @@ use hexad_sparql::{Computed, Evaluator, Expr};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::Rows;
+use super::{Rows, map, truth};
 use crate::budget::Grant;
 use crate::rows::Batch;
 use crate::worker::{Context, Terms};
@@ -96,7 +96,22 @@ pub(super) fn work(terms: &Terms) -> usize {
     terms.rows.len() * if terms.list.is_empty() { 1 } else { TEXT_ROW_WORK }
 }
 
+/// A bare `EXISTS` or `NOT EXISTS` has been decided already: its column, and the value that passes.
+fn outcome_tested(expr: &Expr) -> Option<(Var, Id)> {
+    match expr {
+        Expr::Exists(var) => Some((*var, truth(true))),
+        Expr::Not(operand) if let Expr::Exists(var) = **operand => Some((var, truth(false))),
+        _ => None,
+    }
+}
+
 pub(super) fn filter<'a>(context: &'a Context, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
+    if let Some((var, wanted)) = outcome_tested(expr) {
+        return map(input, move |batch| {
+            let outcomes = batch.column(var).into_owned();
+            batch.filter(|row| outcomes[row] == wanted)
+        });
+    }
     Box::pin(try_stream! {
         let (mut metered, vars) = (Metered::new(context, expr)?, expr.columns_needing_terms());
         for await batch in separately(context, expr, input) {

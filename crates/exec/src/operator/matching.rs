@@ -106,10 +106,11 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
                 if only_counts {
                     matches.key.iter().for_each(|&key| counts[key as usize] += 1);
                 } else {
+                    let times = merge_runs(&mut matches, pattern);
                     let mut pairs = Pairs { groups: &groups, keys: &matches.key, next: 0, skip: 0 };
                     while let Some((rows, entries)) = pairs.next(context.batch_rows(matches.len())) {
                         context.pace(rows.len()).await?;
-                        yield extended(&batch, pattern, &matches, &rows, &entries);
+                        yield weighted(extended(&batch, pattern, &matches, &rows, &entries), &times, &entries)?;
                     }
                 }
                 if was_full {
@@ -286,6 +287,42 @@ fn extended(batch: &Batch, pattern: &Match, matches: &Matches, rows: &[u32], ent
     let Some(Place::Bound(var)) = pattern.graph else { return output };
     let (wanted, found) = (batch.column(var), gather(3));
     output.filter(|row| wanted[rows[row] as usize] == found[row])
+}
+
+/// If nothing reads the last column of the ordering, entries that differ only there lie side by side, and one can
+/// stand for all. Gives how many each stands for, or nothing if that is one or does not matter.
+fn merge_runs(matches: &mut Matches, pattern: &Match) -> Vec<u64> {
+    let is_dropped = |place| matches!(place, Place::Free(var) if pattern.dropped.contains(&var));
+    if !is_dropped(pattern.places[2]) || pattern.graph.is_some() || matches.is_empty() {
+        return Vec::new();
+    }
+    let mut starts_run: Vec<bool> = matches.key.windows(2).map(|pair| pair[0] != pair[1]).collect();
+    for (column, _) in pattern.free().filter(|(_, var)| !pattern.dropped.contains(var)) {
+        let pairs = matches.columns[column].windows(2);
+        starts_run.iter_mut().zip(pairs).for_each(|(starts, pair)| *starts |= pair[0] != pair[1]);
+    }
+    if !starts_run.contains(&false) {
+        return Vec::new();
+    }
+    let mut starts = vec![0];
+    starts.extend((1..matches.len()).filter(|entry| starts_run[entry - 1]));
+    let ends = starts[1..].iter().copied().chain([matches.len()]);
+    let times = starts.iter().zip(ends).map(|(start, end)| (end - start) as u64);
+    let times = if pattern.counted { times.collect() } else { Vec::new() };
+    matches.key = starts.iter().map(|&entry| matches.key[entry]).collect();
+    for column in &mut matches.columns[pattern.prefix_len()..] {
+        *column = starts.iter().map(|&entry| column[entry]).collect();
+    }
+    times
+}
+
+/// Each row as many more times as its entry stands for.
+fn weighted(mut batch: Batch, times: &[u64], entries: &[u32]) -> Result<Batch> {
+    if !times.is_empty() {
+        let weights = (0..batch.len).map(|row| multiply(batch.weight(row), times[entries[row] as usize]));
+        batch.weights = Some(weights.collect::<Result<_>>()?);
+    }
+    Ok(batch)
 }
 
 /// Removes entries of other graphs, repeats of a triple in a merged graph, and entries in which a variable

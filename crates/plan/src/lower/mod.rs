@@ -56,8 +56,15 @@ pub fn lower(query: &Query) -> Result<Program> {
         Dataset { default: Some(numbers(&dataset.default)), named: dataset.named.as_deref().map(numbers) }
     });
     lowering.check_size()?;
-    let Lowering { constants, names, .. } = lowering;
-    Ok(Program { select, constants, names, dataset, base_iri: base_iri.as_ref().map(|iri| iri.to_string()) })
+    let Lowering { constants, constant_numbers, names, .. } = lowering;
+    Ok(Program {
+        select,
+        constants,
+        constant_numbers,
+        names,
+        dataset,
+        base_iri: base_iri.as_ref().map(|iri| iri.to_string()),
+    })
 }
 
 struct Lowering {
@@ -118,7 +125,11 @@ impl Lowering {
     }
 
     fn constant<'a>(&mut self, term: impl Into<oxrdf::TermRef<'a>>) -> usize {
-        *self.constant_numbers.entry(Term::from_rdf(term)).or_insert_with_key(|term| {
+        self.numbered(Term::from_rdf(term))
+    }
+
+    fn numbered(&mut self, term: Term) -> usize {
+        *self.constant_numbers.entry(term).or_insert_with_key(|term| {
             self.constants.push(term.clone());
             self.constants.len() - 1
         })

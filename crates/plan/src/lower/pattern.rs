@@ -7,7 +7,8 @@ use spargebra::algebra::{AggregateExpression, Expression, GraphPattern};
 use spargebra::term::{GroundTerm, NamedNodePattern};
 
 use super::{Lowering, in_scope, path, rewrite, shallow, subquery};
-use crate::{Aggregate, Graph, Kind, Plan, Triple, Var};
+use crate::identity::identity_test;
+use crate::{Aggregate, Graph, Kind, Plan, Triple, Var, VarSet};
 
 impl Lowering {
     pub(super) fn pattern(&mut self, pattern: &GraphPattern) -> Result<Plan> {
@@ -85,7 +86,12 @@ impl Lowering {
                 return Ok(rewrite::join(input, Plan::new(Kind::Values { vars: vec![var], rows })));
             }
         }
-        let formula = self.formula(expression)?;
+        let mut formula = self.formula(expression)?;
+        formula.expr.edit(|expr| {
+            if let Some((_, Expr::Constant(iri))) = identity_test(expr, &VarSet::default()) {
+                self.numbered(iri.clone());
+            }
+        });
         shallow(rewrite::filter(self.join_on_equality(input, &formula.expr), formula))
     }
 
