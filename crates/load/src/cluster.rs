@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
+use hexad_model::{Commit, Error, Layout, NodeId, Result, Shard, ShardId};
 use hexad_node::load::{Call, GetLayout};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -86,8 +86,8 @@ impl Cluster {
             self.stop.check()?;
             let layout = if is_retry { self.fetch_layout(0)? } else { self.layout() };
             is_retry = true;
-            let replicas = layout.placement.shard(shard).into_iter().flat_map(|shard| &shard.replicas);
-            let mut nodes: Vec<_> = replicas.filter(|it| it.serving).map(|it| it.node).collect();
+            let mut nodes: Vec<_> =
+                layout.placement.shard(shard).into_iter().flat_map(Shard::serving).collect();
             nodes.shuffle(&mut rand::rng());
             Ok(nodes)
         });

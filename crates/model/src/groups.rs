@@ -2,6 +2,9 @@
 //!
 //! With `s` shards a group has about `√s`, so nobody talks to more than that many. A group ends where a machine
 //! does, if it can. Its deputy then reaches the group over loopback, and fails only together with it.
+//!
+//! Feeds and writes use groups, which follow from the layout alone, so that a deputy's relay and cache last.
+//! A query chooses its replicas anew each time, and so has *cells* of its own, in `hexad_exec`.
 
 use std::cmp::Reverse;
 
@@ -18,19 +21,11 @@ pub struct Group {
     pub deputy: Option<NodeId>,
 }
 
-impl Member {
-    /// The machine that it runs on.
-    pub fn host(&self) -> &str {
-        self.peer_address.rsplit_once(':').map_or(&self.peer_address, |(host, _port)| host)
-    }
-}
-
 impl Placement {
     /// The groups of `zone`, in order. They cover every bucket once.
     pub fn groups(&self, zone: &str) -> Vec<Group> {
         let holder = |shard: &Shard| {
-            let serving = shard.replicas.iter().filter(|replica| replica.serving);
-            serving.filter_map(|replica| self.member(replica.node)).find(|member| member.zone == zone)
+            shard.serving().filter_map(|node| self.member(node)).find(|member| member.zone == zone)
         };
         let shards = self.shards();
         let holders: Vec<Option<&Member>> = shards.iter().map(holder).collect();

@@ -73,6 +73,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// The machine that it runs on.
+    pub fn host(&self) -> &str {
+        self.peer_address.rsplit_once(':').map_or(&self.peer_address, |(host, _port)| host)
+    }
+
     /// Whether both describe one node, whatever has become of its vote.
     pub fn is_same_node(&self, other: &Self) -> bool {
         (self.id, &self.zone, &self.peer_address) == (other.id, &other.zone, &other.peer_address)
@@ -90,6 +95,13 @@ pub struct Replica {
 pub struct Shard {
     pub id: ShardId,
     pub replicas: Vec<Replica>,
+}
+
+impl Shard {
+    /// The nodes that may be asked about it.
+    pub fn serving(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +131,21 @@ impl Placement {
 
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
+    }
+
+    pub fn zone_of(&self, node: NodeId) -> Option<&str> {
+        self.member(node).map(|member| member.zone.as_str())
+    }
+
+    /// A zone and a host. Zones that share a host, as they do in a trial, are still taken to fail apart.
+    pub fn machine_of(&self, node: NodeId) -> Option<(&str, &str)> {
+        self.member(node).map(|member| (member.zone.as_str(), member.host()))
+    }
+
+    /// The nodes of its machine, with itself.
+    pub fn neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let machine = self.machine_of(node);
+        self.members.iter().map(|member| member.id).filter(move |&other| self.machine_of(other) == machine)
     }
 
     pub fn shards(&self) -> &[Shard] {

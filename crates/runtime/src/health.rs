@@ -130,12 +130,11 @@ impl Health {
 
     /// The nodes that serve `shard`, best first: those that are not suspect, and of them the one in `zone`.
     pub fn preferred_replicas(&self, placement: &Placement, shard: &Shard, zone: &str) -> Vec<NodeId> {
-        let serving = shard.replicas.iter().filter(|replica| replica.serving);
-        let mut nodes: Vec<NodeId> = serving.map(|replica| replica.node).collect();
+        let mut nodes: Vec<NodeId> = shard.serving().collect();
         // Nodes differ in their second choice, so that a failed replica's load is shared.
         let turn = self.env.node as usize % nodes.len().max(1);
         nodes.rotate_left(turn);
-        let is_far = |node| placement.member(node).is_none_or(|member| member.zone != zone);
+        let is_far = |node| placement.zone_of(node) != Some(zone);
         nodes.sort_by_cached_key(|&node| (self.is_suspect(node), is_far(node)));
         nodes
     }

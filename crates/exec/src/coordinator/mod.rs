@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{
-    AnswerRows, Commit, GraphTarget, Id, Inline, Layout, NodeId, Quad, Result, ShardChanges, Term,
+    AnswerRows, Commit, GraphTarget, Id, Inline, Layout, Member, NodeId, Quad, Result, ShardChanges, Term,
 };
 use hexad_plan::{Program, Slot, Var};
 use hexad_runtime::{ClientKey, Env, Pool, Reservation};
@@ -169,10 +169,7 @@ impl Engine {
         if FxHashSet::from_iter(nodes).len() as f64 <= self.tuned(UNGROUPED_NODES_MAX) {
             return Cells::default();
         }
-        let machine = |node: &NodeId| {
-            let member = attempt.layout.placement.member(*node)?;
-            Some(member.peer_address.rsplit_once(':')?.0)
-        };
+        let machine = |&node: &NodeId| attempt.layout.placement.member(node).map(Member::host);
         let size_max = (self.tuned(CELL_SIZE_FACTOR) * (nodes.len() as f64).sqrt()).max(2.0) as usize;
         // A node that has just failed may be in the attempt only for want of another replica. And the entry
         // node has enough to do.

@@ -147,7 +147,7 @@ fn go_between(
     tried: &[NodeId],
 ) -> Option<NodeId> {
     let (me, layout) = (shared.env.node, shared.layouts.current());
-    let zone_of = |node| layout.placement.member(node).map(|member| &member.zone);
+    let zone_of = |node| layout.placement.zone_of(node);
     let followers =
         latest.iter().filter(|(_, reply)| matches!(reply, Ok(it) if it.is_fresh && it.leads.is_none()));
     let untried = followers.map(|(&voter, _)| voter).filter(|voter| *voter != me && !tried.contains(voter));

@@ -148,14 +148,13 @@ impl Upstream {
             return;
         }
         let (me, placement) = (shared.env.node, &layout.placement);
-        let zone_of = |node| placement.member(node).map(|member| member.zone.as_str());
         let mut voters = shared.layouts.voters();
         shared.env.random.shuffle(&mut voters);
-        voters.sort_by_key(|&voter| (voter != me, zone_of(voter) != zone_of(me)));
+        voters.sort_by_key(|&voter| (voter != me, placement.zone_of(voter) != placement.zone_of(me)));
         let replicas: usize = placement.shards().iter().map(|shard| shard.replicas.len()).sum();
         let wants_relay =
             !self.is_relay && replicas > shared.config.direct_feeds_max && !voters.contains(&me);
-        let groups = zone_of(me).filter(|_| wants_relay).map(|zone| placement.groups(zone));
+        let groups = placement.zone_of(me).filter(|_| wants_relay).map(|zone| placement.groups(zone));
         let group = groups.into_iter().flatten().find(|group| group.buckets.covers(self.range));
         let relay = group.and_then(|group| Some(Source { node: group.deputy?, group: Some(group.buckets) }));
         let voters = voters.into_iter().map(|node| Source { node, group: None });

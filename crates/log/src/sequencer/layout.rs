@@ -57,7 +57,7 @@ impl Sequencer {
             }
             is_splitting |= whole != shard.id;
             if shard.replicas.iter().any(|replica| new.member(replica.node).is_none())
-                || !shard.replicas.iter().any(|replica| replica.serving)
+                || shard.serving().next().is_none()
             {
                 return refuse(format!(
                     "shard {} needs a serving replica, and all must be members",

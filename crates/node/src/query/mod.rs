@@ -202,7 +202,7 @@ impl Node {
             self.queries.failed_attempts.fetch_add(1, Relaxed);
             tracing::info!(node, reason, commit = point.commit, "an attempt failed");
             // Whole machines fail, and a query cannot wait for each of their nodes in turn.
-            routes::machine_of(&layout.placement, node).for_each(|node| health.report_failure(node));
+            layout.placement.neighbours(node).for_each(|node| health.report_failure(node));
             if watched.has_rows && !request.restartable {
                 return Err(Error::Unavailable(format!(
                     "node {node} failed while the answer was being sent: {reason}"

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hexad_model::{Error, Member, NodeId, Placement, Result, Shard};
+use hexad_model::{Error, NodeId, Placement, Result, Shard};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -39,7 +39,7 @@ impl Zones {
     /// Queries with different `lots` differ in their second choice, so that two zones share a failed one's work.
     pub fn enter(&self, placement: &Placement, own: &str, lot: u64) -> Routes<'_> {
         let mut running = self.running.lock();
-        for zone in serving(&placement.shards()[0]).filter_map(|node| zone_of(placement, node)).chain([own]) {
+        for zone in placement.shards()[0].serving().filter_map(|node| placement.zone_of(node)).chain([own]) {
             if running.iter().all(|(name, _)| name != zone) {
                 running.push((zone.to_owned(), 0));
             }
@@ -82,9 +82,9 @@ impl Routes<'_> {
 
     /// A shard with no good replica still gets one: the query may never need that shard.
     pub fn choose(&self, placement: &Placement, is_suspect: impl Fn(NodeId) -> bool) -> Result<Vec<NodeId>> {
-        let failed_zones: Vec<_> = self.failed.iter().map(|&node| zone_of(placement, node)).collect();
+        let failed_zones: Vec<_> = self.failed.iter().map(|&node| placement.zone_of(node)).collect();
         let rank = |&node: &NodeId| {
-            let zone = zone_of(placement, node);
+            let zone = placement.zone_of(node);
             // The latest failure counts against its whole zone. Older ones may be of a fault that has healed.
             let failures = self.failures(node) + usize::from(failed_zones.last() == Some(&zone));
             let zone_last_failed = failed_zones.iter().rposition(|&failed| failed == zone);
@@ -92,7 +92,7 @@ impl Routes<'_> {
             (failures, zone_last_failed, is_suspect(node), place.unwrap_or(usize::MAX))
         };
         let best = |shard: &Shard| {
-            let best = serving(shard).min_by_key(rank);
+            let best = shard.serving().min_by_key(rank);
             best.ok_or_else(|| Error::Unavailable(format!("shard {} has no replica", shard.id)))
         };
         placement.shards().iter().map(best).collect()
@@ -101,7 +101,7 @@ impl Routes<'_> {
     /// Grows with every failure, so that a cluster that is merely overloaded is waited for.
     pub fn patience(&self, first: Duration, placement: &Placement, chosen: &[NodeId]) -> Duration {
         let has_spare = |(shard, chosen): (&Shard, &NodeId)| {
-            serving(shard).any(|node| node != *chosen && self.failures(node) < 2)
+            shard.serving().any(|node| node != *chosen && self.failures(node) < 2)
         };
         let doubled = first * 2u32.pow(self.failed.len().min(4) as u32);
         let patience = if placement.shards().iter().zip(chosen).all(has_spare) {
@@ -116,7 +116,8 @@ impl Routes<'_> {
     pub fn add_failure(&mut self, placement: &Placement, node: NodeId, reason: &str) -> Result<Duration> {
         self.failed.push(node);
         let is_lost = |shard: &&Shard| {
-            serving(shard).any(|other| other == node) && serving(shard).all(|other| self.failures(other) > 0)
+            shard.serving().any(|other| other == node)
+                && shard.serving().all(|other| self.failures(other) > 0)
         };
         let lost: Vec<String> =
             placement.shards().iter().filter(is_lost).map(|shard| shard.id.to_string()).collect();
@@ -133,34 +134,13 @@ impl Routes<'_> {
     }
 }
 
-fn serving(shard: &Shard) -> impl Iterator<Item = NodeId> {
-    shard.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node)
-}
-
-fn zone_of(placement: &Placement, node: NodeId) -> Option<&str> {
-    placement.member(node).map(|member| member.zone.as_str())
-}
-
 /// The first of `replicas` in the zone that has most of them.
 pub(super) fn gate(placement: &Placement, replicas: &[NodeId]) -> NodeId {
     let mut zones = BTreeMap::new();
     for &node in replicas {
-        zones.entry(zone_of(placement, node)).or_insert((0, node)).0 += 1;
+        zones.entry(placement.zone_of(node)).or_insert((0, node)).0 += 1;
     }
     zones.into_values().max().expect("there is a shard").1
-}
-
-/// The nodes on the same machine as `node`, with itself.
-pub(super) fn machine_of(placement: &Placement, node: NodeId) -> impl Iterator<Item = NodeId> {
-    fn machine(member: &Member) -> Option<(&str, &str)> {
-        Some((&member.zone, member.peer_address.rsplit_once(':')?.0))
-    }
-    let own = placement.member(node).and_then(machine);
-    placement
-        .members()
-        .iter()
-        .filter(move |member| own.is_some() && machine(member) == own)
-        .map(|member| member.id)
 }
 
 #[cfg(test)]

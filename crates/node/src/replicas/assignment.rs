@@ -93,8 +93,7 @@ async fn is_superseded(shared: &Shared, shard: ShardId, retired_at: Commit) -> b
 }
 
 async fn is_safe(shared: &Shared, placement: &Placement, shard: &Shard, through: Commit) -> bool {
-    let serving: Vec<NodeId> =
-        shard.replicas.iter().filter(|replica| replica.serving).map(|replica| replica.node).collect();
+    let serving: Vec<NodeId> = shard.serving().collect();
     let zone_if_synced = async |node| {
         let status = timeout(CALL_TIMEOUT / 2, shared.env.net.call(node, AskStatus)).await.ok()?.ok()?;
         let replica = status.replicas.iter().find(|replica| replica.shard == shard.id)?;

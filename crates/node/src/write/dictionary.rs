@@ -210,8 +210,7 @@ impl Dictionary {
                 &placement.shards()[placement.index_of(group.buckets.start.midpoint(group.buckets.end))];
             let mut nodes: Vec<NodeId> = self.health.preferred_replicas(placement, middle, &self.zone);
             if let Some(deputy) = group.deputy {
-                let host = |node| placement.member(node).map(|member| (&member.zone, member.host()));
-                nodes.retain(|&node| host(node) != host(deputy));
+                nodes.retain(|&node| placement.machine_of(node) != placement.machine_of(deputy));
                 nodes.insert(if self.health.is_suspect(deputy) { nodes.len() } else { 0 }, deputy);
             }
             nodes.extend(Some(self.node).filter(|node| !nodes.contains(node)));
