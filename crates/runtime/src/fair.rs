@@ -13,6 +13,8 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::MovingAverage;
+
 /// The time that a place is held is averaged over about this many holders.
 const HOLDERS_AVERAGED: u32 = 32;
 
@@ -34,7 +36,7 @@ struct State {
     /// The next to be served is in front. None is empty.
     lines: VecDeque<Line>,
     arrivals: u64,
-    usual_hold: Duration,
+    usual_hold: MovingAverage<HOLDERS_AVERAGED>,
 }
 
 struct Line {
@@ -86,7 +88,7 @@ impl FairQueue {
         let state = self.0.lock();
         let own = state.lines.iter().find(|line| line.client == client).map_or(0, |line| line.waiters.len());
         let ahead: usize = state.lines.iter().map(|line| line.waiters.len().min(own + 1)).sum();
-        (ahead, state.usual_hold * ahead as u32 / state.places as u32)
+        (ahead, state.usual_hold.get() * ahead as u32 / state.places as u32)
     }
 }
 
@@ -116,10 +118,7 @@ impl Drop for Place {
         match self.ticket {
             Some((client, position)) if state.leave_line(client, position) => return,
             Some(_) => {}
-            None => {
-                state.usual_hold =
-                    (state.usual_hold * (HOLDERS_AVERAGED - 1) + self.since.elapsed()) / HOLDERS_AVERAGED;
-            }
+            None => state.usual_hold.add(self.since.elapsed()),
         }
         state.pass_on();
     }

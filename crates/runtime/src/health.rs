@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Env, Lane, Message};
+use crate::{Env, Lane, Message, MovingAverage};
 
 /// How long a call may be outstanding before its peer is pinged, and the time between pings.
 const QUIET: Duration = Duration::from_millis(25);
@@ -69,8 +69,8 @@ struct State {
     heard_at: FxHashMap<NodeId, Instant>,
     suspects: FxHashMap<NodeId, Suspect>,
     stragglers: VecDeque<NodeId>,
-    /// A moving average over all peers that are not suspect.
-    usual_ping: Duration,
+    /// Of all peers that are not suspect.
+    usual_ping: MovingAverage<16>,
     /// As of the last attempt that this node took part in.
     shards: usize,
 }
@@ -97,7 +97,7 @@ impl Health {
     pub fn patience(&self, shards: usize) -> Duration {
         let mut state = self.state.lock();
         state.shards = shards;
-        (PATIENCE_MIN * state.steps()).max(state.usual_ping * 2 * SLOW_FACTOR)
+        (PATIENCE_MIN * state.steps()).max(state.usual_ping.get() * 2 * SLOW_FACTOR)
     }
 
     /// Notes that `node` failed a call, or was outrun by another replica.
@@ -186,14 +186,14 @@ impl Health {
             let mut state = self.state.lock();
             state.heard_at.insert(node, Instant::now());
             if !state.suspects.contains_key(&node) {
-                state.usual_ping = (state.usual_ping * 15 + took) / 16;
+                state.usual_ping.add(took);
             }
         }
     }
 
     fn slow(&self) -> Duration {
         let state = self.state.lock();
-        (SLOW_MIN * state.steps()).max(state.usual_ping * SLOW_FACTOR)
+        (SLOW_MIN * state.steps()).max(state.usual_ping.get() * SLOW_FACTOR)
     }
 
     async fn probe(self, node: NodeId) {

@@ -4,6 +4,7 @@
 //! [`Env::start`] backs them with the real things. [`sim::World`] backs them with simulated ones, so that
 //! a whole cluster of the same code runs on one thread, under faults that a seed replays.
 
+mod average;
 mod background;
 mod disk;
 mod env;
@@ -16,6 +17,7 @@ mod random;
 pub mod sim;
 mod tasks;
 
+pub use average::MovingAverage;
 pub use background::STACK_BYTES;
 pub use disk::{Disk, File};
 pub use env::{Env, EnvConfig};

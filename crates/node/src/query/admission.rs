@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
+use hexad_runtime::MovingAverage;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
@@ -32,7 +33,7 @@ const WAITING_MAX: usize = 1_024;
 pub(super) struct Admission {
     first: Queue,
     further: Semaphore,
-    usual_lateness: Mutex<Duration>,
+    usual_lateness: Mutex<MovingAverage<LOOKS_AVERAGED>>,
 }
 
 impl Admission {
@@ -71,8 +72,8 @@ impl Admission {
         let due = Instant::now() + LOOK_INTERVAL;
         sleep_until(due).await;
         let mut usual = self.usual_lateness.lock();
-        *usual = (*usual * (LOOKS_AVERAGED - 1) + due.elapsed().min(2 * LOOK_INTERVAL)) / LOOKS_AVERAGED;
-        *usual > LATENESS_MAX
+        usual.add(due.elapsed().min(2 * LOOK_INTERVAL));
+        usual.get() > LATENESS_MAX
     }
 }
 

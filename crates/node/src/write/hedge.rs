@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use hexad_model::{Error, NodeId};
-use hexad_runtime::{Env, Health, Message};
+use hexad_runtime::{Env, Health, Message, MovingAverage};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +21,7 @@ pub(super) struct Hedge {
     env: Env,
     health: Health,
     delay_min: Duration,
-    usual_wait: Mutex<Duration>,
+    usual_wait: Mutex<MovingAverage<ANSWERS_AVERAGED>>,
 }
 
 impl Hedge {
@@ -36,7 +36,7 @@ impl Hedge {
         request: M,
         work: Duration,
     ) -> Result<M::Reply, Vec<Error>> {
-        let delay = (*self.usual_wait.lock() * USUAL_WAITS).clamp(self.delay_min, DELAY_MAX) + work;
+        let delay = (self.usual_wait.lock().get() * USUAL_WAITS).clamp(self.delay_min, DELAY_MAX) + work;
         let mut calls = FuturesUnordered::new();
         let mut untried = nodes.iter().copied();
         let (mut awaited, mut failures) = (Vec::new(), Vec::new());
@@ -52,8 +52,7 @@ impl Hedge {
                     Some((node, Ok(reply), wait)) => {
                         let outrun = awaited.iter().take_while(|&&other| other != node);
                         outrun.for_each(|&other| self.health.report_failure(other));
-                        let mut usual = self.usual_wait.lock();
-                        *usual = (*usual * (ANSWERS_AVERAGED - 1) + wait.min(DELAY_MAX)) / ANSWERS_AVERAGED;
+                        self.usual_wait.lock().add(wait.min(DELAY_MAX));
                         return Ok(reply);
                     }
                     Some((_, Err(error @ Error::OverBudget(_)), _)) => return Err(vec![error]),
