@@ -95,6 +95,13 @@ pub struct ReadPattern {
     pub graph: GraphTarget,
 }
 
+impl ReadPattern {
+    pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
+        let [subject, predicate, object] = [self.subject, self.predicate, self.object].map(|id| id.map(&map));
+        Self { subject, predicate, object, graph: self.graph.map_ids(map) }
+    }
+}
+
 /// The next unused counter, for each kind of term and each bucket.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Counters(Vec<u64>);

@@ -17,6 +17,13 @@ pub enum GraphTarget {
 }
 
 impl GraphTarget {
+    pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
+        match self {
+            Self::One(graph) => Self::One(map(graph)),
+            Self::Named | Self::All => self,
+        }
+    }
+
     #[inline]
     pub fn contains(self, graph: Id) -> bool {
         match self {

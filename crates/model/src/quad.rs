@@ -12,6 +12,14 @@ pub struct Quad {
     pub graph: Id,
 }
 
+impl Quad {
+    #[inline]
+    pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
+        let Self { subject, predicate, object, graph } = self;
+        Self { subject: map(subject), predicate: map(predicate), object: map(object), graph: map(graph) }
+    }
+}
+
 /// Every quad is kept twice: with its subject, and with its object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Side {

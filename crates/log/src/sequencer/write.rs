@@ -1,9 +1,9 @@
 //! Records that change quads: numbering their terms, checking their reads, and cutting them by shard.
 
-use hexad_model::{Commit, Error, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges};
+use hexad_model::{Commit, Error, HubState, Id, Inline, Quad, Result, ShardChanges};
 
 use super::{Draft, Sequencer, Verdict};
-use crate::record::{Outcome, ReadPattern, ShardEvent, Write};
+use crate::record::{Outcome, ShardEvent, Write};
 use crate::state::Key;
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
@@ -36,12 +36,7 @@ impl Sequencer {
                 Some(&Some(known)) if id.is_temporary() => known,
                 _ => id,
             };
-            let patterns = reads.patterns.iter().map(|pattern| ReadPattern {
-                subject: pattern.subject.map(resolve),
-                predicate: pattern.predicate.map(resolve),
-                object: pattern.object.map(resolve),
-                graph: resolve_target(pattern.graph, resolve),
-            });
+            let patterns = reads.patterns.iter().map(|pattern| pattern.map_ids(resolve));
             if self.window.may_have_changed(reads.snapshot, patterns) {
                 return Err(Outcome::Conflict);
             }
@@ -65,17 +60,9 @@ impl Sequencer {
 
         let resolve =
             |id: Id| if id.is_temporary() { ids.get(id.counter() as usize).map_or(id, |&id| id) } else { id };
-        let resolve_all = |quads: &[Quad]| -> Vec<Quad> {
-            let resolved = quads.iter().map(|quad| Quad {
-                subject: resolve(quad.subject),
-                predicate: resolve(quad.predicate),
-                object: resolve(quad.object),
-                graph: resolve(quad.graph),
-            });
-            resolved.collect()
-        };
+        let resolve_all = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).collect::<Vec<_>>();
         let (deletes, inserts) = (resolve_all(&write.deletes), resolve_all(&write.inserts));
-        let clears: Vec<_> = write.clears.iter().map(|&target| resolve_target(target, resolve)).collect();
+        let clears: Vec<_> = write.clears.iter().map(|target| target.map_ids(resolve)).collect();
 
         let layout = &self.state.layout;
         let mut slices =
@@ -110,12 +97,5 @@ impl Sequencer {
         let slices = self.state.layout.placement.shards().iter().zip(slices);
         let needed = slices.filter(|(_, slice)| !slice.is_empty());
         draft.events = needed.map(|(shard, slice)| (shard.id, ShardEvent::Changes(slice))).collect();
-    }
-}
-
-fn resolve_target(target: GraphTarget, resolve: impl Fn(Id) -> Id) -> GraphTarget {
-    match target {
-        GraphTarget::One(graph) => GraphTarget::One(resolve(graph)),
-        GraphTarget::Named | GraphTarget::All => target,
     }
 }

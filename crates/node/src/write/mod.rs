@@ -13,7 +13,7 @@ mod hedge;
 mod request;
 
 use hexad_log::{Outcome, Record, Write};
-use hexad_model::{Commit, Error, GraphTarget, Id, Inline, Quad, Result, TermList};
+use hexad_model::{Commit, Error, Id, Inline, Quad, Result, TermList};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::dictionary::Dictionary;
@@ -84,30 +84,16 @@ fn record(request: &WriteRequest, found: &Found) -> Write {
         })
     };
     let ids: Vec<Id> = request.terms.terms().iter().zip(&found.ids).map(id_or_slot).collect();
-    let quads = |quads: &[Quad]| -> Vec<Quad> {
-        let resolved = quads.iter().map(|quad| Quad {
-            subject: resolve(quad.subject, &ids),
-            predicate: resolve(quad.predicate, &ids),
-            object: resolve(quad.object, &ids),
-            graph: resolve(quad.graph, &ids),
-        });
-        resolved.collect()
-    };
-    let graphs = |target: GraphTarget| match target {
-        GraphTarget::One(graph) => GraphTarget::One(resolve(graph, &ids)),
-        many => many,
-    };
+    let resolved = |id| resolve(id, &ids);
+    let quads = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolved)).collect();
     let mut reads = request.reads.clone();
     for pattern in reads.iter_mut().flat_map(|reads| &mut reads.patterns) {
-        for id in [&mut pattern.subject, &mut pattern.predicate, &mut pattern.object].into_iter().flatten() {
-            *id = resolve(*id, &ids);
-        }
-        pattern.graph = graphs(pattern.graph);
+        *pattern = pattern.map_ids(resolved);
     }
     Write {
         key: request.key.clone(),
         looked_up_at: found.absent_at,
-        clears: request.clears.iter().copied().map(graphs).collect(),
+        clears: request.clears.iter().map(|target| target.map_ids(resolved)).collect(),
         deletes: quads(&request.deletes),
         inserts: quads(&request.inserts),
         terms: unknown,
