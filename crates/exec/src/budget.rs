@@ -10,9 +10,9 @@
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
 //! as that is plain, and not after minutes of work.
 //!
-//! **Cores.** Long attempts run on threads of low priority, and take turns there, a client at a time. Of one client's, that which
-//! has done least goes first, since it is the likeliest to end soon. Among huge ones the oldest does: fifty
-//! that crawled side by side would all finish last.
+//! **Cores.** Long attempts run on threads of low priority, and take turns there, a client at a time. Of one
+//! client's, that which has done least goes first, since it is the likeliest to end soon. Among huge ones the
+//! oldest does: fifty that crawled side by side would all finish last.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

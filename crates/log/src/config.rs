@@ -1,7 +1,7 @@
 //! What the log is told when it starts, and how it shares out its memory.
 
 use hexad_model::Placement;
-use hexad_runtime::{MAX_MESSAGE_BYTES, Memory, Pool};
+use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 
 #[derive(Debug, Clone)]
 pub struct LogConfig {
@@ -58,7 +58,7 @@ impl Limits {
             window_bytes: percent(15),
             cache_bytes: percent(10),
             // An entry holds each quad twice, and must still fit in a message.
-            pending_bytes: percent(25).min(MAX_MESSAGE_BYTES / 4),
+            pending_bytes: percent(25).min(MESSAGE_BYTES_MAX / 4),
             relay_bytes: percent(5),
         }
     }

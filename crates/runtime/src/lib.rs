@@ -24,7 +24,7 @@ pub use env::{Env, EnvConfig};
 pub use fair::{ClientKey, FairQueue, Place};
 pub use health::{Health, Probe};
 pub use memory::{Memory, Pool, Reservation};
-pub use network::{Lane, MAX_MESSAGE_BYTES, Message, Network, PeerTls, Traffic, was_never_sent};
+pub use network::{Lane, MESSAGE_BYTES_MAX, Message, Network, PeerTls, Traffic, was_never_sent};
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;
 pub use tasks::{Task, Tasks};

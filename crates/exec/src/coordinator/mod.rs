@@ -148,10 +148,10 @@ impl Engine {
             analyze: attempt.explain == Explain::Analyze,
         });
         let ending = Ending::new(self.clone(), header.clone());
-        let cells = 4 * (attempt.program.select.columns.len() + 1);
+        let ids_per_row = 4 * (attempt.program.select.columns.len() + 1);
         let Attempt { union_default_graph, explain, .. } = attempt;
         let mut coordinator =
-            Coordinator::new(Context::new(self.clone(), header, ENTRY, 0, cells)?, attempt, ending);
+            Coordinator::new(Context::new(self.clone(), header, ENTRY, 0, ids_per_row)?, attempt, ending);
         coordinator.resolve_constants(union_default_graph).await?;
         coordinator.absorb_own_usage()?;
         let explanation = match explain {

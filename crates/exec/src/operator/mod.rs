@@ -100,10 +100,10 @@ pub(crate) enum Op {
 
 impl Op {
     /// The ids that it holds for each row of a batch, besides its output.
-    pub fn scratch_cells(&self) -> usize {
+    pub fn scratch_ids(&self) -> usize {
         match self {
             Self::Match(_) => 8,
-            Self::Nested { ops, .. } => ops.iter().map(|op| op.scratch_cells() + 4).sum(),
+            Self::Nested { ops, .. } => ops.iter().map(|op| op.scratch_ids() + 4).sum(),
             _ => 0,
         }
     }

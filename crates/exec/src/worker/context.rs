@@ -72,15 +72,15 @@ struct Working {
 }
 
 impl Context {
-    /// `cells` is how many ids the pipeline holds at once for each row of its batch size.
+    /// `ids_per_row` is how many the pipeline holds at once for each row of its batch size.
     pub fn new(
         engine: Arc<Engine>,
         header: Arc<Header>,
         shard: ShardIndex,
         task: u32,
-        cells: usize,
+        ids_per_row: usize,
     ) -> Result<Self> {
-        let row_bytes = 8 * cells;
+        let row_bytes = size_of::<Id>() * ids_per_row;
         let batch_rows = BATCH_ROWS_MIN.min(engine.budget.limits.batch_rows).min((1 << 20) / row_bytes + 1);
         let state = engine.state(header.id)?;
         let mut grant = state.share.grant();

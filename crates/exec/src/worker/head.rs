@@ -21,7 +21,8 @@ const STRAGGLE: Duration = Duration::from_millis(15);
 
 pub(super) async fn run(engine: Arc<Engine>, cell: RunCell) -> Result<Report> {
     let RunCell { header, head, number, pipelines, output, deliveries, mut tasks } = cell;
-    if usize::from(head) >= header.routes.len() || tasks.iter().any(|task| task.branch >= pipelines.len()) {
+    let is_unknown = |shard| usize::from(shard) >= header.routes.len();
+    if is_unknown(head) || tasks.iter().any(|task| is_unknown(task.shard) || task.branch >= pipelines.len()) {
         return Err(Error::Internal("a stage for a shard or a branch that is not in the attempt".into()));
     }
     let _tidy = Tidy { engine: engine.clone(), attempt: header.id };

@@ -54,9 +54,9 @@ async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     let hubs = engine.catch_up(target, engine.host.layout(header.layout_version)).await?.hubs.clone();
 
     // The source and the exchange each hold a batch too.
-    let cells = (pipeline.width + 1) * (pipeline.ops.len() + 2)
-        + pipeline.ops.iter().map(Op::scratch_cells).sum::<usize>();
-    let mut context = Context::new(engine, header, shard, number, cells)?;
+    let ids_per_row = (pipeline.width + 1) * (pipeline.ops.len() + 2)
+        + pipeline.ops.iter().map(Op::scratch_ids).sum::<usize>();
+    let mut context = Context::new(engine, header, shard, number, ids_per_row)?;
     context.snapshot = Some(match overlay {
         Some(changes) => snapshot.with_overlay(&changes),
         None => snapshot,

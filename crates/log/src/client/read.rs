@@ -102,41 +102,42 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
             ask_all_at = started;
         }
         tokio::select! {
-                   biased;
-                   Some((voter, reply)) = calls.next() => {
-                       awaited.retain(|&other| other != voter);
-                       if let Ok(reply) = &reply {
-                           shared.hear_from(voter, reply.news);
-                       }
-                       latest.insert(voter, reply);
-                       if let Some((point, confirmers)) = confirmed(&latest) {
-                           *shared.reader.usual.lock() = confirmers;
-                           *shared.reader.detour.lock() = None;
-                           shared.heard.lock().in_touch_at = Some(Instant::now());
-                           return Ok(point);
-                       }
-                   }
-                   Some((voter, reply)) = detours.next() => {
-                       if let Ok(news) = reply {
-                           shared.hear_from(voter, news);
-                           *shared.reader.detour.lock() = Some(voter);
-                           shared.heard.lock().in_touch_at = Some(Instant::now());
-                           return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
-                       }
-                   }
-                   () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
-                   () = sleep_until(ask_all_at) => {
-                       targets = shared.layouts.voters();
-                       // This node first: its answer is free.
-                       targets.sort_by_key(|&voter| voter != shared.env.node);
-                       (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
-                       if started.elapsed() >= DETOUR_AFTER
-        && let Some(voter) = go_between(shared, &latest, &between) {
-                           between.push(voter);
-                           detours.push(confirm(voter));
-                       }
-                   }
-               }
+            biased;
+            Some((voter, reply)) = calls.next() => {
+                awaited.retain(|&other| other != voter);
+                if let Ok(reply) = &reply {
+                    shared.hear_from(voter, reply.news);
+                }
+                latest.insert(voter, reply);
+                if let Some((point, confirmers)) = confirmed(&latest) {
+                    *shared.reader.usual.lock() = confirmers;
+                    *shared.reader.detour.lock() = None;
+                    shared.heard.lock().in_touch_at = Some(Instant::now());
+                    return Ok(point);
+                }
+            }
+            Some((voter, reply)) = detours.next() => {
+                if let Ok(news) = reply {
+                    shared.hear_from(voter, news);
+                    *shared.reader.detour.lock() = Some(voter);
+                    shared.heard.lock().in_touch_at = Some(Instant::now());
+                    return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
+                }
+            }
+            () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
+            () = sleep_until(ask_all_at) => {
+                targets = shared.layouts.voters();
+                // This node first: its answer is free.
+                targets.sort_by_key(|&voter| voter != shared.env.node);
+                (ask_all_at, has_asked_all) = (Instant::now() + shared.retry_pause(), true);
+                if started.elapsed() >= DETOUR_AFTER
+                    && let Some(voter) = go_between(shared, &latest, &between)
+                {
+                    between.push(voter);
+                    detours.push(confirm(voter));
+                }
+            }
+        }
     }
 }
 

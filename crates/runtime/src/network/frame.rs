@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::read_ahead::ReadAhead;
 
-pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 const HEADER_BYTES: usize = 21;
 /// A payload's buffer grows by this much at a time, so a false length claims no memory.
 const READ_STEP_BYTES: usize = 256 << 10;
@@ -56,8 +56,8 @@ pub(super) fn encode(payload: &impl Serialize) -> Result<Vec<u8>> {
     bytes.resize(HEADER_BYTES, 0);
     let bytes = postcard::to_extend(payload, bytes)
         .map_err(|error| Error::Internal(format!("cannot encode a message: {error}")))?;
-    if bytes.len() - HEADER_BYTES > MAX_MESSAGE_BYTES {
-        return Err(Error::OverBudget(format!("a message between nodes is over {MAX_MESSAGE_BYTES} bytes")));
+    if bytes.len() - HEADER_BYTES > MESSAGE_BYTES_MAX {
+        return Err(Error::OverBudget(format!("a message between nodes is over {MESSAGE_BYTES_MAX} bytes")));
     }
     Ok(bytes)
 }

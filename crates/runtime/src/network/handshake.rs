@@ -12,7 +12,7 @@ use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 
 /// Travels in the header, where every later format can find it.
 const FORMAT_VERSION: u32 = 1;
-const MAX_HELLO_BYTES: usize = 4 << 10;
+const HELLO_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct Hello {
@@ -70,7 +70,7 @@ fn check(network: &Shared, frame: &Frame) -> Result<NodeId, String> {
 }
 
 async fn read(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<Frame> {
-    let frame = reader.next(MAX_HELLO_BYTES, || ()).await?;
+    let frame = reader.next(HELLO_BYTES_MAX, || ()).await?;
     if frame.kind == Kind::Hello { Ok(frame) } else { Err(malformed("no greeting")) }
 }
 

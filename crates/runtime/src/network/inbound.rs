@@ -13,7 +13,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::frame::{Frame, FrameReader, Kind, MAX_MESSAGE_BYTES, encode, malformed, seal, signal};
+use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malformed, seal, signal};
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
 use super::{Shared, Stream, handshake};
@@ -23,7 +23,7 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that waits for a reply pings every second, so one that is silent for a whole tick is gone.
 const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.
-const MAX_RUNNING_HANDLERS: usize = 16_384;
+const RUNNING_HANDLERS_MAX: usize = 16_384;
 
 struct Inbound {
     network: Arc<Shared>,
@@ -80,7 +80,7 @@ impl Inbound {
         loop {
             self.outbox.has_room().await;
             // The peer's ping may be stuck behind a large request, so we answer it in advance.
-            let frame = reader.next(MAX_MESSAGE_BYTES, || self.pong()).await?;
+            let frame = reader.next(MESSAGE_BYTES_MAX, || self.pong()).await?;
             self.heard.store(true, Relaxed);
             match frame.kind {
                 Kind::Call | Kind::Send => self.dispatch(frame),
@@ -102,7 +102,7 @@ impl Inbound {
         self.network.received.count(request.size_bytes());
         let call = (request.kind == Kind::Call).then_some(request.call);
         // Each running handler holds one reference.
-        if Arc::strong_count(self) > MAX_RUNNING_HANDLERS {
+        if Arc::strong_count(self) > RUNNING_HANDLERS_MAX {
             return self.reply(call, Err(Error::Overloaded("too many requests from one peer".to_owned())));
         }
         let begun =

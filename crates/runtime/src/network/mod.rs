@@ -31,7 +31,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use self::frame::MAX_MESSAGE_BYTES;
+pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
 use self::outbound::Outbound;

@@ -18,7 +18,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::frame::{Frame, FrameReader, Kind, MAX_MESSAGE_BYTES, malformed, seal, signal};
+use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
 use super::outbox::Outbox;
 use super::{Lane, NEVER_SENT, Shared, Stream, handshake};
 
@@ -26,13 +26,13 @@ use super::{Lane, NEVER_SENT, Shared, Stream, handshake};
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
 const TICK: Duration = Duration::from_millis(500);
 /// Silence is counted in ticks, not read off a clock, so that a node that was frozen does not blame its peers.
-const MAX_SILENT_TICKS: u32 = 6;
+const SILENT_TICKS_MAX: u32 = 6;
 /// A one-way message this long after the last is not followed by a ping, which would triple its cost. In a
 /// large cluster most are like that. The kernel is told to give up on them instead.
 const LONE_AFTER: Duration = Duration::from_secs(2);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// One-way messages are dropped when this much is queued.
-const MAX_QUEUED_BYTES: usize = 8 << 20;
+const QUEUED_BYTES_MAX: usize = 8 << 20;
 
 pub(super) struct Outbound {
     peer: NodeId,
@@ -93,7 +93,7 @@ impl Outbound {
     }
 
     pub fn send(&self, frame: Vec<u8>) {
-        if self.outbox.queued_bytes() <= MAX_QUEUED_BYTES {
+        if self.outbox.queued_bytes() <= QUEUED_BYTES_MAX {
             self.outbox.push(frame);
             self.used.notify_one();
         }
@@ -105,7 +105,7 @@ impl Outbound {
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
         loop {
-            let frame = reader.next(MAX_MESSAGE_BYTES, || self.heard.store(true, Relaxed)).await?;
+            let frame = reader.next(MESSAGE_BYTES_MAX, || self.heard.store(true, Relaxed)).await?;
             self.heard.store(true, Relaxed);
             match frame.kind {
                 Kind::Pong => {}
@@ -124,7 +124,7 @@ impl Outbound {
     /// Ends well when the connection has long been idle, and badly when the peer is silent.
     async fn watch(&self) -> io::Result<()> {
         let (mut silent_ticks, mut unanswered_at) = (0, None);
-        while silent_ticks < MAX_SILENT_TICKS {
+        while silent_ticks < SILENT_TICKS_MAX {
             let is_idle = silent_ticks == 0 && self.calls.lock().waiting.is_empty();
             if is_idle && timeout(IDLE_TIMEOUT, self.used.notified()).await.is_err() {
                 let mut calls = self.calls.lock();
@@ -172,7 +172,7 @@ impl Running {
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
             let mut reader = FrameReader::new(reader);
             let greeting = handshake::greet(network, connection.peer, &mut reader, &mut writer);
-            timeout(TICK * MAX_SILENT_TICKS, greeting).await??;
+            timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
             io::Result::Ok((reader, writer))
         };
         let (mut reader, mut writer) = match connect.await {

@@ -18,7 +18,7 @@ use crate::{Disk, Random, Tasks};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 /// Older changes become durable by themselves, as a kernel writes them back in the end.
-const MAX_JOURNAL_LEN: usize = 256;
+const JOURNAL_LEN_MAX: usize = 256;
 
 type FolderId = u64;
 const ROOT: FolderId = 0;
@@ -271,7 +271,7 @@ impl State {
         let change = Change { edits, is_synced: false };
         change.apply(&mut self.names);
         self.journal.push_back(change);
-        if self.journal.len() > MAX_JOURNAL_LEN {
+        if self.journal.len() > JOURNAL_LEN_MAX {
             self.journal.pop_front().expect("it is long").apply(&mut self.durable_names);
         }
     }
