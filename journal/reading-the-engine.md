@@ -19,6 +19,26 @@ For the two ids we also thought of retrying a look-up whose snapshot is older th
 nearly every pair of overlapping calls would retry, so an attempt's calls on one node simply take turns. We did not
 measure either.
 
+## A second read, after the work on a thousand nodes
+
+A reader who had written none of it followed one query and one write through the code, and then the server, the
+loader and the command line. It found no wrong answer. What it found had come of several changes made side by side.
+
+| found | now |
+| --- | --- |
+| Three ways to take a machine's name from an address, and many to list a shard's serving nodes or a node's zone. | Methods of `Member`, `Shard` and `Placement`. |
+| The same moving average in admission, hedging, health and the fair queue. | `MovingAverage`. |
+| A write's placeholders were replaced by like loops in `node` and in `log`. | `map_ids`. |
+| "Cells" meant both groups of shards and the ids that a row takes. | Only the first. |
+| A head checked its own shard's index in a message, but not its tasks'. | It checks all. |
+| `LOAD` and `SERVICE` each parsed their allowed places, and dropped a misspelt one without a word. | One type, which refuses it when the node starts. |
+| The README's first command failed, once the checker had become a second program. The demo's test calls the binary, not `cargo run`. | `default-run`, and CI uses `cargo run`. |
+
+Groups and cells look like one idea written twice, and we kept both. A group must be a range of buckets that stays put,
+for a relay follows a range and a cache must stay warm. A cell must follow one attempt's replicas, which may be in several
+zones, and avoid a suspect at once. One type for both would have needed a switch for each difference.
+
 ## Still so
 
 - Groups spill between batches, never within one. The first query above is refused, though it could have been answered.
+- `Health` learns the cluster's size as a side effect of `call` and `patience`, so every caller has to pass it along.
