@@ -18,9 +18,8 @@ use crate::protocol::{
 use crate::rows::Batch;
 use crate::worker::Addressed;
 
-/// A task that has this much for each shard, or this much in all, sends it there itself.
+/// A task that has this much for each shard sends it there itself.
 const DIRECT_BYTES_PER_SHARD: f64 = 8_192.0;
-const DIRECT_BYTES: f64 = 524_288.0;
 /// The most of one stage's rows that pass through the coordinator, and through one deputy.
 const RETURNED_BYTES_MAX: f64 = 65_536.0;
 const HELD_BYTES_MAX: f64 = 4_194_304.0;
@@ -108,8 +107,7 @@ impl Coordinator<'_> {
             route: route.clone(),
             relation: self.fresh_number(),
             held: self.fresh_number(),
-            task_bytes_max: self.tuned(DIRECT_BYTES.min(DIRECT_BYTES_PER_SHARD * self.shards() as f64))
-                as usize,
+            task_bytes_max: self.tuned(DIRECT_BYTES_PER_SHARD * self.shards() as f64) as usize,
             head_bytes_max: (self.tuned(RETURNED_BYTES_MAX) / cells.len() as f64) as usize,
             deputy_bytes_max: (self.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
         });
