@@ -323,6 +323,7 @@ messages! {
     TermsOf: Query -> WithEpoch<Option<TermList>>, cancellable: true;
     Intern: Query -> WithEpoch<Interned>, cancellable: true;
     Estimate: Query -> Vec<(u64, u64)>, cancellable: true;
+    Bundle<Push>: Query -> Vec<()>, cancellable: true;
     Bundle<TermsOf>: Query -> Vec<WithEpoch<Option<TermList>>>, cancellable: true;
     Bundle<Intern>: Query -> Vec<WithEpoch<Interned>>, cancellable: true;
     Bundle<Estimate>: Query -> Vec<Vec<(u64, u64)>>, cancellable: true;

@@ -76,7 +76,7 @@ impl Context {
     }
 }
 
-/// The replies are held only until the last has come, and are a small part of what the caller has room for.
+/// Calls and replies are held only in passing, and are a small part of what the caller has room for.
 pub(super) async fn pass_on<M: Message>(engine: Arc<Engine>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
     let Bundle { calls, patience_ms, shards } = bundle;
     let patience = Duration::from_millis(patience_ms.into());

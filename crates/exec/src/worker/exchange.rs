@@ -4,19 +4,20 @@
 //! messages that are sent anyway:
 //!
 //! ```text
-//! fat       task ───────────────────────────────────────► shard
+//! fat       task ───────────────────(a head, at once)───────────────────────────► shard
 //! thin      task ─report─► head ──────────────────────────► deputy ─next task─► shard
 //! very few  task ─report─► head ─report─► coordinator ────► head   ─next task─► shard
 //! ```
 //!
-//! Whoever fills its share of memory sends all that it has straight to the shards, and waits to hear that it
-//! is stored. That is all the flow control there is: a receiver always takes a batch, and spills it if it must.
-//! The last batches go one way.
+//! Whoever fills its share of memory sends all that it has to the shards, and waits to hear that it is stored.
+//! That is all the flow control there is: a receiver always takes a batch, and spills it if it must. Batches for
+//! one cell go together even then, or a single query would connect every pair of nodes. The last batches go one
+//! way, if each is for another cell.
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
 use hexad_model::{Hubs, Result};
+use rustc_hash::FxHashSet;
 
 use super::{Addressed, Context};
 use crate::protocol::{Due, Output, Push, RelationId, Report, Route, Sent, ShardIndex};
@@ -62,13 +63,13 @@ impl<'a> Exchange<'a> {
         if self.output.route == Route::Stay || self.pending.size_bytes() > self.output.task_bytes_max {
             self.send_directly().await?;
         }
-        Ok(self.finish())
+        self.finish().await
     }
 
     /// Ends a head's part of the stage.
     pub async fn finish_head(mut self) -> Result<Report> {
         if self.pending.is_empty() || self.output.is_for_entry() {
-            return Ok(self.finish());
+            return self.finish().await;
         }
         let header = &self.context.header;
         let is_few = self.pending.size_bytes() <= self.output.head_bytes_max;
@@ -78,7 +79,7 @@ impl<'a> Exchange<'a> {
         receivers().for_each(|(shard, _)| self.report.reached.insert(shard));
         if is_few && receivers().any(|(shard, _)| !self.context.is_here(shard)) {
             self.pending = addressed.into_rows();
-            return Ok(self.finish());
+            return self.finish().await;
         }
 
         // A deputy is of no use to rows that are all for itself, and must not be given more than it can hold.
@@ -97,10 +98,14 @@ impl<'a> Exchange<'a> {
         {
             self.post(if is_held(to) { self.output.held } else { self.output.relation }, to, rows).await?;
         }
-        Ok(self.finish())
+        self.finish().await
     }
 
-    fn finish(mut self) -> Report {
+    async fn finish(mut self) -> Result<Report> {
+        let cells = self.outgoing.iter().map(|push| self.context.header.cells.deputy(push.to));
+        if cells.collect::<FxHashSet<_>>().len() < self.outgoing.len() {
+            self.flush().await?;
+        }
         let Self { context, sent, outgoing, pending, .. } = self;
         outgoing.into_iter().for_each(|push| context.send(context.header.node(push.to), push));
         self.report.sent.extend(sent.into_iter().map(|((relation, to), batches)| Sent {
@@ -108,7 +113,7 @@ impl<'a> Exchange<'a> {
             to,
             due: Due { task: context.task, from: context.shard, batches },
         }));
-        Report { returned: Some(pending).filter(|rows| !rows.is_empty()), ..self.report }
+        Ok(Report { returned: Some(pending).filter(|rows| !rows.is_empty()), ..self.report })
     }
 
     fn is_full(&self, rows: usize, bytes: usize) -> bool {
@@ -159,6 +164,6 @@ impl<'a> Exchange<'a> {
     async fn flush(&mut self) -> Result<()> {
         let (context, pushes) = (self.context, std::mem::take(&mut self.outgoing));
         self.outgoing_bytes = 0;
-        try_join_all(pushes.into_iter().map(|push| context.call(push.to, push))).await.map(drop)
+        context.call_each(pushes.into_iter().map(|push| (push.to, push)).collect()).await.map(drop)
     }
 }

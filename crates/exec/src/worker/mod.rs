@@ -93,6 +93,7 @@ impl Engine {
         });
         engine.serve(dictionary::intern);
         engine.serve(task::estimate);
+        engine.serve(calls::pass_on::<Push>);
         engine.serve(calls::pass_on::<TermsOf>);
         engine.serve(calls::pass_on::<Intern>);
         engine.serve(calls::pass_on::<Estimate>);
