@@ -401,8 +401,9 @@ fn the_main_job_is_held_to_what_the_lanes_were_told() {
 
 #[test]
 fn a_request_of_the_main_job_that_fails_for_one_lost_zone_is_caught() {
-    let fail =
-        |due| broken(|store| store.during(due, |store| store.tell(Question::Job, Err(status(503, "")))));
+    let fail = |due| {
+        broken(|store| store.during(due, |store| store.tell(Question::Job, Err(status(503, "the log")))))
+    };
     assert_eq!(fail(Due::Service), [Promise::Available]);
     assert_eq!(fail(Due::Nothing), []);
 }
@@ -412,4 +413,11 @@ fn a_slow_status_is_caught() {
     let status = |took_us| broken(|store| store.events.push(Event::Status { took_us }));
     assert_eq!(status(2_000_000), []);
     assert_eq!(status(2_000_001), [Promise::Available]);
+}
+
+#[test]
+fn a_503_that_names_no_shard_and_not_the_log_is_caught() {
+    let refuse = |body| broken(|store| store.tell(Question::Job, Err(status(503, body))));
+    assert_eq!(refuse("shard 0000-2048"), []);
+    assert_eq!(refuse("node 4 is silent"), [Promise::ExplicitFailure]);
 }

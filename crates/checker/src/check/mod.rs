@@ -107,6 +107,7 @@ fn fates(writes: &[&Write], verdict: &mut Verdict) -> BTreeMap<Change, Fate> {
 }
 
 /// All our requests are valid, so only a few statuses can be right. Only the largest updates may be too large.
+/// A 503 to the main job must say what cannot be reached.
 fn check_failures(history: &History, verdict: &mut Verdict) {
     let writes = history.writes.iter().map(|write| {
         let is_large = matches!(write.change, Change::Step { lane, .. } if lane.style() == Style::Bulk);
@@ -122,6 +123,9 @@ fn check_failures(history: &History, verdict: &mut Verdict) {
         let (name, is_allowed) = match failure {
             None => ("ok".into(), true),
             Some(Failure::Status { code: 413, .. }) => ("413".into(), is_large),
+            Some(Failure::Status { code: 503, body }) if kind.starts_with("main job") => {
+                ("503".into(), body.contains("shard") || body.contains("log"))
+            }
             Some(Failure::Status { code, .. }) => {
                 (code.to_string(), matches!(code, 409 | 422 | 429 | 503 | 504))
             }
