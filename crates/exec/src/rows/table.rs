@@ -75,7 +75,14 @@ impl Table {
     /// The rows whose key it has, each with the key's number.
     pub fn find(&self, batch: &Batch) -> Vec<(u32, u32)> {
         let columns = batch.columns_of(&self.vars);
-        let numbers = (0..batch.len).map(|row| (row as u32, self.slots[self.slot(&columns, row)]));
+        // Most rows of a filter fall on an empty slot. Dropping those without a branch lets their misses overlap.
+        let (mut rows, mut kept) = (vec![0; batch.len], 0);
+        for row in 0..batch.len {
+            rows[kept] = row as u32;
+            kept +=
+                usize::from(self.slots[hash_row(&columns, row) as usize & (self.slots.len() - 1)] != EMPTY);
+        }
+        let numbers = rows[..kept].iter().map(|&row| (row, self.slots[self.slot(&columns, row as usize)]));
         numbers.filter(|(_, number)| *number != EMPTY).collect()
     }
 
@@ -93,8 +100,7 @@ impl Table {
             let id = column[row];
             return self.probe(mix(0, id), |number| self.keys[number] == id);
         }
-        let hash = columns.iter().fold(0, |hash, column| mix(hash, column[row]));
-        self.probe(hash, |number| {
+        self.probe(hash_row(columns, row), |number| {
             columns.iter().zip(&self.keys[number * columns.len()..]).all(|(column, key)| column[row] == *key)
         })
     }
@@ -121,6 +127,11 @@ impl Table {
             self.slots[slot] = number as u32;
         }
     }
+}
+
+#[inline(always)]
+fn hash_row(columns: &[Cow<'_, [Id]>], row: usize) -> u64 {
+    columns.iter().fold(0, |hash, column| mix(hash, column[row]))
 }
 
 fn slots_for(keys: usize) -> usize {
