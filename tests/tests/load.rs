@@ -131,6 +131,20 @@ fn a_blank_node_label_holds_for_one_whole_file() {
     assert_eq!(count(&cluster, 1, "?s ?p ?o"), 60_000 + 6);
 }
 
+/// Its terms take several batches, and several requests to each shard for a batch.
+#[test]
+fn a_large_load_reads_back_term_for_term() {
+    let cluster = Cluster::builder().set("shards", "2").start();
+    let text = links(100_000);
+    finish(start_load(&cluster, 1, &[&file(&cluster, "links.nt", &text)]), 0);
+    let rows = cluster.select(2, "SELECT ?s ?p ?o { ?s ?p ?o }");
+    let mut found: Vec<String> = rows.iter().map(|row| row.join(" ") + " .").collect();
+    let mut expected: Vec<&str> = text.lines().collect();
+    found.sort_unstable();
+    expected.sort_unstable();
+    assert!(found == expected);
+}
+
 #[test]
 fn bad_input_is_named_and_changes_nothing() {
     let cluster = cluster();

@@ -1,6 +1,7 @@
 //! The simulated disk must act as a real one until a fault, and then be as cruel as POSIX allows.
 
 use std::collections::BTreeSet;
+use std::io::IoSliceMut;
 
 use hexad_model::Result;
 use hexad_runtime::Disk;
@@ -35,6 +36,24 @@ proptest! {
         for action in steps {
             prop_assert_eq!(step(&real, action).ok(), step(&simulated, action).ok(), "{:?}", action);
         }
+    }
+}
+
+#[test]
+fn a_read_that_does_not_wait_fills_every_buffer_or_says_no() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), World::new(0));
+    for disk in [Disk::new(folder.path()).unwrap(), world.start(1).disk] {
+        let file = disk.create("f").unwrap();
+        file.append(b"abcdefg").unwrap();
+        file.expect_random_reads();
+        file.read_ahead(0..100);
+        let (mut first, mut second) = ([0; 2], [0; 3]);
+        let mut try_at = |offset| {
+            file.try_read_at(offset, &mut [IoSliceMut::new(&mut first), IoSliceMut::new(&mut second)])
+        };
+        assert!(!try_at(3), "the file ends within the second buffer");
+        // Some file systems say no to all such reads.
+        assert!(!try_at(1) || (&first, &second) == (b"bc", b"def"));
     }
 }
 

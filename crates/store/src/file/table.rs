@@ -63,9 +63,9 @@ impl Directory {
         chapter.filter(is_sound).ok_or_else(|| corrupt(file.path(), "a chapter is malformed"))
     }
 
-    /// Starts fetching all of its pages, for a reader that will go through them.
-    fn read_ahead(&self, file: &File) {
-        if let Some(((first, _), (last, _))) = self.pages.first().zip(self.pages.last()) {
+    /// Starts fetching its pages from `start` on, for a reader that will go through them.
+    fn read_ahead(&self, file: &File, start: usize) {
+        if let Some(((first, _), (last, _))) = self.pages.get(start).zip(self.pages.last()) {
             file.read_ahead(first.offset..last.end());
         }
     }
@@ -73,7 +73,7 @@ impl Directory {
     /// Checks a chapter and its blocks on disk. Returns the bytes read.
     pub fn verify_chapter(&self, file: &File, index: usize) -> Result<u64> {
         let (blocks, _) = self.read_chapter(file, index)?;
-        blocks.read_ahead(file);
+        blocks.read_ahead(file, 0);
         let sizes = blocks.pages.iter().map(|(extent, _)| Ok(extent.read(file)?.len() as u64));
         Ok(sizes.sum::<Result<u64>>()? + u64::from(self.pages[index].0.len))
     }
@@ -159,6 +159,10 @@ impl<B: Block> Table<B> {
         let mut slices: SmallVec<[_; GROUP_BLOCKS]> =
             buffers.iter_mut().map(|bytes| IoSliceMut::new(bytes)).collect();
         if !self.file.try_read_at(chapter.extent(first).offset, &mut slices) {
+            // A whole group of neighbours is a long scan, which must not wait for the device at every group.
+            if blocks.len() == GROUP_BLOCKS {
+                chapter.blocks.read_ahead(&self.file, indexes.end);
+            }
             return Ok(());
         }
         drop(slices);
@@ -285,7 +289,7 @@ impl<B: Block> Stream<B> {
     pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
         self.position.advance(table)?;
         if let Some((chapter, 0)) = self.position.get() {
-            chapter.blocks.read_ahead(&table.file);
+            chapter.blocks.read_ahead(&table.file, 0);
         }
         let read = |chapter: &Chapter<B>, index| B::decode(chapter.extent(index).read(&table.file)?);
         self.block = self.position.get().map(|(chapter, index)| read(chapter, index)).transpose()?;
