@@ -13,7 +13,10 @@ use super::{Replica, Role, Shared};
 
 /// How soon a disk that failed is tried again.
 pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
-/// A step of compaction that takes longer has waited for the disk, which earns it no rest.
+/// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
+/// machine start their large merges together, and without rests would take every core for seconds.
+const REST_PER_STEP: u32 = 5;
+/// A step that takes longer has waited for the disk, which earns it no rest.
 const STEP_TIME_MAX: Duration = Duration::from_millis(50);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
@@ -96,7 +99,9 @@ async fn compact(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) ->
         let (start, stepping) = (Instant::now(), store.clone());
         shared.env.tasks.blocking(move || stepping.compact_step()).await?;
         drop(turn);
-        sleep(start.elapsed().min(STEP_TIME_MAX) * store.rest_per_compact_step()).await;
+        if !store.is_compaction_overdue() {
+            sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
+        }
     }
     replica.note_backlog(false);
     Ok(())

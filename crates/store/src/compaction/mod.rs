@@ -27,8 +27,8 @@ const MERGE_WIDTH_MAX: usize = 16;
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 /// A step takes some milliseconds.
 const STEP_ENTRIES: usize = 256 << 10;
-/// With this many runs in one list, merges take no rest.
-const HURRY_RUNS: usize = 12;
+/// Merging is behind once later runs have grown to this part of what made a merge due.
+const OVERDUE_PERCENT: u64 = 150;
 /// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
 const DEAD_SHARE: u64 = 4;
 const CLEARS_ALLOWED: u64 = 1000;
@@ -60,9 +60,9 @@ pub(crate) struct Job {
 
 /// The smallest merge that is due among the runs that are not `busy`.
 pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Plan> {
-    let in_list = |order: Option<Order>, files: Vec<&RunFile>| {
+    let in_list = |(order, files): (Option<Order>, Vec<&RunFile>)| {
         let free = files.iter().rposition(|file| busy.contains(&file.name.number)).map_or(0, |last| last + 1);
-        let range = geometric_tail(&files, free, size_ratio(order)).or_else(|| {
+        let range = geometric_tail(&files, free, size_percent(order)).or_else(|| {
             let runs = layers.runs.index(order?);
             let cleared =
                 (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, horizon));
@@ -75,23 +75,31 @@ pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Pla
         let inputs = files[range.clone()].iter().map(|file| file.name.number).collect();
         Some(Plan { order, bytes: files[range.clone()].iter().map(|file| file.bytes).sum(), range, inputs })
     };
-    let files = |order| layers.runs.index(order).iter().map(|run| &run.file).collect();
-    let indexes = Order::ALL.into_iter().filter_map(|order| in_list(Some(order), files(order)));
-    let dictionaries = layers.runs.dictionaries.iter().map(|run| &run.file).collect();
-    indexes.chain(in_list(None, dictionaries)).min_by_key(|plan| plan.bytes)
+    lists(layers).filter_map(in_list).min_by_key(|plan| plan.bytes)
 }
 
-/// A run is merged once it is at most this many times as large as all later ones. A higher ratio rewrites
-/// more, for fewer runs. That pays in the orderings that joins use, since patterns mostly name their predicate.
-fn size_ratio(order: Option<Order>) -> u64 {
-    if matches!(order, Some(Order::Pso | Order::Pos)) { 3 } else { 1 }
+/// The files of each ordering, and those of the dictionary.
+fn lists(layers: &Layers) -> impl Iterator<Item = (Option<Order>, Vec<&RunFile>)> {
+    let files = |order| (Some(order), layers.runs.index(order).iter().map(|run| &run.file).collect());
+    let dictionaries = layers.runs.dictionaries.iter().map(|run| &run.file).collect();
+    Order::ALL.into_iter().map(files).chain([(None, dictionaries)])
+}
+
+/// A run is merged once it is at most this large, against all later ones. A higher figure rewrites more, for
+/// fewer runs. That pays in the orderings that joins use, since patterns mostly name their predicate.
+fn size_percent(order: Option<Order>) -> u64 {
+    if matches!(order, Some(Order::Pso | Order::Pos)) { 300 } else { 100 }
 }
 
 /// From the oldest run at or after `first` that the runs after it have caught up with.
-fn geometric_tail(files: &[&RunFile], first: usize, ratio: u64) -> Option<Range<usize>> {
-    let bytes_after = |index: usize| files[index + 1..].iter().map(|file| file.bytes).sum::<u64>();
-    let start = (first..files.len()).find(|&index| files[index].bytes <= ratio * bytes_after(index))?;
+fn geometric_tail(files: &[&RunFile], first: usize, percent: u64) -> Option<Range<usize>> {
+    let start = (first..files.len()).find(|&index| is_caught_up(&files[index..], percent))?;
     Some(start.max(files.len().saturating_sub(MERGE_WIDTH_MAX))..files.len())
+}
+
+/// Whether the first file is at most `percent` of the others together.
+fn is_caught_up(files: &[&RunFile], percent: u64) -> bool {
+    100 * files[0].bytes <= percent * files[1..].iter().map(|file| file.bytes).sum::<u64>()
 }
 
 /// The runs behind the horizon, if they hold many tombstones. Those go only in a merge with the oldest run.
@@ -133,11 +141,15 @@ impl ShardStore {
         !jobs.is_empty() || plan(&layers, horizon, &[]).is_some()
     }
 
-    /// How many times as long as a step took to rest after it. Shards grow alike, so all replicas on a machine
-    /// start their large merges together, and without rests would take every core for seconds. The more runs
-    /// pile up, the shorter the rest, so merging finds the pace that the writers need.
-    pub fn rest_per_compact_step(&self) -> u32 {
-        HURRY_RUNS.saturating_sub(self.layers().runs.depth()) as u32
+    /// Whether some merge has been due for long, as after several bulk loads or under very many writes.
+    pub fn is_compaction_overdue(&self) -> bool {
+        let Some(jobs) = self.jobs.try_lock() else { return true };
+        // A merge that is under way is judged by its oldest run alone.
+        let is_judged = |file: &RunFile| jobs.iter().all(|job| !job.inputs[1..].contains(&file.name.number));
+        lists(&self.layers()).any(|(order, files)| {
+            let percent = size_percent(order) * 100 / OVERDUE_PERCENT;
+            (0..files.len()).any(|index| is_judged(files[index]) && is_caught_up(&files[index..], percent))
+        })
     }
 
     /// Does some milliseconds of the most urgent merge. False if there was nothing to do. An error abandons

@@ -49,6 +49,24 @@ fn a_store_far_larger_than_its_memory_keeps_few_runs() {
 }
 
 #[test]
+fn a_merge_is_overdue_only_once_much_has_piled_up() {
+    sim::run(0, async |world| {
+        let store = open(&world.start(1));
+        let flush = |first: u64, quads: u64| {
+            store.apply(store.applied() + 1, &numbered_commit(first / quads, quads)).unwrap();
+            store.flush().unwrap();
+        };
+        flush(0, 30_000);
+        flush(100_000, 10_000);
+        assert!(store.needs_compaction() && !store.is_compaction_overdue());
+        (5..9).for_each(|part| flush(part * 100_000, 10_000));
+        assert!(store.is_compaction_overdue());
+        settle(&store);
+        assert!(!store.is_compaction_overdue());
+    });
+}
+
+#[test]
 fn deleted_and_cleared_quads_give_their_space_back() {
     sim::run(0, async |world| {
         let store = open(&world.start(1));
