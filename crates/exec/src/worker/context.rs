@@ -55,6 +55,8 @@ pub(crate) struct Context {
     /// `None` on the entry node.
     pub snapshot: Option<Snapshot>,
     pub usage: Mutex<Usage>,
+    /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
+    pub(super) last_term_bytes: Mutex<usize>,
     inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
     working: Mutex<Working>,
 }
@@ -89,6 +91,7 @@ impl Context {
             usage: Mutex::default(),
             router: Router::new(&header.routes),
             snapshot: None,
+            last_term_bytes: Mutex::default(),
             inputs: Mutex::default(),
             working: Mutex::new(Working {
                 grant,

@@ -12,7 +12,7 @@ use crate::budget::Grant;
 use crate::protocol::{Intern, ShardIndex, TermsOf};
 use crate::rows::{Batch, sorted_rows};
 
-/// The room that a term is given before the rows are fetched in smaller groups.
+/// The least room that a term is given before the rows are fetched in smaller groups.
 const TERM_BYTES_EXPECTED: usize = 96;
 const FETCH_BYTES_MIN: usize = 32 << 10;
 /// A shard is asked for about this many terms in one request. Its threads then share a large batch, and the
@@ -57,7 +57,8 @@ impl Context {
             });
         }
         // Each term is held twice for a moment: in a shard's reply, and in the list.
-        let mut max_bytes = (rows * vars.len() * TERM_BYTES_EXPECTED).max(FETCH_BYTES_MIN);
+        let term_bytes = TERM_BYTES_EXPECTED.max(*self.last_term_bytes.lock() * 3 / 2);
+        let mut max_bytes = (rows * vars.len() * term_bytes).max(FETCH_BYTES_MIN);
         while max_bytes > FETCH_BYTES_MIN && !grant.would_like(2 * max_bytes) {
             (rows, max_bytes) = (rows.div_ceil(2), max_bytes / 2);
         }
@@ -66,6 +67,7 @@ impl Context {
             let limit = if rows == 1 { usize::MAX } else { max_bytes };
             if let Some((list, columns)) = self.fetch(batch, &vars, range.clone(), limit).await? {
                 grant.need(list.size_bytes(), "reading terms")?;
+                *self.last_term_bytes.lock() = list.size_bytes() / (rows * vars.len());
                 return Ok(Terms { rows: range, list, columns, _grant: grant });
             }
             if grant.would_like(8 * max_bytes) {
