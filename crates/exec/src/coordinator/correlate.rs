@@ -39,10 +39,12 @@ impl Coordinator<'_> {
         }
         let (left, seed, keys) = self.seed(left, read, &before).await?;
         let inner = Want { cap: None, ..want.and(&keys) };
-        let mut matches = self.join(seed, right, &inner.and(read)).await?;
-        if let Some(formula) = condition {
-            matches = self.filter(matches, formula, &inner).await?;
-        }
+        let matches = if let Some(formula) = condition {
+            let matches = self.join_before_filter(seed, right, &formula.expr, &inner.and(read)).await?;
+            self.filter(matches, formula, &inner).await?
+        } else {
+            self.join(seed, right, &inner.and(read)).await?
+        };
         self.join_on(left, matches, &keys, JoinKind::Left, want).await
     }
 

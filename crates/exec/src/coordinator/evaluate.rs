@@ -7,7 +7,7 @@
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use hexad_model::{Id, Result};
-use hexad_plan::{Formula, Keyed, Kind, Plan, Slot, Var, VarSet};
+use hexad_plan::{Formula, Kind, Plan, Slot, Var, VarSet};
 use hexad_sparql::Expr;
 
 use super::flow::Start;
@@ -80,21 +80,6 @@ impl Coordinator<'_> {
         })
     }
 
-    /// The rows whose key is a term look that term up. Only the others need the whole of `plan`.
-    async fn seek_keyed(&mut self, input: Flow, plan: &Plan, keyed: Keyed, want: &Want) -> Result<Flow> {
-        let before = want.and(&plan.mentions);
-        let input = self.share(input, &before).await?;
-        let is_shared = Expr::SameTerm(Box::new([Expr::Column(keyed.key), Expr::Inline(keyed.shared)]));
-        let own = input.clone().then(Op::Filter(Expr::Not(Box::new(is_shared.clone()))));
-        let sought = self.join(own.assign(keyed.var, Operand::Var(keyed.key)), plan, want).await?;
-        let others = self.share(input.then(Op::Filter(is_shared)), &before).await?;
-        if others.is_empty() {
-            return Ok(sought);
-        }
-        let whole = self.evaluate(Flow::unit(), plan, &want.and(&others.vars)).await?;
-        Ok(Flow::union([sought, self.join_flows(others, whole, want).await?]))
-    }
-
     /// The rows, and each different combination of their `keys`.
     pub(super) async fn with_keys(&mut self, rows: Flow, keys: &VarSet, want: &Want) -> Result<(Flow, Flow)> {
         if keys.is_empty() {
@@ -135,7 +120,8 @@ impl Coordinator<'_> {
                 self.minus(left, right, want).await
             }),
             Kind::Filter { input: inner, formula } => Box::pin(async move {
-                let flow = self.join(input, inner, &want.feeding(formula)).await?;
+                let flow =
+                    self.join_before_filter(input, inner, &formula.expr, &want.feeding(formula)).await?;
                 self.filter(flow, formula, want).await
             }),
             Kind::Extend { input: inner, var, formula } => Box::pin(async move {

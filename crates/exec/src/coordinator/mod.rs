@@ -12,6 +12,7 @@ mod answer;
 mod closure;
 mod correlate;
 mod ending;
+mod equality;
 mod evaluate;
 mod explain;
 mod flow;

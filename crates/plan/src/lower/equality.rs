@@ -83,11 +83,16 @@ fn connected(group: &Group, var: Var) -> VarSet {
     reached
 }
 
-fn with_key(side: Plan, var: Var, key: Var) -> Plan {
+/// Whether the variable's value is equal to no term but itself.
+pub fn equals_only_itself(var: Var) -> Expr {
     let call = |function| Expr::Call(function, vec![Expr::Column(var)]);
     let strings = [xsd::STRING, rdf::LANG_STRING].map(|datatype| Expr::Constant(Term::from_rdf(datatype)));
     let is_string = Expr::In(Box::new(call(Function::Datatype)), strings.into());
-    let is_own_key = Expr::Or(vec![Expr::Not(Box::new(call(Function::IsLiteral))), is_string]);
+    Expr::Or(vec![Expr::Not(Box::new(call(Function::IsLiteral))), is_string])
+}
+
+fn with_key(side: Plan, var: Var, key: Var) -> Plan {
+    let is_own_key = equals_only_itself(var);
     let shared_key = Expr::Inline(Inline::Integer(0).id().expect("zero is inline"));
     let formula =
         Formula { expr: Expr::If(Box::new([is_own_key, Expr::Column(var), shared_key])), tests: Vec::new() };

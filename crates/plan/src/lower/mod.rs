@@ -17,7 +17,7 @@ use spargebra::Query;
 use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
-pub use self::equality::Keyed;
+pub use self::equality::{Keyed, equals_only_itself};
 use crate::{Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, Triple, Var};
 
 /// Rows are as wide as their variables, and planning takes time that grows faster than their number.
