@@ -18,6 +18,8 @@ const RETRY_GAP: Duration = Duration::from_millis(100);
 const LAST_RESORT_PATIENCE: Duration = Duration::from_secs(1);
 /// Failures alone raise the patience no further, or a query that has met one fault would be slow to leave the next.
 const GROWN_PATIENCE_MAX: Duration = Duration::from_millis(300);
+/// After this many, in one zone after another, the trouble is not a node's. The query or the load is too heavy.
+const HASTY_ATTEMPTS_MAX: usize = 6;
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
 /// The more shards a zone has, the less one node's queries say about its load.
 const SHARDS_PER_BIAS: usize = 8;
@@ -104,7 +106,8 @@ impl Routes<'_> {
             shard.serving().any(|node| node != *chosen && self.failures(node) < 2)
         };
         let doubled = first * 2u32.pow(self.failed.len().min(4) as u32);
-        let patience = if placement.shards().iter().zip(chosen).all(has_spare) {
+        let is_hasty = self.failed.len() < HASTY_ATTEMPTS_MAX;
+        let patience = if is_hasty && placement.shards().iter().zip(chosen).all(has_spare) {
             doubled.min(GROWN_PATIENCE_MAX).max(first)
         } else {
             doubled.max(LAST_RESORT_PATIENCE)
