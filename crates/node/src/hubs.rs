@@ -16,7 +16,6 @@ use hexad_store::{Matches, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
-use hexad_runtime::Probe;
 
 /// No object with fewer entries is worth a visit to every shard whenever it is read.
 const ENTRIES_MIN: u64 = 2048;
@@ -80,7 +79,7 @@ async fn is_my_turn(node: &Node, shard: &Shard) -> bool {
         if replica.node == node.env().node {
             return true;
         }
-        if timeout(PROBE_TIMEOUT, node.env().net.call(replica.node, Probe)).await == Ok(Ok(true)) {
+        if node.health().is_fit(replica.node, PROBE_TIMEOUT).await {
             return false;
         }
     }

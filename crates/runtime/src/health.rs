@@ -35,7 +35,7 @@ const STRAGGLES_MAX: usize = 6;
 const STRAGGLERS_REMEMBERED: usize = 24;
 /// The least times above grow by one step for this many shards. A stage on hundreds of them takes longer than
 /// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
-const SHARDS_PER_STEP: usize = 32;
+const SHARDS_PER_STEP: usize = 48;
 const STEPS_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +128,11 @@ impl Health {
         true
     }
 
+    /// Whether `node` says, within `limit`, that it can serve.
+    pub async fn is_fit(&self, node: NodeId, limit: Duration) -> bool {
+        timeout(limit, self.env.net.call(node, Probe)).await == Ok(Ok(true))
+    }
+
     /// The nodes that serve `shard`, best first: those that are not suspect, and of them the one in `zone`.
     pub fn preferred_replicas(&self, placement: &Placement, shard: &Shard, zone: &str) -> Vec<NodeId> {
         let mut nodes: Vec<NodeId> = shard.serving().collect();
@@ -158,11 +163,12 @@ impl Health {
     }
 
     async fn fall_silent(&self, node: NodeId, patience: Duration, shards: usize) -> Error {
-        let quiet = {
+        let steps = {
             let mut state = self.state.lock();
             state.shards = shards;
-            QUIET * state.steps()
+            state.steps()
         };
+        let quiet = QUIET * steps;
         loop {
             sleep(quiet).await;
             if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
@@ -180,7 +186,7 @@ impl Health {
                     reason: format!("silent for {} ms", patience.as_millis()),
                 };
             };
-            if took > self.slow() {
+            if took > self.slow(steps) {
                 self.report_failure(node);
             }
             let mut state = self.state.lock();
@@ -191,9 +197,8 @@ impl Health {
         }
     }
 
-    fn slow(&self) -> Duration {
-        let state = self.state.lock();
-        (SLOW_MIN * state.steps()).max(state.usual_ping.get() * SLOW_FACTOR)
+    fn slow(&self, steps: u32) -> Duration {
+        (SLOW_MIN * steps).max(self.state.lock().usual_ping.get() * SLOW_FACTOR)
     }
 
     async fn probe(self, node: NodeId) {
@@ -209,10 +214,11 @@ impl Health {
 
     async fn answers_promptly(&self, node: NodeId) -> bool {
         for _ in 0..PROBES {
-            if timeout(self.slow(), self.env.net.call(node, Probe)).await != Ok(Ok(true)) {
+            if !self.is_fit(node, self.slow(1)).await {
                 return false;
             }
-            sleep(QUIET).await;
+            // A fixed gap could fall into step with a node that runs at intervals.
+            sleep(self.env.random.duration(Duration::ZERO, 2 * QUIET)).await;
         }
         true
     }

@@ -13,7 +13,7 @@ mod routes;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits, Overlay};
@@ -209,7 +209,10 @@ impl Node {
                 )));
             }
             drop((watched, ticket));
-            let pause: Duration = routes.add_failure(&layout.placement, node, &reason)?;
+            let pause = match routes.add_failure(&layout.placement, node, &reason) {
+                Err(_) if routes.pardon(&layout.placement, health).await => routes::RETRY_GAP,
+                pause => pause?,
+            };
             if !pause.is_zero() {
                 sleep(pause).await;
             }

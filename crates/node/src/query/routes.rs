@@ -4,16 +4,23 @@
 //! whose replica there is suspect. Once a node has failed it, it leaves that node's zone altogether: the zone may
 //! be cut off, and a query cannot wait for each of its nodes in turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use hexad_model::{Error, NodeId, Placement, Result, Shard};
+use hexad_runtime::Health;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// How long a query goes on trying a shard all of whose replicas have failed it.
 const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
-const RETRY_GAP: Duration = Duration::from_millis(100);
+/// A node that fails this often while its shards have untried replicas is one that the query cannot do without.
+const OWN_FAILURES_MAX: usize = 4;
+/// A node may call itself fit and yet fail every attempt.
+const PARDONS_MAX: usize = 2;
+const PARDON_PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Giving up early on a replica is of no use if there is no other to go to.
 const LAST_RESORT_PATIENCE: Duration = Duration::from_secs(1);
 /// Failures alone raise the patience no further, or a query that has met one fault would be slow to leave the next.
@@ -56,7 +63,7 @@ impl Zones {
         let turn = (lot % order.len().max(1) as u64) as usize;
         order.rotate_left(turn);
         order.insert(0, first);
-        Routes { zones: self, order, failed: Vec::new(), cornered_since: None }
+        Routes { zones: self, order, failed: Vec::new(), cornered_since: None, pardons: 0 }
     }
 }
 
@@ -68,6 +75,7 @@ pub(super) struct Routes<'a> {
     /// The node that each attempt so far has failed on.
     failed: Vec<NodeId>,
     cornered_since: Option<Instant>,
+    pardons: usize,
 }
 
 impl Drop for Routes<'_> {
@@ -118,22 +126,34 @@ impl Routes<'_> {
     /// Gives the time to wait before the next attempt, or fails if a shard is out of reach.
     pub fn add_failure(&mut self, placement: &Placement, node: NodeId, reason: &str) -> Result<Duration> {
         self.failed.push(node);
-        let is_lost = |shard: &&Shard| {
-            shard.serving().any(|other| other == node)
-                && shard.serving().all(|other| self.failures(other) > 0)
-        };
-        let lost: Vec<String> =
-            placement.shards().iter().filter(is_lost).map(|shard| shard.id.to_string()).collect();
+        let held = placement.shards().iter().filter(|shard| shard.serving().any(|other| other == node));
+        let is_lost = |shard: &&Shard| shard.serving().all(|other| self.failures(other) > 0);
+        let lost: Vec<String> = held.filter(is_lost).map(|shard| shard.id.to_string()).collect();
         if lost.is_empty() && self.failures(node) == 1 {
             return Ok(Duration::ZERO);
         }
-        if self.cornered_since.get_or_insert_with(Instant::now).elapsed() < UNAVAILABLE_AFTER {
+        let is_early = self.cornered_since.get_or_insert_with(Instant::now).elapsed() < UNAVAILABLE_AFTER;
+        if is_early || (lost.is_empty() && self.failures(node) < OWN_FAILURES_MAX) {
             return Ok(RETRY_GAP);
         }
         Err(Error::Unavailable(match lost.join(" or ") {
-            shards if shards.is_empty() => format!("node {node} cannot take part in the query: {reason}"),
+            shards if shards.is_empty() => format!("no shard can be reached through node {node}: {reason}"),
             shards => format!("no replica of shard {shards} can be reached (node {node}: {reason})"),
         }))
+    }
+
+    /// Replicas are tried in turn, so the first may be back by the time that the last has failed. This asks the
+    /// last one's fellows all at once, forgets the failures of those that are fit, and says whether any was.
+    pub async fn pardon(&mut self, placement: &Placement, health: &Health) -> bool {
+        let Some(&last) = self.failed.last().filter(|_| self.pardons < PARDONS_MAX) else { return false };
+        let fellows: BTreeSet<NodeId> = placement.shards_of(last).flat_map(Shard::serving).collect();
+        let fellows = fellows.into_iter().filter(|&node| node != last && self.failures(node) > 0);
+        let asked =
+            fellows.map(|node| async move { health.is_fit(node, PARDON_PATIENCE).await.then_some(node) });
+        let fit: Vec<NodeId> = join_all(asked).await.into_iter().flatten().collect();
+        self.failed.retain(|node| !fit.contains(node));
+        self.pardons += 1;
+        !fit.is_empty()
     }
 }
 
@@ -148,6 +168,8 @@ pub(super) fn gate(placement: &Placement, replicas: &[NodeId]) -> NodeId {
 
 #[cfg(test)]
 mod tests {
+    use hexad_runtime::{Probe, sim};
+
     use super::*;
     use crate::initial_placement;
     use crate::testing::TestConfig;
@@ -177,5 +199,24 @@ mod tests {
         assert_eq!(after(4), [2, 5, 8]);
         assert_eq!(after(8), [3, 6, 9]);
         assert_eq!(after(3), [1, 5, 7]);
+    }
+
+    #[test]
+    fn a_replica_that_is_back_is_tried_again_before_its_shard_is_given_up() {
+        sim::run(1, async |world| {
+            let (placement, zones, health) = (placement(), Zones::new(1), Health::start(&world.start(9)));
+            let mut routes = zones.enter(&placement, "zone1", 0);
+            for node in [1, 2, 3, 1, 2] {
+                routes.add_failure(&placement, node, "silent").unwrap();
+            }
+            tokio::time::sleep(UNAVAILABLE_AFTER).await;
+            let error = routes.add_failure(&placement, 3, "silent").unwrap_err();
+            assert!(error.to_string().contains(&placement.shards()[0].id.to_string()));
+            assert!(!routes.pardon(&placement, &health).await);
+
+            world.start(2).net.handle(|_, Probe| async { Ok(true) });
+            assert!(routes.pardon(&placement, &health).await);
+            assert_eq!(routes.choose(&placement, |_| false).unwrap()[0], 2);
+        });
     }
 }
