@@ -53,6 +53,7 @@ pub struct ClientArgs {
 }
 
 struct Endpoint {
+    host: String,
     connections: Connections,
     path_and_query: Uri,
     shunned_until: Mutex<Instant>,
@@ -96,6 +97,7 @@ impl Endpoints {
             }
             let path = if url.path() == "/" { "/sparql" } else { url.path() };
             Ok(Endpoint {
+                host: url.host().unwrap_or_default().to_owned(),
                 connections: Connections::new(url, limit, args.ca.as_deref())?,
                 path_and_query: format!("{path}?{}", query.finish()).trim_end_matches('?').parse()?,
                 shunned_until: Mutex::new(Instant::now()),
@@ -184,10 +186,11 @@ impl Client {
         let request = Request::post("/").header(CONTENT_TYPE, media_type).header(header.0, header.1);
         let mut request = request.body(Full::new(body))?;
         request.headers_mut().extend(self.headers.clone());
-        let sent = self.send(endpoints, &request, keep_body, endpoints.all.len().min(3) - 1);
-        let reply = timeout(self.args.timeout, sent)
-            .await
-            .map_err(|_| anyhow!("no reply within {:?}", self.args.timeout))??;
+        let tried = Mutex::new(Vec::new());
+        let sent = self.send(endpoints, &request, keep_body, endpoints.all.len().min(3) - 1, &tried);
+        let reply = timeout(self.args.timeout, sent).await.map_err(|_| {
+            anyhow!("no reply within {:?} from {}", self.args.timeout, tried.lock().join(" or "))
+        })??;
         self.highest_commit.fetch_max(reply.commit().unwrap_or(0), SeqCst);
         Ok(reply)
     }
@@ -198,8 +201,10 @@ impl Client {
         request: &Request<Full<Bytes>>,
         keep_body: bool,
         spare_tries: usize,
+        tried: &Mutex<Vec<String>>,
     ) -> Result<Reply> {
         let endpoint = endpoints.next();
+        tried.lock().push(endpoint.host.clone());
         let mut addressed = request.clone();
         *addressed.uri_mut() = endpoint.path_and_query.clone();
         let mut first = std::pin::pin!(endpoint.connections.send(addressed, keep_body));
@@ -218,7 +223,7 @@ impl Client {
                 *endpoint.shunned_until.lock() = Instant::now();
                 Ok(reply)
             }
-            second = Box::pin(self.send(endpoints, request, keep_body, spare_tries - 1)) => second,
+            second = Box::pin(self.send(endpoints, request, keep_body, spare_tries - 1, tried)) => second,
         }
     }
 }
