@@ -22,7 +22,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Where a query's time goes](query-profile.md), and [writing answers](result-writers.md)
 - [Guarding the parser](parser.md), [values and expressions](expressions.md), [SERVICE](federation.md)
 - [Slow shards, hogs and overload](slow-shards-and-overload.md)
-- [Exchange among hundreds of shards](exchange-at-scale.md)
+- [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 
 **The cluster**
 - [Placement, health and hubs](placement-and-hubs.md)
