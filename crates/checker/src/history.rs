@@ -152,6 +152,8 @@ pub enum Due {
     /// At most one zone is lost: the other nodes stop for 2 s at most.
     Service,
     Reads,
+    /// Every node, struck or not, reads and writes before the fault ends.
+    Detour,
     OnlyErrors,
     /// A 503 that names one of these shards, or else an answer that did not need them.
     Without(Vec<String>),

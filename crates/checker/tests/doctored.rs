@@ -421,3 +421,17 @@ fn a_503_that_names_no_shard_and_not_the_log_is_caught() {
     assert_eq!(refuse("shard 0000-2048"), []);
     assert_eq!(refuse("node 4 is silent"), [Promise::ExplicitFailure]);
 }
+
+#[test]
+fn a_node_that_finds_no_way_round_a_cut_link_is_caught() {
+    let detour = |writes: usize| {
+        broken(|store| {
+            store.during(Due::Detour, |store| {
+                (0..writes).for_each(|_| store.step(LANE));
+                (0..2).for_each(|_| store.read(Question::Tally));
+            })
+        })
+    };
+    assert_eq!(detour(1), []);
+    assert_eq!(detour(0), [Promise::Available]);
+}

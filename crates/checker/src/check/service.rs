@@ -44,6 +44,9 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             {
                 verdict.broken(Promise::Available, note.clone());
             }
+            Due::Detour if reads_us.max(writes_us) == window.end_us - window.start_us => {
+                verdict.broken(Promise::Available, note.clone());
+            }
             Due::OnlyErrors => {
                 let answered = history.answers().map(|(read, _)| &read.call);
                 for call in answered.chain(&writes).filter(|call| is_within(window, call)) {

@@ -141,7 +141,7 @@ impl Nemesis<'_> {
             Kind::Lossy => self.cut(blow, &[(struck, others)], Cut::Lossy, Due::Nothing),
             Kind::Bridge => {
                 let [a, b, _] = blow.zones(&mut self.random)?;
-                self.cut(blow, &[(&a, &b), (&b, &a)], Cut::Packets, Due::Nothing)
+                self.cut(blow, &[(&a, &b), (&b, &a)], Cut::Packets, Due::Detour)
             }
             Kind::Wipe => self.restart(blow, Signal::KILL, |node| disk::wipe(&node.data_dir)),
             Kind::RollBack => {
@@ -179,7 +179,7 @@ impl Nemesis<'_> {
         self.recorder.add(&Event::Window(Window {
             fault: blow.fault.to_string(),
             struck: ids(&blow.struck),
-            serving: ids(if due == Due::Reads { &blow.all } else { &blow.spared }),
+            serving: ids(if matches!(due, Due::Reads | Due::Detour) { &blow.all } else { &blow.spared }),
             start_us,
             end_us: self.recorder.now_us(),
             due,
