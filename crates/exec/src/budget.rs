@@ -11,21 +11,21 @@
 //! as that is plain, and not after minutes of work.
 //!
 //! **Cores.** Long attempts run on threads of low priority, and take turns there, a client at a time. Of one
-//! client's, that which has done least goes first, since it is the likeliest to end soon. Among huge ones the
-//! oldest does: fifty that crawled side by side would all finish last.
+//! client's, that which has done least goes first, since it is the likeliest to end soon. Among *huge* ones the
+//! smaller does, and of like sizes the oldest: fifty that crawled side by side would all finish last.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use hexad_model::{Error, Result};
 use hexad_runtime::{ClientKey, Disk, Env, FairQueue, Place, Pool, Reservation};
 use parking_lot::Mutex;
 
 /// An attempt is long once it is on course to handle this many rows on this node. Time is no guide: on a busy
-/// node, the short ones are late too.
-const LONG_ROWS: u64 = 4 << 20;
-const HUGE_ROWS: u64 = 8 << 20;
+/// node, the short ones are late too. It is huge once it has handled them.
+const LONG_ROWS: u64 = 8 << 20;
+const UNIX_MS_BITS: u32 = 48;
 
 /// How full the pool may be made by what long attempts would like, and by what short ones would.
 const LONG_PERCENT: usize = 60;
@@ -78,7 +78,7 @@ impl Budget {
             env.disk.remove_dir(SPILL_DIR)?;
         }
         limits.operator_bytes = limits.operator_bytes.min(env.memory.limit(Pool::Query) / 4);
-        limits.batch_rows = limits.batch_rows.max(1);
+        (limits.batch_rows, limits.long_tasks) = (limits.batch_rows.max(1), limits.long_tasks.max(1));
         Ok(Arc::new(Self {
             env: env.clone(),
             limits,
@@ -91,7 +91,7 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Arc<Share> {
-        Arc::new(Share { budget: self.clone(), handled_rows: 0.into(), is_long: false.into() })
+        Arc::new(Share { budget: self.clone(), handled_rows: 0.into(), expected_rows: 0.into() })
     }
 
     pub fn disk(&self) -> &Disk {
@@ -187,7 +187,8 @@ impl Drop for Forecast {
 pub(crate) struct Share {
     pub budget: Arc<Budget>,
     handled_rows: AtomicU64,
-    is_long: AtomicBool,
+    /// The most that it has ever been on course to handle.
+    expected_rows: AtomicU64,
 }
 
 impl Share {
@@ -198,26 +199,28 @@ impl Share {
     /// Counts `rows` that a task has handled, and the rows that it expects still to come.
     pub fn count_rows(&self, rows: u64, coming_rows: u64) {
         let handled_rows = self.handled_rows.fetch_add(rows, Relaxed) + rows;
-        if handled_rows.saturating_add(coming_rows) > LONG_ROWS && !self.is_long.swap(true, Relaxed) {
+        let expected_rows = handled_rows.saturating_add(coming_rows);
+        if self.expected_rows.fetch_max(expected_rows, Relaxed) <= LONG_ROWS && expected_rows > LONG_ROWS {
             self.budget.long_shares.fetch_add(1, Relaxed);
         }
     }
 
     pub fn is_long(&self) -> bool {
-        self.is_long.load(Relaxed)
+        self.expected_rows.load(Relaxed) > LONG_ROWS
     }
 
     fn is_huge(&self) -> bool {
-        self.handled_rows.load(Relaxed) >= HUGE_ROWS
+        self.handled_rows.load(Relaxed) > LONG_ROWS
     }
 
-    /// A short attempt needs none. All nodes rank huge ones alike, by when their query began.
+    /// A short attempt needs none. All nodes rank huge ones alike, by order of magnitude and then by age.
     pub async fn take_turn(&self, client: ClientKey, began_unix_ms: i64) -> Option<Place> {
         if !self.is_long() {
             return None;
         }
+        let size = u64::from(self.expected_rows.load(Relaxed).ilog10());
         let rank = match self.is_huge() {
-            true => HUGE_ROWS + began_unix_ms.max(0) as u64,
+            true => size << UNIX_MS_BITS | began_unix_ms as u64 % (1 << UNIX_MS_BITS),
             false => self.handled_rows.load(Relaxed),
         };
         Some(self.budget.turns.enter(client, rank).await)
@@ -253,7 +256,7 @@ impl Grant {
         }
         let others = long_shares.load(Relaxed).saturating_sub(1);
         // Of huge attempts, only those that have the turns will ask for more.
-        let rivals = if self.share.is_huge() { others.min(limits.long_tasks) } else { others };
+        let rivals = if self.share.is_huge() { others.min(limits.long_tasks - 1) } else { others };
         percent < LONG_PERCENT && bytes <= limit / (4 + PARTS_PER_RIVAL * rivals)
     }
 

@@ -21,6 +21,8 @@ use crate::rows::Buffer;
 const BATCH_ROWS_MIN: usize = 512;
 /// A task lets others run after about this many rows.
 const TURN_ROWS: usize = 32 << 10;
+/// A row of the source is handled about this often on its way through a task.
+const HANDLINGS_PER_ROW: u64 = 4;
 
 /// Finds the shard of an id without a search.
 pub(crate) struct Router(Vec<ShardIndex>);
@@ -168,7 +170,7 @@ impl Context {
             return;
         }
         let growth = u32::try_from(all / done.max(1)).unwrap_or(u32::MAX).max(1);
-        self.state.share.count_rows(0, all.saturating_sub(done));
+        self.state.share.count_rows(0, all.saturating_sub(done).saturating_mul(HANDLINGS_PER_ROW));
         let mut working = self.working.lock();
         working.growth = Some(working.growth.map_or(growth, |before| before.min(growth)));
     }
