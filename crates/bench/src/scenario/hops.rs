@@ -40,7 +40,7 @@ async fn both_ends(
     findings: &mut Findings,
     ends: &[(String, String)],
 ) -> Result<()> {
-    let (mut bytes, mut differing) = ([0.0; 3], 0);
+    let (mut costs, mut differing) = (<[Vec<f64>; 3]>::default(), 0);
     for (gene, disease) in ends {
         let mut patterns = chain(gene);
         // The planner cannot start from a test, so all that it can do is walk forward. The test itself is one
@@ -50,9 +50,9 @@ async fn both_ends(
         let as_written = patterns.concat();
         patterns.reverse();
         let mut answers = Vec::new();
-        for (bytes, pattern) in bytes.iter_mut().zip([as_written, patterns.concat(), forward]) {
+        for (costs, pattern) in costs.iter_mut().zip([as_written, patterns.concat(), forward]) {
             let query = format!("SELECT ?p1 ?p2 ?c ?paper ?t {{ {pattern} }}");
-            *bytes += inspector.cost(&query).await?.bytes_shipped / GENES as f64;
+            costs.push(inspector.cost(&query).await?.bytes_shipped);
             let mut rows: Vec<String> =
                 inspector.rows(&query).await?.iter().map(ToString::to_string).collect();
             rows.sort_unstable();
@@ -60,7 +60,11 @@ async fn both_ends(
         }
         differing += u32::from(answers[0] != answers[1] || answers[0] != answers[2]);
     }
-    let [as_written, reversed, forward] = bytes;
+    let [as_written, reversed, forward] =
+        costs.each_ref().map(|costs| costs.iter().sum::<f64>() / GENES as f64);
+    let mut ratios: Vec<f64> =
+        costs[2].iter().zip(&costs[0]).map(|(forward, planned)| forward / planned).collect();
+    ratios.sort_unstable_by(f64::total_cmp);
     findings.note("gene to disease: kB shipped", as_written / 1000.0);
     findings.at_most(
         "gene to disease: the same, written backwards",
@@ -72,6 +76,9 @@ async fn both_ends(
         forward / as_written,
         10.0,
     );
+    for (which, ratio) in [("least", 0), ("median", GENES / 2), ("greatest", GENES - 1)] {
+        findings.note(format!("gene to disease: the {which} such ratio of one query"), ratios[ratio]);
+    }
     findings.exactly("gene to disease: answers that differ between the three", differing.into(), 0.0);
     Ok(())
 }

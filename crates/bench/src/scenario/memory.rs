@@ -13,7 +13,7 @@ const CLEAN_UP_TIME_MAX: Duration = Duration::from_secs(10);
 const TASKS: &str = "hexad_tasks_running";
 const SPILLED: &str = "hexad_spilled_bytes";
 
-/// Each works through the whole graph or more, and gives a few rows.
+/// Each works through the whole graph or more.
 const HOGS: [(&str, &str); 5] = [
     (
         "a star over the type predicate",
