@@ -27,8 +27,10 @@ use parking_lot::Mutex;
 const LONG_ROWS: u64 = 8 << 20;
 const UNIX_MS_BITS: u32 = 48;
 
-/// How full the pool may be made by what long attempts would like, and by what short ones would.
-const LONG_PERCENT: usize = 60;
+/// How full the pool may be made by what each kind of attempt would like. Long ones may be many, and each needs
+/// some more besides; only a few huge ones run.
+const LONG_PERCENT: usize = 35;
+const HUGE_PERCENT: usize = 55;
 const SHORT_PERCENT: usize = 80;
 /// One holder of a long attempt gets at most a quarter of the pool, and this many parts more are cut for each rival.
 const PARTS_PER_RIVAL: usize = 8;
@@ -198,6 +200,10 @@ impl Share {
 
     /// Counts `rows` that a task has handled, and the rows that it expects still to come.
     pub fn count_rows(&self, rows: u64, coming_rows: u64) {
+        // A huge one's rank is settled. If it fell as it went on, its rivals would all catch up with it.
+        if self.is_huge() {
+            return;
+        }
         let handled_rows = self.handled_rows.fetch_add(rows, Relaxed) + rows;
         let expected_rows = handled_rows.saturating_add(coming_rows);
         if self.expected_rows.fetch_max(expected_rows, Relaxed) <= LONG_ROWS && expected_rows > LONG_ROWS {
@@ -220,7 +226,7 @@ impl Share {
         }
         let size = u64::from(self.expected_rows.load(Relaxed).ilog10());
         let rank = match self.is_huge() {
-            true => size << UNIX_MS_BITS | began_unix_ms as u64 % (1 << UNIX_MS_BITS),
+            true => (size << UNIX_MS_BITS) + began_unix_ms as u64 % (1 << UNIX_MS_BITS),
             false => self.handled_rows.load(Relaxed),
         };
         Some(self.budget.turns.enter(client, rank).await)
@@ -256,8 +262,11 @@ impl Grant {
         }
         let others = long_shares.load(Relaxed).saturating_sub(1);
         // Of huge attempts, only those that have the turns will ask for more.
-        let rivals = if self.share.is_huge() { others.min(limits.long_tasks - 1) } else { others };
-        percent < LONG_PERCENT && bytes <= limit / (4 + PARTS_PER_RIVAL * rivals)
+        let (percent_max, rivals) = match self.share.is_huge() {
+            true => (HUGE_PERCENT, others.min(limits.long_tasks - 1)),
+            false => (LONG_PERCENT, others),
+        };
+        percent < percent_max && bytes <= limit / (4 + PARTS_PER_RIVAL * rivals)
     }
 
     /// Resizes to `bytes`, or fails the query.
