@@ -220,7 +220,12 @@ impl Share {
     }
 
     /// A short attempt needs none. All nodes rank huge ones alike, by order of magnitude and then by age.
-    pub async fn take_turn(&self, client: ClientKey, began_unix_ms: i64) -> Option<Place> {
+    pub async fn next_turn(
+        &self,
+        last: Option<Place>,
+        client: ClientKey,
+        began_unix_ms: i64,
+    ) -> Option<Place> {
         if !self.is_long() {
             return None;
         }
@@ -229,7 +234,9 @@ impl Share {
             true => (size << UNIX_MS_BITS) + began_unix_ms as u64 % (1 << UNIX_MS_BITS),
             false => self.handled_rows.load(Relaxed),
         };
-        Some(self.budget.turns.enter(client, rank).await)
+        // In line first, or it could never follow itself, and ranks would count for little.
+        let (turn, ()) = futures::join!(self.budget.turns.enter(client, rank), async { drop(last) });
+        Some(turn)
     }
 }
 
@@ -319,6 +326,25 @@ mod tests {
             };
             let _hogs: Vec<Grant> = (0..50).map(hog).collect();
             assert!(budget.share().grant().would_like(budget.env.memory.limit(Pool::Query) / 8));
+        });
+    }
+
+    #[test]
+    fn huge_attempts_end_one_by_one_and_another_client_gets_every_other_turn() {
+        sim::run(0, async |world| {
+            let (budget, order) = (budget(&world.start(1)), Mutex::new(String::new()));
+            let work = async |(name, client, began_unix_ms)| {
+                let (share, mut turn) = (budget.share(), None);
+                share.count_rows(LONG_ROWS + 1, 0);
+                for _ in 0..3 {
+                    turn = share.next_turn(turn, ClientKey::of(client), began_unix_ms).await;
+                    order.lock().push(name);
+                    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+                }
+            };
+            futures::future::join_all([('a', "x", 1), ('c', "x", 3), ('b', "x", 2), ('z', "y", 4)].map(work))
+                .await;
+            assert_eq!(*order.lock(), "aazazbzbbccc");
         });
     }
 

@@ -152,12 +152,13 @@ impl Context {
             let coming_rows = working.earlier_rows.saturating_mul(u64::from(working.growth.unwrap_or(1) - 1));
             self.state.share.count_rows(rows, coming_rows);
         }
-        self.end_turn();
         if self.state.is_closed() {
             return Err(self.engine.cannot("the attempt was abandoned"));
         }
         tokio::task::yield_now().await;
-        let turn = self.state.share.take_turn(self.header.client, self.header.context.now_unix_ms).await;
+        let last = self.working.lock().turn.take();
+        let turn =
+            self.state.share.next_turn(last, self.header.client, self.header.context.now_unix_ms).await;
         self.working.lock().turn = turn;
         Ok(())
     }
