@@ -15,6 +15,8 @@ use crate::workload::{Class, Query};
 const EDGES_PER_WRITE: u64 = 5000;
 const WRITERS: usize = 8;
 const READERS: usize = 64;
+/// A partial aggregate is counted on each leg: to its cell's head, to another cell, and to its shard there.
+const LEGS_MAX: f64 = 3.0;
 const SPREADING_TIME_MAX: Duration = Duration::from_secs(60);
 
 pub async fn run(inspector: &Inspector<'_>, findings: &mut Findings) -> Result<()> {
@@ -53,7 +55,7 @@ async fn type_patterns(inspector: &Inspector<'_>, findings: &mut Findings) -> Re
         findings.at_most(
             format!("{what}: rows shipped"),
             cost.rows_shipped,
-            groups * (inspector.shards + 2.0),
+            groups * inspector.shards * LEGS_MAX,
         );
     }
     Ok(())
