@@ -1,10 +1,7 @@
 //! Applying a shard's feed to its store.
 
-use std::future::pending;
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures::stream::{StreamExt, unfold};
 use hexad_log::{ShardEvent, Tick, Trimmed};
 use hexad_model::{Commit, Error};
 use hexad_runtime::Pool;
@@ -16,8 +13,6 @@ use super::{Replica, Role, Shared};
 
 /// A tick with no more entries than this is applied without a change of thread.
 const INLINE_ENTRIES_MAX: usize = 256;
-/// About what a full tick takes once it is decoded.
-const TICK_BYTES: usize = 1 << 20;
 
 /// A failure names its commit.
 type Applied = Result<(), (Commit, Error)>;
@@ -28,29 +23,14 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
     loop {
         replica.role_becomes(|role| !is_done(role)).await;
-        let feed = shared.log.follow(shard, store.applied());
-        let mut ticks = pin!(unfold(feed, |mut feed| async { Some((feed.next().await, feed)) }).peekable());
+        let mut feed = shared.log.follow(shard, store.applied());
         while !is_done(replica.role()) {
-            let tick = match ticks.next().await {
-                Some(Ok(tick)) => tick,
-                Some(Err(Trimmed)) | None => return store.applied() + 1,
+            let tick = match feed.next().await {
+                Ok(tick) => tick,
+                Err(Trimmed) => return store.applied() + 1,
             };
             let is_current = tick.is_current;
-            // A replica that is behind fetches the next tick meanwhile. One that is not would only get less.
-            let fetch_ahead = async {
-                let room =
-                    (!is_current).then(|| shared.env.memory.try_reserve(Pool::Delta, TICK_BYTES)).flatten();
-                if room.is_some() {
-                    ticks.as_mut().peek().await;
-                }
-                pending().await
-            };
-            let applied = tokio::select! {
-                biased;
-                applied = apply_patiently(shared, replica, store, Arc::new(tick)) => applied,
-                never = fetch_ahead => never,
-            };
-            if let Err((commit, error)) = applied {
+            if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {
                 tracing::warn!(%shard, commit, %error, "cannot apply a commit");
                 return commit;
             }
