@@ -66,3 +66,25 @@ and 1,000 snapshots a second. One run of ten seconds each.
 On a shared machine with three times as many busy threads as cores, the writes' p99 was 14 ms at the lower rate,
 and 50 to 100 ms at the higher. Loopback hides the round trips: on a real network, add one to a snapshot and two
 to a write.
+
+## Sustained writes
+
+The target is 500,000 triples/s on 6 nodes and 16 cores. For these runs the cores were two VMs of 8, whose speed varies and whose
+traffic passes through tunnels, with three nodes of 4 GiB on each. The client had a third. Each began from 20 million triples:
+`hexad bench --mode peak-writes --duration 300 --warm-up 2 --writers N`. One run each; no write failed and no checked answer was wrong.
+
+| build | writers | thousand triples/s | first minute | last minute |
+| --- | --- | --- | --- | --- |
+| b3bfff4 | 64 | 450 | 547 | 382 |
+| 41cd266 | 256 | **473** | 536 | 436 |
+| 41cd266, fetching ahead (317ea3c) | 256 | 409 | 520 | 365 |
+
+So here the target is **missed**. The profile has no peak: a fifth of the time is the kernel's, a fifth is idle, and the largest part of
+ours is merging runs. Replicas were up to 1,000 commits behind, so it is their brake that sets the rate, and not the log.
+
+A replica fetches a tick and then applies it, so I expected that doing both at once would use the idle fifth. It was slower, or else the
+machines were, and it was removed (413565e). That leaves applying itself as the likely limit: it has one thread for each replica, and
+six nodes have only two shards. More shards than nodes were not tried.
+
+**Too many writers.** With 1,000 writers and nodes of 128 MiB (b3bfff4, 40 s), the rate was 307,000 triples/s. Every one of 23,734 writes
+committed, the median in 1.0 s and the slowest in 10.8 s, and 157 tries got a 429. The fullest node reached 133 MB of its 134.

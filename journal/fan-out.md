@@ -36,7 +36,8 @@ is always one hop quicker, so replicas drifted to the voters and stayed. Nothing
 The relay was then asked alone, with a short patience (142d405), and [now in the background](silent-machines.md).
 
 In the run with relays, 38 of 976 writes failed, and the tool did not yet say why. Five other runs with relays had
-no failure. One process with 999 logs holds up to 19,500 of its 20,000 files, which is my guess, and no more than that.
+no failure. One process with 999 logs holds up to 19,500 of its 20,000 files, which is my guess. At b3bfff4 two of
+three runs ran out of files before they began, and the third had no failure. That fits the guess, but does not prove it.
 
 The table is from before e02a210, with which a large cluster's leader commits at most every 60 ms. In three runs
 after it, messages fell from 171,000 a second to between 74,000 and 79,000. The price is in the writes, whose median
@@ -58,6 +59,11 @@ were measured together; see [the figures](../docs/scale.md#a-thousand-processes-
 | cores, idle after queries | 2.39 | 1.17 |
 | cores, at 3 queries/s and 1,000 triples/s | 5.2 | 3.4 |
 | "evidence count" alone, median | 1,368 ms | 517 ms |
+
+**A voter's memory.** The busiest idle voter took 29 MB, against a target of 20. It has about 3,000 connections, and each had a read
+buffer of 4 KiB. Now a socket is read onto the stack, and an idle one holds nothing (8d41f49). With the same commands on an 8-core VM
+at b3bfff4, after the load and the queries, the leader took **14.7 MB** with 2,962 files open, and the median node 4.2 MB. One run, with
+other changes in it too.
 
 ## The layout
 
