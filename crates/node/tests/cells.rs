@@ -1,0 +1,105 @@
+//! Wide queries in a zone that is large enough for cells, where most shards never hear from the entry node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{AnswerRows, NodeId, Result};
+use hexad_node::testing::TestCluster;
+use hexad_node::{AnswerSink, Explain, Node, QueryRequest};
+use hexad_runtime::sim::{self, World};
+use tokio::time::{Instant, sleep};
+
+const NODES: NodeId = 42;
+const ENTRY: NodeId = 40;
+const SUBJECTS: usize = 100;
+const DEGREE: usize = 8;
+/// So many that they pass through deputies.
+const PATHS: usize = SUBJECTS * DEGREE * DEGREE;
+
+async fn loaded(world: &World) -> TestCluster {
+    let (cluster, mut triples) = (TestCluster::start(world, NODES).await, Vec::new());
+    for from in 0..SUBJECTS {
+        let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
+        triples.extend((1..=DEGREE).map(edge));
+        triples.push([format!("<x:{from}"), "<x:name".into(), format!("\"{from}")]);
+    }
+    cluster.insert(ENTRY, &triples).await.unwrap();
+    cluster
+}
+
+/// The entry node's zone, less itself and the voters.
+fn members(cluster: &TestCluster) -> impl Iterator<Item = NodeId> {
+    let zone = cluster.config.member(ENTRY).zone;
+    (1..ENTRY).filter(move |&id| cluster.config.member(id).zone == zone && !cluster.config.node(id).me.voter)
+}
+
+async fn paths(node: &Node) -> usize {
+    struct Count(usize);
+    impl AnswerSink for Count {
+        async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
+            self.0 += batch.rows;
+            Ok(())
+        }
+    }
+    let text = "SELECT * { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:name> ?name }";
+    let request = QueryRequest {
+        id: 0,
+        query: Arc::new(hexad_sparql::parse_query(text, None).unwrap()),
+        union_default_graph: false,
+        deadline: Instant::now() + Duration::from_secs(30),
+        explain: Explain::No,
+        restartable: true,
+        client: "test".into(),
+        at: None,
+        overlay: None,
+    };
+    node.query(request, || Ok(Count(0))).await.unwrap().sink.0
+}
+
+/// Suspects are probed only while they are asked about.
+async fn forgive(node: &Node, id: NodeId) {
+    while node.health().is_suspect(id) {
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[test]
+fn the_entry_node_learns_which_member_is_frozen() {
+    sim::run(1, async |world| {
+        let cluster = loaded(&world).await;
+        let entry = cluster.node(ENTRY);
+        for victim in members(&cluster) {
+            let failed_before = entry.failed_attempts();
+            world.pause(victim);
+            assert_eq!(paths(&entry).await, PATHS);
+            let suspects: Vec<_> = (1..=NODES).filter(|&id| entry.health().is_suspect(id)).collect();
+            assert_eq!((suspects, entry.failed_attempts() - failed_before), (vec![victim], 1));
+            world.resume(victim);
+            forgive(&entry, victim).await;
+        }
+    });
+}
+
+#[test]
+fn a_member_that_restarts_in_mid_query_loses_no_rows() {
+    sim::run(2, async |world| {
+        let cluster = loaded(&world).await;
+        let entry = cluster.node(ENTRY);
+        assert_eq!(paths(&entry).await, PATHS);
+        let began = Instant::now();
+        paths(&entry).await;
+        let took = began.elapsed();
+        for victim in members(&cluster) {
+            for quarters in 1..4 {
+                let restart = async {
+                    sleep(took * quarters / 4).await;
+                    cluster.restart(victim).await.unwrap();
+                };
+                assert_eq!(tokio::join!(paths(&entry), restart).0, PATHS);
+                cluster.wait_ready().await;
+                forgive(&entry, victim).await;
+            }
+        }
+        assert!(entry.failed_attempts() > 0, "no restart met a query");
+    });
+}
