@@ -20,7 +20,7 @@ use crate::rows::Buffer;
 /// Every task is sure of batches this large. Larger ones are faster, and are granted if there is room.
 const BATCH_ROWS_MIN: usize = 512;
 /// A task lets others run after about this many rows.
-const TURN_ROWS: usize = 32 << 10;
+const TURN_ROWS: u64 = 32 << 10;
 /// A row of the source is handled about this often on its way through a task.
 const HANDLINGS_PER_ROW: u64 = 4;
 
@@ -68,9 +68,7 @@ struct Working {
     /// What one more row in each batch of the pipeline costs.
     row_bytes: usize,
     batch_rows: usize,
-    /// Handled since it last let others run.
-    turn_rows: usize,
-    earlier_rows: u64,
+    handled_rows: u64,
     turn: Option<Place>,
     growth: Option<u32>,
 }
@@ -99,8 +97,7 @@ impl Context {
                 grant,
                 row_bytes,
                 batch_rows,
-                turn_rows: 0,
-                earlier_rows: 0,
+                handled_rows: 0,
                 turn: None,
                 growth: None,
             }),
@@ -143,14 +140,14 @@ impl Context {
     pub async fn pace(&self, rows: usize) -> Result<()> {
         {
             let mut working = self.working.lock();
-            working.turn_rows += rows + 1;
-            if working.turn_rows < TURN_ROWS {
+            let (before, rows) = (working.handled_rows, rows as u64 + 1);
+            working.handled_rows += rows;
+            // At every call, so that a long task is known before its batches have grown.
+            let coming_rows = working.handled_rows.saturating_mul(u64::from(working.growth.unwrap_or(1) - 1));
+            self.state.share.count_rows(rows, coming_rows);
+            if before / TURN_ROWS == working.handled_rows / TURN_ROWS {
                 return Ok(());
             }
-            let rows = std::mem::take(&mut working.turn_rows) as u64;
-            working.earlier_rows += rows;
-            let coming_rows = working.earlier_rows.saturating_mul(u64::from(working.growth.unwrap_or(1) - 1));
-            self.state.share.count_rows(rows, coming_rows);
         }
         if self.state.is_closed() {
             return Err(self.engine.cannot("the attempt was abandoned"));
