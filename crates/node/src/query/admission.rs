@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::queue::Queue;
 
-const FIRST_PLACES_PER_THREAD: usize = 2;
+/// With more places the cores idle less, so a node has as many within this range as it has memory for.
+const FIRST_PLACES_PER_THREAD: (usize, usize) = (2, 4);
+const FIRST_PLACE_BYTES: usize = 6 << 20;
 const FURTHER_PLACES: usize = 80;
 /// How often a query in a first place looks whether it may give it up.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -27,7 +29,7 @@ const LATENESS_MAX: Duration = Duration::from_millis(3);
 const LOOKS_AVERAGED: u32 = 16;
 /// After this long it gives its place up even on a busy node, so that long queries do not keep short ones out.
 const FIRST_PLACE_TIME_MAX: Duration = Duration::from_millis(500);
-const WAIT_MAX: Duration = Duration::from_millis(500);
+const WAIT_MAX: Duration = Duration::from_millis(600);
 const WAITING_MAX: usize = 1_024;
 
 pub(super) struct Admission {
@@ -37,9 +39,11 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(threads: usize, query_bytes: usize) -> Self {
+        let (least, most) = FIRST_PLACES_PER_THREAD;
+        let places = (query_bytes / FIRST_PLACE_BYTES).clamp(threads.max(2) * least, threads.max(4) * most);
         Self {
-            first: Queue::new(threads.max(2) * FIRST_PLACES_PER_THREAD, WAITING_MAX, WAIT_MAX),
+            first: Queue::new(places, WAITING_MAX, WAIT_MAX),
             further: Semaphore::new(FURTHER_PLACES),
             usual_lateness: Mutex::default(),
         }
@@ -86,7 +90,7 @@ mod tests {
 
     /// How many queries have started 400 ms after a flood of slow ones, if the node runs once in each `gap`.
     async fn started_with(gap: Duration) -> usize {
-        let (admission, started) = (Admission::new(2), Mutex::new(0));
+        let (admission, started) = (Admission::new(2, 0), Mutex::new(0));
         let query = async || {
             *started.lock() += 1;
             sleep(Duration::from_secs(10)).await;

@@ -20,7 +20,7 @@ use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits,
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Commit, Error, Layout, Result, ShardId};
 use hexad_plan::Program;
-use hexad_runtime::{ClientKey, Env, Health};
+use hexad_runtime::{ClientKey, Env, Health, Pool};
 use hexad_store::Snapshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -97,7 +97,7 @@ impl Queries {
         Gate::start(env, gate::places(threads, log.layout().placement.shards().len()));
         Ok(Self {
             engine,
-            admission: Admission::new(threads),
+            admission: Admission::new(threads, env.memory.limit(Pool::Query)),
             zones: Zones::new(threads),
             failed_attempts: 0.into(),
         })
