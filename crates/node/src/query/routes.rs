@@ -142,12 +142,13 @@ impl Routes<'_> {
         }))
     }
 
-    /// Replicas are tried in turn, so the first may be back by the time that the last has failed. This asks the
-    /// last one's fellows all at once, forgets the failures of those that are fit, and says whether any was.
+    /// Replicas are tried in turn, so the first may be back by the time that the last has failed, and the last may
+    /// have been blamed for another's fault. This asks them all at once, forgets the failures of those that are
+    /// fit, and says whether any was.
     pub async fn pardon(&mut self, placement: &Placement, health: &Health) -> bool {
         let Some(&last) = self.failed.last().filter(|_| self.pardons < PARDONS_MAX) else { return false };
         let fellows: BTreeSet<NodeId> = placement.shards_of(last).flat_map(Shard::serving).collect();
-        let fellows = fellows.into_iter().filter(|&node| node != last && self.failures(node) > 0);
+        let fellows = fellows.into_iter().filter(|&node| self.failures(node) > 0);
         let asked =
             fellows.map(|node| async move { health.is_fit(node, PARDON_PATIENCE).await.then_some(node) });
         let fit: Vec<NodeId> = join_all(asked).await.into_iter().flatten().collect();
