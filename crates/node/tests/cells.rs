@@ -11,17 +11,16 @@ use tokio::time::{Instant, sleep};
 
 const NODES: NodeId = 42;
 const ENTRY: NodeId = 40;
-const SUBJECTS: usize = 100;
-const DEGREE: usize = 8;
-/// So many that they pass through deputies.
-const PATHS: usize = SUBJECTS * DEGREE * DEGREE;
+/// So many that rows wait at deputies, whatever the order of the joins.
+const SUBJECTS: usize = 4_000;
+const DEGREE: usize = 2;
+const PATHS: usize = SUBJECTS * DEGREE.pow(3);
 
 async fn loaded(world: &World) -> TestCluster {
     let (cluster, mut triples) = (TestCluster::start(world, NODES).await, Vec::new());
     for from in 0..SUBJECTS {
         let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
         triples.extend((1..=DEGREE).map(edge));
-        triples.push([format!("<x:{from}"), "<x:name".into(), format!("\"{from}")]);
     }
     cluster.insert(ENTRY, &triples).await.unwrap();
     cluster
@@ -41,7 +40,7 @@ async fn paths(node: &Node) -> usize {
             Ok(())
         }
     }
-    let text = "SELECT * { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:name> ?name }";
+    let text = "SELECT * { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d }";
     let request = QueryRequest {
         id: 0,
         query: Arc::new(hexad_sparql::parse_query(text, None).unwrap()),
