@@ -36,7 +36,7 @@ impl Cells {
         let mut by_machine = BTreeMap::<_, Vec<ShardIndex>>::new();
         (0..).zip(machines).for_each(|(shard, machine)| by_machine.entry(machine).or_default().push(shard));
         let (mut groups, small): (Vec<_>, Vec<_>) =
-            by_machine.into_values().partition(|shards| shards.len() >= size_max / 4);
+            by_machine.into_values().partition(|shards| shards.len() >= (size_max / 4).max(2));
         let mut pooled = small.concat();
         pooled.sort_unstable();
         groups.extend(Some(pooled).filter(|pooled| !pooled.is_empty()));
@@ -150,6 +150,7 @@ mod tests {
     fn large_machines_are_cut_and_small_ones_pooled() {
         assert_eq!(deputies(&Cells::new((0..100).map(|_| 0), 20, 1, |_| ())).len(), 5);
         assert_eq!(deputies(&Cells::new(0..100, 20, 1, |_| ())).len(), 5);
+        assert_eq!(deputies(&Cells::new(0..14, 7, 1, |_| ())).len(), 2);
     }
 
     #[test]
