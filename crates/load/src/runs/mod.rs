@@ -6,11 +6,11 @@ mod sorted;
 
 use std::io::BufWriter;
 
-use hexad_model::{BUCKETS, Bucket, Error, Hubs, Id, Order, Result, Side};
+use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, Side};
 use hexad_store::RunWriter;
 use indicatif::ProgressBar;
 
-use self::sorted::{Entry, SortedWriter};
+use self::sorted::SortedWriter;
 use crate::input::chunk::{Chunk, LocalQuad};
 use crate::load::Job;
 use crate::parallel;
@@ -19,8 +19,6 @@ use crate::staging::{self, BuiltFile};
 use crate::terms::Numbered;
 
 const GATHERED_ENTRIES: usize = 256;
-/// A merge hands its entries on in batches of this many, of which three exist at a time.
-const MERGED_ENTRIES: usize = 8 << 10;
 
 /// The sorted pieces of one run.
 pub(crate) struct Pieces {
@@ -132,12 +130,20 @@ fn sort_chunk(
 
 /// Builds the runs and sends them ahead. Returns the files of each of the placement's shards.
 pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) -> Result<Vec<Vec<BuiltFile>>> {
+    const CHECK_EVERY_ENTRIES: u64 = 1 << 20;
     let shards = job.placement.shards();
     let new_scratch = || Ok(job.space.create()?);
     let built = parallel::map_with(runs, job.settings.threads, new_scratch, |scratch, run| {
         let start = scratch.len();
         let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
-        merge_beside(job, run.extents, |[a, b, c, graph]| writer.push([Id(a), Id(b), Id(c), Id(graph)]))?;
+        let mut entries = 0;
+        merge::merge(run.extents, job.settings.chunk_bytes(), job.space, |[a, b, c, graph]| {
+            if entries % CHECK_EVERY_ENTRIES == 0 {
+                job.session.cluster.stop.check()?;
+            }
+            entries += 1;
+            writer.push([Id(a), Id(b), Id(c), Id(graph)])
+        })?;
         writer.finish()?;
         let name = format!("{:?}", run.order).to_lowercase();
         let file = BuiltFile { name, bytes: scratch.since(start) };
@@ -148,27 +154,4 @@ pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) ->
     let mut files: Vec<Vec<BuiltFile>> = shards.iter().map(|_| Vec::new()).collect();
     built.into_iter().for_each(|(shard, file)| files[shard].push(file));
     Ok(files)
-}
-
-/// Merges on a thread of its own, because a cluster of few shards has fewer runs than a machine has cores.
-fn merge_beside(job: &Job<'_>, pieces: Vec<Extent>, mut emit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
-    let (sender, receiver) = crossbeam_channel::bounded(1);
-    let merge = move || {
-        let send = |batch| sender.send(batch).map_err(|_| Error::Internal("the run's writer gave up".into()));
-        let mut batch = Vec::with_capacity(MERGED_ENTRIES);
-        merge::merge(pieces, job.settings.chunk_bytes(), job.space, |entry| {
-            batch.push(entry);
-            if batch.len() < MERGED_ENTRIES {
-                return Ok(());
-            }
-            job.session.cluster.stop.check()?;
-            send(std::mem::replace(&mut batch, Vec::with_capacity(MERGED_ENTRIES)))
-        })?;
-        send(batch)
-    };
-    std::thread::scope(|scope| {
-        let merging = scope.spawn(merge);
-        receiver.into_iter().flatten().try_for_each(&mut emit)?;
-        merging.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
 }
