@@ -17,7 +17,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [What an update has read](update-conflicts.md)
 
 **Queries**
-- [Exchange](exchange.md): stages that do not overlap
+- [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine
 - [Join order](join-order.md), against a forward pipeline and full semijoin reduction
 - [Where a query's time goes](query-profile.md), and [writing answers](result-writers.md)
 - [Guarding the parser](parser.md), [values and expressions](expressions.md), [SERVICE](federation.md)

@@ -67,4 +67,4 @@ with cores of their own, and connections to a shard's second replica that are op
 
 A wide stage costs at least four messages on every shard, whatever its rows. From 75 to 325 shards, "gene to trials" went from
 1,586 to 5,712 messages with build A, for about the same rows. The rows' work is shared among more cores, but the messages' is not.
-With 25 nodes on a machine, most of those messages go to the same 13 machines, and could travel together. That was not built.
+With 25 nodes on a machine, most of those messages go to the same 13 machines, and could travel together. That is what [cells](cells.md) do; they have replaced the relays.

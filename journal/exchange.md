@@ -15,7 +15,7 @@ shards, and the join order is fixed before the first row is read. We worked this
 
 **Stages.** The coordinator starts a task on each shard that has input. Tasks send rows straight to the next shards
 and report to the coordinator how many batches went where. The next stage's tasks are told exactly which batches to
-wait for. We built this.
+wait for. We built this. ([Cells](cells.md) later changed the way that tasks and rows travel.)
 
 ## Why stages
 
