@@ -41,6 +41,26 @@ reduction, whose forward pass still ships the last hop's 100,000 keys. Where not
 Our full reduction was a plain one, and a better one would merge stages and skip passes that remove little. We had not foreseen
 its worst cost: the way back fans out tenfold too, so 100,000 surviving trials reach a million papers.
 
+## On 100 shards it saves far less, and our baseline had hidden that
+
+The scenario `hops` reported 8.6 to 10.7 times fewer bytes than a forward pipeline. It forced that pipeline with a filter that the planner
+could not see through, and the filter fetched the text of every disease: 7.3 of the 10.3 MB. With an `EXISTS` in its place, the forward
+pipeline ships 3.0 MB, and **the true ratio was 3.6** (100 nodes on one VM, 200 million triples, f6f012b).
+
+Diseases are drawn by Zipf's law, so the mean is made of popular ones. One gene, in kB, by `explain=analyze`:
+
+| trials of the disease | 63 | 258 | 1,399 | 8,145 | 32,614 | forward |
+| --- | --- | --- | --- | --- | --- | --- |
+| whole bytes for each id (f6f012b) | 153 | 258 | 511 | 1,801 | 2,107 | 3,030 |
+| bits, and a repeated value once (323587d) | 125 | 158 | 318 | 855 | 1,223 | 1,938 |
+
+A popular disease's end is not selective. Walking back from 8,145 trials reaches more papers than there are paths, and sending those trials
+to 100 shards costs more than shipping the paths. The new codec took the mean from 844 to 461 kB, but helps the forward pipeline nearly as much,
+so the ratio went only to 3.8. Sending thin rows through the heads of cells then traded bytes for messages, and the mean rose again.
+
+We did not build the remaining idea, which is to ship bare keys to the disease's shard and fetch the survivors' rows afterwards. By arithmetic it comes
+to about 7, since the answer's own terms and a thousand messages are a floor of 100 to 350 kB; and it adds two stages.
+
 ## Statistics
 
 Hashing makes each shard a fair sample, so a predicate's counts are read from the nearest shard's indexes and scaled.

@@ -1,4 +1,4 @@
-# Slow shards, hogs and overload
+# Slow shards
 
 The figures, their commands and the machines are in [docs/stress.md](../docs/stress.md).
 
@@ -32,31 +32,12 @@ the peer. With an address for each node that never matters. With 100 nodes on on
 on several lanes, it does at once. `IP_BIND_ADDRESS_NO_PORT` leaves the choice to `connect` (2d00d56).
 
 **Routes in every task.** Each task carried five bytes for every shard, so a stage's bytes grew with the square of the
-shards. They are now packed into a few bytes (9854432). I expected that to lift "gene to disease" over its target of ten
-times fewer bytes than a forward pipeline. It did not (9.1 before, 8.6 after, on a graph that had grown): the forward
-pipeline loses the same overhead, and the mean is made of the rows of popular diseases.
+shards. They are now packed into a few bytes (9854432).
 
 **Relays are not optional.** Sent directly, a chain of 100,000 paths took 170 messages for each shard against 20, and
 the main job collapsed at a rate that it otherwise serves, even over loopback. Each further relay costs a message from every
 sender, so there are now fewer when senders are many. That saved 12% of the messages; the p99 was 5 to 9% lower in two pairs
 of runs, which is within the noise.
-
-## Fifty hogs
-
-**They filled the disk.** Each node kept to its spill quota of 4 GiB, but twelve nodes shared one disk. Writes would have
-been refused for the sake of a query. Spills now stop while there is still room (e17cbf8).
-
-**Short queries waited a second.** Long tasks take turns on half of the threads, but a task became long only after two
-million rows, and so every stage of every hog began as a short one. Now any task of an attempt older than half a second is
-long from its start. The p99 of compound stars fell from 978 to 192 ms, though in that run two thirds of the hogs were also
-ended by the new disk limit. The target is 100. Twelve nodes on eight cores can run twelve long tasks, and spills are written
-on the threads that also answer short queries; I suspect both, and have shown neither.
-
-## A figure that was too good
-
-The overload scenario first reported that, at three times its best rate, the wide cluster served 245% of that rate. It was
-counting queries that *arrived* in a ten-second window and were answered at any time later, so it measured the depth of the
-queues. It now counts answers that were finished within the window.
 
 ## Stalls that pings cannot see
 
