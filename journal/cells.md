@@ -44,7 +44,7 @@ for 300/s. The client sent to 65 nodes. CPU is from `/proc/stat` and packets fro
 
     hexad bench --triples 500M --endpoint … --rate 100 --write-rate 0 --warm-up 4 --duration 22 --traffic-seed 11
 
-| 100 queries/s, no writes | old | new | new, another seed |
+| 100 queries/s, no writes | old | new | new, another seed, after 14 s |
 | --- | --- | --- | --- |
 | cores busy, of 52 | 31.3 | 21.2 | 21.3 |
 | of those, in the kernel | 16.7 | 9.1 | 9.3 |
@@ -57,7 +57,7 @@ for 300/s. The client sent to 65 nodes. CPU is from `/proc/stat` and packets fro
 At 134 queries/s with 50,000 triples/s, old had 344 errors in 2,060 queries and a p99 of 5.4 s for writes. New had no errors and
 330 ms, but its queries' p99 was 2.6 s with only 32 cores busy. The [gate](gate.md) then let eight wide queries run at once; it now grows
 with the shards. No checked answer was wrong. These are single runs; [the whole cluster's](../docs/scale.md) are longer. Last, on a
-store that had taken writes by then, used 25.9 and 22.8 cores in two runs at 100/s. Old was not run again there.
+store that had taken writes by then, used 25.9 cores at 100/s. Old was not run again there.
 
 `hexad bench --triples 200M --scenario hops`, with 100 nodes in one zone on one machine:
 
@@ -69,7 +69,7 @@ store that had taken writes by then, used 25.9 and 22.8 cores in two runs at 100
 | all triangles | 14.8 s | 11.9 s | |
 
 On the 325 shards, new gave 13.6 messages and 2.94 rows. **The price is a third leg for each row**, and it leaves little room under that
-target. On a graph of 40 million triples, where more of the paths meet, b8abc97 missed both: 15.9 messages and 3.48 rows (old: 24.5 and 2.53).
+target. On a graph of 40 million triples, where more of the paths meet, b8abc97 missed both: 15.9 messages and 3.48 rows (f6f012b: 24.5 and 2.53).
 "Gene to disease" shipped 1,387 kB there against 599, partly because a join's one receiver now got its rows over three legs instead of
 one. So an exchange that may choose its receivers takes deputies first (8d30a6d).
 
@@ -100,11 +100,11 @@ for one cell go together, and are acknowledged (0e27f97). The cold query then to
 A wide query still wakes every shard's process four times or so, and that costs far more than the few hundred rows that it finds there. The profile is flat:
 of the nodes' samples, 29% are in the kernel, 14% in tokio, 8% in the allocator, 9% in the store and 6% in `exec`, and no function of ours
 has 2%. I take that for cold caches, but had no counters to show it. One thread for each node saved 5%, and `SCHED_BATCH`
-nothing at 200/s; neither was kept. **So four times the machines cannot give 2.8 times the queries while each has 25 processes.** That needs fewer, larger
+12% in one run at 100/s but 1% at 200/s; neither was kept. **So four times the machines cannot give 2.8 times the queries while each has 25 processes.** That needs fewer, larger
 shards on each machine.
 
 **"Each node will have √n connections."** Wide stages need no more. But a small stage goes straight to the few nodes that it needs, and so do
-the rows that it sends on. So connections still grow with the *traffic* of the last two minutes, up to every pair: last had 227 to 268
+the rows that it sends on. So connections still grow with the *traffic* of the last two minutes, up to every pair: last had 227
 sockets a node at 100 queries/s, and 396 at 200/s. What has gone is their arrival all at once. Making the deputy the head of every stage with three tasks a cell saved 5% (157
 open files a node against 165, with 325 nodes on one shared machine), and was not kept.
 
