@@ -74,6 +74,9 @@ met too rarely.
 - **One zone acknowledging for three** (found by the independent checker). After `hexad recover`, the emptied
   zones were `ready` some seconds before they had votes, and writes were acknowledged by the only voter. Now writes
   wait as soon as a second zone has a member and no vote, and a zone is ready only with its vote and every shard.
+- **A damaged ballot that nobody noticed** (the independent checker again). The scrub read the entries and the base, but
+  not the small files that only a start reads. A start survives a bad ballot, so nothing was at risk, but the damage
+  stayed. The ballot and the saved layout are now scrubbed, and written again from memory.
 
 ## Can the tests fail?
 

@@ -23,6 +23,7 @@ pub(crate) const LAYOUT_FILE: &str = "log/layout";
 const CHANGES_MAX: usize = 64;
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
 const WAIT_MAX: Duration = Duration::from_secs(5);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(30);
 const SAVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -228,6 +229,7 @@ pub(super) fn start(shared: &Arc<Shared>) {
     });
     shared.env.tasks.spawn(chase_rumours(shared.clone())).detach();
     shared.env.tasks.spawn(keep_saved(shared.clone())).detach();
+    shared.env.tasks.spawn(scrub(shared.clone())).detach();
 }
 
 async fn chase_rumours(shared: Arc<Shared>) {
@@ -265,5 +267,21 @@ async fn keep_saved(shared: Arc<Shared>) {
                 sleep(SAVE_RETRY_PAUSE).await;
             }
         }
+    }
+}
+
+/// The file is otherwise read only at a start, when there is no copy in memory to mend it from.
+async fn scrub(shared: Arc<Shared>) {
+    loop {
+        sleep(SCRUB_INTERVAL).await;
+        let saved = shared.layouts.saved.lock().await;
+        let (disk, layout) = (shared.env.disk.clone(), saved.clone());
+        let mend = move || {
+            if let Err(error @ Error::Corrupt(_)) = read_checked::<Layout>(&disk, LAYOUT_FILE) {
+                tracing::error!("{error}; writing it again");
+                let _ = write_checked(&disk, LAYOUT_FILE, &layout);
+            }
+        };
+        shared.env.tasks.blocking(mend).await;
     }
 }

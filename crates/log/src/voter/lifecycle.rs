@@ -21,7 +21,7 @@ use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
 use crate::client::Shared;
 use crate::record::ReadPoint;
 use crate::state::{FOUNDING_COMMIT, State, voters};
-use crate::storage::{self, Base, FOLDER, Opened, Position, READ_BYTES};
+use crate::storage::{self, Ballot, Base, FOLDER, Opened, Position, READ_BYTES};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// Longer than an election takes to begin.
@@ -123,6 +123,11 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
 async fn scrub(shared: Arc<Shared>, voter: Handle) {
     loop {
         tokio::time::sleep(SCRUB_INTERVAL).await;
+        let disk = shared.env.disk.clone();
+        if let Err(error @ Error::Corrupt(_)) = shared.env.tasks.blocking(move || Ballot::read(&disk)).await {
+            tracing::error!("{error}; writing it again");
+            let _ = voter.inputs.send(Input::BallotDamaged).await;
+        }
         let View { news, is_fresh: true, .. } = voter.view.borrow().clone() else { continue };
         let store = voter.store.clone();
         let _ = shared.env.tasks.blocking(move || store.read_base()).await;

@@ -37,7 +37,7 @@ use self::survey::Finding;
 use crate::client::Shared;
 use crate::state::{State, voters};
 use crate::storage::{
-    Ballot, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
+    Ballot, Job, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -98,6 +98,7 @@ enum Input {
     Surveyed(Finding),
     /// The job that the writer was given last is done, or has failed and is being retried.
     Synced(Result<()>),
+    BallotDamaged,
     FreeBytes(u64),
     BaseAdvanced(Result<Commit>),
 }
@@ -233,6 +234,7 @@ impl Voter {
             Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
             Input::Synced(result) => self.synced(result),
+            Input::BallotDamaged => self.syncs.push(Job { ballot: Some(self.ballot), ..Job::default() }),
             Input::FreeBytes(bytes) => self.is_short_of_room = bytes < self.shared.config.free_bytes_min,
             Input::BaseAdvanced(result) => self.base_advanced(result),
         }

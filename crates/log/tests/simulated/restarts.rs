@@ -225,6 +225,22 @@ fn the_scrub_finds_a_damaged_record_and_a_peer_repairs_it() {
 }
 
 #[test]
+fn the_scrub_writes_a_damaged_ballot_or_layout_again() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 4, 3).await;
+        cluster.set_votes(0, &[(3, true)]).await.unwrap();
+        sleep(10 * SECOND).await;
+        for (node, file) in (0..3).flat_map(|node| [(node, "log/voter/ballot"), (node, "log/layout")]) {
+            let read = || cluster.nodes[&node].0.disk.read(file).unwrap();
+            let sound = read();
+            assert!(cluster.world.disk(node).corrupt(file));
+            sleep(40 * SECOND).await;
+            assert_eq!(read(), sound, "{file} of node {node}");
+        }
+    });
+}
+
+#[test]
 fn voters_that_have_all_lost_a_record_do_not_go_on_without_it() {
     sim::run(1, async |world| {
         let mut cluster = with_small_segments(world, 3).await;
