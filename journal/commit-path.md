@@ -79,7 +79,8 @@ traffic passes through tunnels, with three nodes of 4 GiB on each. The client ha
 | 41cd266 | 256 | **473** | 536 | 436 |
 | 41cd266, fetching ahead (317ea3c) | 256 | 409 | 520 | 365 |
 
-So here the target is **missed**. The profile has no peak: a fifth of the time is the kernel's, a fifth is idle, and the largest part of
+So here the target is **missed**. On one machine, with 16 cores for the nodes and no tunnels, f659a0a met it: **575,000** triples/s
+with 256 writers, in one run, of which two tenths were below 500,000. On the VMs the profile has no peak: a fifth of the time is the kernel's, a fifth is idle, and the largest part of
 ours is merging runs. Replicas were up to 1,000 commits behind, so it is their brake that sets the rate, and not the log.
 
 A replica fetches a tick and then applies it, so I expected that doing both at once would use the idle fifth. It was slower, or else the
