@@ -2,7 +2,8 @@
 //!
 //! A query stays within one zone, which holds a whole copy of the graph, and goes abroad only for the shards
 //! whose replica there is suspect. Once a node has failed it, it leaves that node's zone altogether: the zone may
-//! be cut off, and a query cannot wait for each of its nodes in turn.
+//! be cut off, and a query cannot wait for each of its nodes in turn. Its own zone gets a second chance, since a
+//! node is seldom cut off from that, and knows least about the failures of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -46,7 +47,7 @@ impl Zones {
     }
 
     /// Queries with different `lots` differ in their second choice, so that two zones share a failed one's work.
-    pub fn enter(&self, placement: &Placement, own: &str, lot: u64) -> Routes<'_> {
+    pub fn enter<'a>(&'a self, placement: &Placement, own: &'a str, lot: u64) -> Routes<'a> {
         let mut running = self.running.lock();
         for zone in placement.shards()[0].serving().filter_map(|node| placement.zone_of(node)).chain([own]) {
             if running.iter().all(|(name, _)| name != zone) {
@@ -63,13 +64,14 @@ impl Zones {
         let turn = (lot % order.len().max(1) as u64) as usize;
         order.rotate_left(turn);
         order.insert(0, first);
-        Routes { zones: self, order, failed: Vec::new(), cornered_since: None, pardons: 0 }
+        Routes { zones: self, own_zone: own, order, failed: Vec::new(), cornered_since: None, pardons: 0 }
     }
 }
 
 /// One query's choice of replicas, from one attempt to the next.
 pub(super) struct Routes<'a> {
     zones: &'a Zones,
+    own_zone: &'a str,
     /// The zones, best first.
     order: Vec<String>,
     /// The node that each attempt so far has failed on.
@@ -92,7 +94,10 @@ impl Routes<'_> {
 
     /// A shard with no good replica still gets one: the query may never need that shard.
     pub fn choose(&self, placement: &Placement, is_suspect: impl Fn(NodeId) -> bool) -> Result<Vec<NodeId>> {
-        let failed_zones: Vec<_> = self.failed.iter().map(|&node| placement.zone_of(node)).collect();
+        let mut failed_zones: Vec<_> = self.failed.iter().map(|&node| placement.zone_of(node)).collect();
+        if let Some(first_at_home) = failed_zones.iter().position(|&zone| zone == Some(self.own_zone)) {
+            failed_zones.remove(first_at_home);
+        }
         let rank = |&node: &NodeId| {
             let zone = placement.zone_of(node);
             // The latest failure counts against its whole zone. Older ones may be of a fault that has healed.
@@ -197,6 +202,7 @@ mod tests {
             routes.add_failure(&placement, node, "silent").unwrap();
             routes.choose(&placement, |_| false).unwrap()
         };
+        assert_eq!(after(7), [1, 4, 8], "its own zone has a second chance");
         assert_eq!(after(4), [2, 5, 8]);
         assert_eq!(after(8), [3, 6, 9]);
         assert_eq!(after(3), [1, 5, 7]);
