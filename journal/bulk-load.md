@@ -71,6 +71,32 @@ What is left is spread out: merging 16%, fresh pages from the kernel 9%, sorting
 A larger pipe buffer for `generate | load` was tried and dropped: 19.0, 8.9 and 12.1 s, against 14.0, 10.6 and
 10.6 s without it.
 
+## Winning back 13%
+
+On 16 cores, a load had become 13% slower than at 7d9844f. Three things had changed: mimalloc gave way to jemalloc, chunks became a fifth
+smaller to keep to `--memory`, and the store's encoder was rewritten. I suspected the allocator, and could not show it. These are
+50 million triples from 32 gzip files, with `--threads 6 --memory 800MiB`, on one VM of 6 cores with six nodes, in turn:
+
+| f6f012b, with `_RJEM_MALLOC_CONF` | wall, s |
+| --- | --- |
+| as it is | 23.7, 19.7, 21.1 |
+| `thp:always` | 22.5, 19.7, 20.6 |
+| `oversize_threshold:0,dirty_decay_ms:-1` | 20.3, 19.3, 21.3 |
+
+So I left the cause unknown, and took what a profile offered (7d40e4a). With its default features off, `flate2` did not look for the
+processor's instructions, and computed checksums with tables. Sorted keys were turned into ids one cache miss at a time. The tree of losers
+read its winner's key again at every level.
+
+| two series of three, in turn | f6f012b | after |
+| --- | --- | --- |
+| the step that sorts, s | 5.4, 5.9, 6.5; 6.4, 6.3, 5.3 | 4.3, 4.2, 4.3; 4.5, 4.4, 4.2 |
+| the client's user CPU, s | 95, 108, 113; 116, 114, 96 | 100, 90, 98; 100, 99, 100 |
+| wall, s | 20.7, 24.3, 24.7; 24.6, 24.3, 20.4 | 21.9, 20.0, 21.0; 24.3, 21.1, 21.7 |
+
+That is about a tenth, though only the sorting is clear of the noise. Each series had one loser in it too. Checking an IRI four bytes at a
+time took 7.4% of the profile, against 5.0%. Merging and encoding a run on two threads (8ee5111, removed in e8eff21) was for
+clusters with fewer runs than cores; with 6 runs on 8 cores that step took 5.9, 6.2 and 6.2 s, against 5.8, 5.8 and 6.1.
+
 ## Hubs
 
 The client counts objects as it parses, and declares those with a 4,096th of the store's quads before it sorts,

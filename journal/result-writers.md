@@ -27,6 +27,26 @@ and RDF/XML and JSON-LD, which are rare and intricate, stay with `oxrdfio`.
 Compressing costs four to ten times as much as writing, and makes JSON eight times smaller. That pays on a network and
 not on loopback. We do it whenever a client asks, at level 1; note that Python's `requests` asks by default.
 
+## Large answers
+
+An export of 10 million rows kept only 1.7 cores busy. My guess was that fetching terms and writing them should overlap (7ca27e9).
+By itself that gained nothing: 10.9, 10.1, 11.2 and 9.4 s, against 10.9, 9.7 and 11.7. The profile's top was `memmove`, and 71% of that was one
+instruction, the first read of a short term. A batch's text is several megabytes, and is gathered in random order twice: on the shard,
+and for the rows. So (c95dd9d):
+
+- a shard is asked for about 8,000 terms in a request, cut by bucket, so that each one's text stays in the processor's cache and idle
+  threads share them;
+- the writer asks for each term 16 cells ahead;
+- a spool writes one chunk while the next is made. A spawned task would not do for that: tokio runs it only once its parent pauses.
+
+| every `mentions` triple as TSV, with `curl`, in turn | f6f012b | after |
+| --- | --- | --- |
+| 10 million rows, an aged store on 6 slow cores, s | 11.1, 9.3 | 6.8, 7.2 |
+| 4.7 million rows, a fresh store on another VM, s | 3.2, 3.0, 3.5, 3.4, 3.1, 3.0 | 2.6, 2.1, 2.1, 2.2, 2.3, 2.1 |
+| "all paths" one at a time, on the first, ms | 123, 106 | 111, 104 |
+
+The three were not measured apart. "All paths" gained little.
+
 ## Whole before the status line
 
 The start of an answer waits in reserved memory, and the rest in a file that is unlinked as soon as it is made, so a

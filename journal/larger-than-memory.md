@@ -1,0 +1,54 @@
+# A shard that is larger than memory
+
+**Problem.** Three nodes of 300 million triples each, with memory and page cache held to a quarter of that, served 119
+queries/s on 12 cores. Half of the CPU was in the kernel, and a machine read up to 250 MB/s. A node of 512 MiB has a block
+cache of about 80 MB, so nearly every block that a chain seeks is a miss, even when the kernel has it.
+
+I worked on one such node: 4 cores of a VM, a control group of 1,725 MB, and
+`hexad bench --triples 300M --rate 40 --duration 35 --warm-up 25`, with all 50,000 triples/s of the writes. The page cache was
+dropped before each run. The store grew by 3 million triples with each, and the VM's speed drifted, so the first build ran again last.
+
+| in this order | p50 ms | p99 ms | busy cores | disk, MB/s | switches of thread a second |
+| --- | --- | --- | --- | --- | --- |
+| f6f012b | 43 | 1,808 | 3.0 | 66 | 44,000 |
+| no read-ahead (b02e5c6) | 159 | 8,200 | 3.3 | 25 | 41,000 |
+| the same again | 289 | 35 failed | 3.7 | 43 | 49,000 |
+| and most blocks pass the cache by (86eaa99 to bb110f1) | **5.9** | **305** | **2.1** | 31 | 8,500 |
+| the same with a budget of 1,280 MiB | 5.7 | 325 | 2.1 | 73 | 15,000 |
+| f6f012b | 827 | 132 failed | 3.6 | 127 | 51,000 |
+
+## The wrong guess: read-ahead
+
+The disks had 8 MiB of read-ahead, and two neighbouring blocks were enough to start it. I was sure that this was the cause. Turning
+it off (`POSIX_FADV_RANDOM`) cut the bytes read to less than half, and gained no time at all. It stays off, because a slower disk
+would feel those bytes. Merges, scrubs and long scans now ask for a chapter ahead by themselves.
+
+## The cause: our own cache
+
+The profile had no single peak, but its small ones had one source. Of all four cores, 5% went to decoding *directory* pages, 5% to
+the cache's lock, queue and eviction, and more in the kernel to threads that slept on that lock. A chain sweeps more blocks than the
+cache holds. CLOCK kept every one, so it threw each out before its next use, and the directories with them; and a directory
+takes all of its blocks along. Each miss also wrote into cold memory and freed other cold memory.
+
+| option | | |
+| --- | --- | --- |
+| **a full cache keeps one block in eight** | No history to store. A block that passes by takes no lock, and its buffer is reused while the processor still has it. | built |
+| **neighbouring misses in one `preadv`** | One system call and one request to the device for up to 16 blocks. | built, and not measured apart |
+| a larger budget within the same limit | No gain on one node, and a loss on three: 70 queries/s against 119, though on a store that had grown meanwhile. Probably both caches hold the same hot blocks, so the pair holds less. | measured |
+| lend the idle pools to the cache | Freeing scattered blocks of 3 kB returns few pages, so resident memory could pass the budget when queries want theirs back. | not built |
+| map the files | [Measured before](index-format.md#a-cache-or-mapped-files): faster when most reads miss, but a bad sector kills the node. | not built |
+
+Decoding directories fell from 5 or 6% to 0.9%. My first plan for "full" was "the reservation is refused". On paper that fails: the blocks
+that pass by are counted too, so each kept block evicts for them, and the room that they leave lets the next sixteen in. The cache now
+counts as full from fifteen sixteenths on.
+
+## On three nodes
+
+[docs/scale.md](../docs/scale.md#three-nodes-with-more-data-than-memory) has the runs. My first, at 200 queries/s, was *worse* than
+before: 17,007 of 35,690 queries were refused, and a search then found 94/s. The machines were slow, but that was not all.
+Three loaders had left three full-sized runs in each ordering, and merges had just been
+[taught to rest](ageing.md#merges-that-rest). My single node had been loaded in one piece, and could not show that.
+
+What remains is still the kernel: nearly half of the busy time, for copying blocks out of the page cache and for requests of 4 kB to
+the device. A chain's sparse seeks take a block of 3 kB for ten entries. And a thread that waits for the disk runs no other query,
+which will matter on disks slower than these.
