@@ -56,8 +56,11 @@ Huge queries should end one by one, so that some end and few hold disk at once. 
    hog ran first, and passed the turn to a third. The queue's own tests were right, and the order was round robin all the same. Of
    twenty hogs that each fit alone, eleven got a 422 at one instant, after 32 s.
 
-After bb94ff7, the twenty that can finish did so one after another, between 50 and 242 s. Alone they take 4 and 14 s on four threads, so
+After bb94ff7, the twenty that can finish did so one after another, between 50 and 242 s. Alone they take about 7 and 23 s on four threads, so
 all twenty cannot fit into 120 s on eight cores beside the stars and the short queries. We therefore gave them the longest
 timeout that a node allows, 600 s. With 120 s, some still get a 504.
+
+**Not solved.** With 300 nodes on one machine, short queries beside the hogs still took 1.7 s. That is 600 threads of low priority on 24 cores, and the
+hogs' batches are received at ordinary priority; we suspect both, and have shown neither.
 
 Earlier, twelve nodes that each kept to their quota filled the disk that they shared. Spills now stop while there is still room (e17cbf8).

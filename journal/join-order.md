@@ -56,7 +56,7 @@ Diseases are drawn by Zipf's law, so the mean is made of popular ones. One gene,
 
 A popular disease's end is not selective. Walking back from 8,145 trials reaches more papers than there are paths, and sending those trials
 to 100 shards costs more than shipping the paths. The new codec took the mean from 844 to 461 kB, but helps the forward pipeline nearly as much,
-so the ratio went only to 3.8. Sending thin rows through the heads of cells then traded bytes for messages, and the mean rose again.
+so the ratio went only to 3.8. Sending thin rows through the heads of cells then traded bytes for messages, and the mean rose to 858 kB, a ratio of 2.5.
 
 We did not build the remaining idea, which is to ship bare keys to the disease's shard and fetch the survivors' rows afterwards. By arithmetic it comes
 to about 7, since the answer's own terms and a thousand messages are a floor of 100 to 350 kB; and it adds two stages.

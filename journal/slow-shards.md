@@ -21,8 +21,12 @@ has a frozen node too. A ping asks the right question, which is whether the peer
 Hedging single tasks, as the starting design had it, was not built. A task's input has been sent to one replica only, so
 the senders would have to keep their output and send it again.
 
-What remains: a node that runs one twentieth of the time answers a ping within 40 ms, which under load does not stand out.
-It stays in use, and the median query took three times as long with one in each zone.
+A node that runs one twentieth of the time answers a ping within 40 ms, which under load does not stand out. At first it stayed in use,
+and the median query took three times as long with one in each zone. Now that stragglers are avoided, the median does not move.
+
+**A frozen node in every zone.** Once the healthy p99 had fallen to 80 ms, the scenario failed again: the wide queries of the fault's first
+second took 1.0 s. Each left its zone after a failure, and met the next zone's frozen node. A query now goes round one failed node
+first (617960e), and the same three seeds gave 216 to 266 ms.
 
 ## What 300 nodes found
 
