@@ -1,7 +1,15 @@
 # What broke at a thousand nodes
 
-The runs, machines and builds are in [docs/scale.md](../docs/scale.md). The machines were virtual and vary in speed. Changes
+This is the first round at that size. [Cells](cells.md) have since replaced its relays, and [a gate](gate.md) has ended its collapse;
+[docs/scale.md](../docs/scale.md) has the set-up and the present figures. This round's reports are in
+[results/scale/collapse](../docs/results/scale/collapse). The machines were virtual and vary in speed. Changes
 were made in groups, because each deployment took minutes, so **no single change below was measured alone.**
+
+| build | what it was |
+| --- | --- |
+| A | 9094705 |
+| C | 0fe3205 with e02a210 to e083c03, and 500 for `ROWS_PER_MESSAGE` |
+| D | C with b77fe54, and a longer wait for relays that was not kept |
 
 ## The first try collapsed
 
