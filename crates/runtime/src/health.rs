@@ -9,7 +9,6 @@
 //! choice of replicas: it never decides an answer, and a suspect is still tried when nobody else is left.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +16,6 @@ use hexad_model::{Error, NodeId, Placement, Result, Shard};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Env, Lane, Message, MovingAverage};
@@ -25,10 +23,6 @@ use crate::{Env, Lane, Message, MovingAverage};
 /// How long a call may be outstanding before its peer is pinged, and the time between pings.
 const QUIET: Duration = Duration::from_millis(25);
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
-/// A ping that is answered after it was given up on was a false alarm: the cluster is overloaded, and running
-/// queries again makes that worse. So for a while every peer gets this long.
-const OVERLOADED_PATIENCE: Duration = Duration::from_millis(600);
-const FALSE_ALARM_REMEMBERED: Duration = Duration::from_secs(2);
 const SLOW_MIN: Duration = Duration::from_millis(20);
 /// A ping is slow at this multiple of the usual time. When all peers are overloaded, none stands out.
 const SLOW_FACTOR: u32 = 8;
@@ -75,7 +69,6 @@ struct State {
     heard_at: FxHashMap<NodeId, Instant>,
     suspects: FxHashMap<NodeId, Suspect>,
     stragglers: VecDeque<NodeId>,
-    false_alarm_at: Option<Instant>,
     /// Of all peers that are not suspect.
     usual_ping: MovingAverage<16>,
     /// As of the last attempt that this node took part in.
@@ -89,11 +82,6 @@ struct Suspect {
 }
 
 impl State {
-    fn least_patience(&self) -> Duration {
-        let is_overloaded = self.false_alarm_at.is_some_and(|at| at.elapsed() < FALSE_ALARM_REMEMBERED);
-        (PATIENCE_MIN * self.steps()).max(if is_overloaded { OVERLOADED_PATIENCE } else { Duration::ZERO })
-    }
-
     fn steps(&self) -> u32 {
         (self.shards / SHARDS_PER_STEP).clamp(1, STEPS_MAX) as u32
     }
@@ -109,7 +97,7 @@ impl Health {
     pub fn patience(&self, shards: usize) -> Duration {
         let mut state = self.state.lock();
         state.shards = shards;
-        state.least_patience().max(state.usual_ping.get() * 2 * SLOW_FACTOR)
+        (PATIENCE_MIN * state.steps()).max(state.usual_ping.get() * 2 * SLOW_FACTOR)
     }
 
     /// Notes that `node` failed a call, or was outrun by another replica.
@@ -186,11 +174,13 @@ impl Health {
             if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
                 continue;
             }
-            let patience = patience.max(self.state.lock().least_patience());
             // A task of its own, since the caller may be one that has to wait for a core.
-            let (verdict, took) = oneshot::channel();
-            self.env.tasks.spawn(self.clone().ping(node, patience, verdict)).detach();
-            let Ok(took) = took.await else {
+            let net = self.env.net.clone();
+            let ping = self.env.tasks.spawn(async move {
+                let sent_at = Instant::now();
+                (timeout(patience, net.call(node, Ping)).await == Ok(Ok(()))).then(|| sent_at.elapsed())
+            });
+            let Some(took) = ping.await else {
                 return Error::Unreachable {
                     node,
                     reason: format!("silent for {} ms", patience.as_millis()),
@@ -203,29 +193,6 @@ impl Health {
             state.heard_at.insert(node, Instant::now());
             if !state.suspects.contains_key(&node) {
                 state.usual_ping.add(took);
-            }
-        }
-    }
-
-    /// Drops `verdict` if there is no answer within `patience`, and then listens on for a late one.
-    async fn ping(self, node: NodeId, patience: Duration, verdict: oneshot::Sender<Duration>) {
-        let (sent_at, mut answer) = (Instant::now(), pin!(self.env.net.call(node, Ping)));
-        match timeout(patience, &mut answer).await {
-            Ok(Ok(())) => {
-                let took = sent_at.elapsed();
-                let _ = verdict.send(took);
-                // Only the longer patience saved it, so that is still needed.
-                let mut state = self.state.lock();
-                if took > PATIENCE_MIN * state.steps() {
-                    state.false_alarm_at = Some(Instant::now());
-                }
-            }
-            Ok(Err(_)) => {}
-            Err(_) => {
-                drop(verdict);
-                if timeout(OVERLOADED_PATIENCE, answer).await == Ok(Ok(())) {
-                    self.state.lock().false_alarm_at = Some(Instant::now());
-                }
             }
         }
     }
@@ -254,34 +221,5 @@ impl Health {
             sleep(self.env.random.duration(Duration::ZERO, 2 * QUIET)).await;
         }
         true
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::sim;
-
-    #[test]
-    fn a_false_alarm_makes_it_patient_for_a_while_and_a_true_one_does_not() {
-        sim::run(1, async |world| {
-            let (health, peer) = (Health::start(&world.start(1)), world.start(2));
-            Health::start(&peer);
-            peer.net.handle(|_, Probe| async { Ok(true) });
-            let call = async || health.call(2, Probe, health.patience(1), 1).await;
-            call().await.unwrap();
-
-            world.pause(2);
-            assert!(call().await.is_err());
-            sleep(OVERLOADED_PATIENCE * 2).await;
-            assert_eq!(health.patience(1), PATIENCE_MIN);
-
-            assert!(call().await.is_err());
-            world.resume(2);
-            sleep(PATIENCE_MIN).await;
-            assert_eq!(health.patience(1), OVERLOADED_PATIENCE);
-            sleep(FALSE_ALARM_REMEMBERED).await;
-            assert_eq!(health.patience(1), PATIENCE_MIN);
-        });
     }
 }
