@@ -66,7 +66,29 @@ apart, so "all three have failed" was never true of one moment. They are now all
 A node slowed twentyfold used to stay in use, since it answers a ping within 40 ms. It is now noticed by coming last in stage after stage. It was
 then cleared again at once: probes 25 ms apart fell into step with its 2 ms of running in every 40. Their gaps are now random.
 
+Leaving a zone at its first failure went too far. With a frozen node in each of three zones, a query met all three in turn, and the p99 was 976 ms
+against a limit of 320. A node is seldom cut off from its own zone, so that now gets a second chance (617960e); [three seeds](../docs/stress.md#slow-shards)
+then passed.
+
+With all of this, and cells, and [the log's changes](silent-machines.md), [the same faults and seeds](../docs/scale.md#faults) pass at 1,000 nodes. We did not
+run them without the gate, so we do not know how much of that is its part. On the nine machines above, cells alone survived a zone's freezing for 4 s at 140 queries/s.
+
+## Patience after a false alarm: built, and removed
+
+The independent check finds reads stopping for more than 2 s when a fault comes while the cores are saturated. Its logs were full of attempts
+that had given up on a healthy node, as "silent for 140 ms". A ping that times out is never counted towards the usual time, so patience does not learn
+from it. f6ccfcb listens on for a late answer, and then gives every peer 600 ms for a while. Seed 2003 of that check, one run each, side by side on
+8 cores each, with other work on them at first:
+
+| | failed attempts | faults that stopped reads for over 2 s | the longest |
+| --- | --- | --- | --- |
+| 617960e | 23,622 | 5 | 3.0 s |
+| with f6ccfcb | 15,564 | 2 | 3.6 s |
+
+It wastes less, but it does not keep the limit, and it makes a real failure slower to notice. f8b8392 removes it. Reads were taking seconds *before* those
+faults, so the next thing to try is admission that keeps a backlog's queries waiting, and not running.
+
 ## Not done
 
-Gates do not send work to a zone that has room. Near the highest rate one zone's machines were 75% busy and another's 55%, so that
-might give a tenth more. Queries that pass the gate under lasting overload have waited up to 4 s, which is the price of riding out a fault without errors.
+Gates do not send work to a zone that has room. Near the highest rate the busiest machines were at 75 to 90% and others at 55%, so that
+might give a tenth more. With 40 places in place of 20, one try at 500 queries/s failed where 20 had passed, on a store that had grown since. Queries that pass the gate under lasting overload have waited up to 4 s, which is the price of riding out a fault without errors.
