@@ -6,7 +6,8 @@ figures come from a machine that was busy with other work, or from single runs o
 **Storage**
 - [Term ids](ids.md), [the index format](index-format.md) and [the dictionary](dictionary.md)
 - [Seeking](seeking.md): the merge join of keys with a run
-- [Deltas, versions and compaction](compaction.md)
+- [Deltas, versions and compaction](compaction.md), and [half an hour of writes](ageing.md)
+- [A shard that is larger than memory](larger-than-memory.md)
 - [Bulk loads](bulk-load.md): the client builds the files
 
 **Commits**

@@ -15,7 +15,7 @@ costs processor time that queries want.
 - **Versions cost nothing behind the horizon.** A merge gives all older entries one commit, and a constant column
   takes no bits. A clear is one record, which hides what is older.
 - **Merges go in steps** of at most 30 ms, and a small merge interrupts a large one. A rewrite of the whole shard
-  therefore never lets young runs pile up, and needs no second thread.
+  therefore never lets young runs pile up, and needs no second thread. Between steps they [rest](ageing.md#merges-that-rest).
 
 ## How eagerly to merge
 
