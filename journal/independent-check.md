@@ -21,6 +21,20 @@ before it. Commit numbers are the system's own claim, and are held against real 
 
 `INSERT DATA` is idempotent by nature, which would hide a key that is applied twice. Each step therefore inserts a blank node.
 
+## Under the main job
+
+Lanes are small, and their joins touch a few shards. The benchmark's are wide, and large clusters route them differently.
+
+| option | why not, or why |
+| --- | --- |
+| Trust `hexad bench`'s own verdict | It samples 100 writes at the end, keeps no record of replies, and sees none of the other clients' commits. |
+| A second oracle, over the recorded writes | A second evaluator of eleven queries, to check one that already shares no code with the engine. Not built. |
+| **Record through relays; leave only the rows to the oracle** | Chosen. A write becomes one more change, with its key for a name, so the checks of order and of keys needed no new code. |
+
+The job never inserts a triple twice, so the digest of the whole graph is a sum over the text of the writes. That catches one lost
+triple in a million (seed 1101), which the oracle passed. On several machines the faults follow a timetable made from the seed, so that
+no machine needs to command another.
+
 ## Bugs that it found
 
 None was a wrong row. The causes are inferred from the nodes' logs and the fixes' descriptions, not from the code.
@@ -64,12 +78,41 @@ sent everything at once, so a slow node blamed the client; the interface says 50
 all were `ready`, and its shard was on the move. Nothing was lost, but the command says that it waits, and the request was not at
 fault. Fixed by `6802428`; the seed passes since.
 
-**Seen, and not a broken promise:** if only the link between the leader's zone and one other is cut, the nodes of one zone
-serve nothing until it heals, though the third zone hears both. The other two zones go on.
+**7. A 503 could name neither a shard nor the log.** Seed 1003: 191 replies said only that *node N cannot take part in the query*.
+*Why:* only `lose-shard` had read the bodies, and there the query fails by another path. Fixed before `f13f898`; every 503 to the main job is now read.
+
+**8. A query gave a shard up for faults that had ended.** Seed 1003: three queries that began in a storm got a 503 seconds after
+it, with one node muted and a minute to spare. *Why:* a query kept blaming replicas that had come back. Until then a failed request had been no
+violation, because the checker's own timeouts are too short to demand success; the main job's are not. Fixed by `ec2c64f`.
+
+**9. The scrub never read a voter's ballot.** Seed 1007, which happened to damage that file of eleven bytes, on a running node; it
+was still damaged three minutes later. Any election rewrites the file, which may be why earlier seeds passed. Fixed by `0c1e17b`, with
+the test `the_scrub_writes_a_damaged_ballot_or_layout_again`. The node's identity file is still read only at a start.
+
+**10. Under a backlog, a fault stops reads for more than 2 s. Not fixed.** Seeds 1003, 2002, 2003, 3001 and 3002. On 30 nodes it happens when a fault comes a second
+or two after a storm or a cut of everything: all nodes say `ready`, but the median read already takes 1.6 to 7 s. In seed 2003 the nodes gave up 1,127 attempts in twelve
+seconds, most often for peers that were "silent" for about 140 ms, on saturated cores. On 96 nodes no earlier fault is needed. The checker's reader at each
+node comes on top of the main job, and its small joins waited 1.1 to 1.8 s before each fault. The earlier runs had spare cores, and never saw this. Waiting for calm
+between faults would make these seeds pass, and is just what the promise does not ask for. Seed 1003 gave 2.62, 1.88, 2.01 and 1.44 s on four successive builds,
+so its passing on the last says little. A build in which false alarms raise a node's patience was run beside `617960e` on seed 2003, once, on a shared machine:
+two breaches against five, and 15,564 failed attempts against 23,622, but a worst stop of 3.61 s against 3.01.
+
+**11. Keyed writes have a bound that no document gave.** Seed 2002. After about 195,000 in nine minutes, on voters of 256 MiB, every keyed write
+waited out its timeout and got a 429, for three minutes, until the oldest keys expired. Refusing is right, since forgetting a key would break a promise. It is now documented.
+
+**Seen, and not a broken promise:** with 30 nodes and all the clients on eight cores, the full main job is an overload. Writes
+then fell to 22,000 triples/s, and a storm with a split or a move took 117 and 152 s to settle (seed 2001).
+
+## A test that was too kind
+
+The differential test sent a request again, up to five times, after a 503, though it injects no faults. The W3C and Graph Store tests shared that code.
+It could hide a bug. On a healthy cluster a 503 *is* the symptom of a lost batch, a needless election or a false alarm, and those come now and then: one that
+struck one request in ten would have got through six tries once in a million. The message that it printed is shown only when a test fails. `0ea2b29` removes the
+loop. The differential test then passed with a load average of 60 to 100, on 12 cores, and so did the W3C suite.
 
 ## The checker's own mistakes
 
-Somebody else reviewed both corrections.
+Somebody else reviewed the first two corrections. The third changes no check.
 
 - It counted a retired node as one that had stopped serving (seed 23; all 494 reads of that node had failed, and
   seven of some 3,700 to the others), and with every disk full it timed no node at all. `5b8e453` names the nodes that should
@@ -77,6 +120,7 @@ Somebody else reviewed both corrections.
   `cd24df7` put that back.
 - It took a 413 for an update of over 3 MB, at a budget of 128 MiB, as a violation (seed 14). The interface allows it.
   `d49fba2` allows it too, for those updates alone.
+- Its folder for copies of disks was too small for 30 nodes, which ended the first run of seed 1003. `741b10c` made it larger.
 
 ## Do the faults bite?
 

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Repeats runs that have found bugs, exactly as they were. It needs root, eight idle cores, 32 GiB and half an hour.
+# journal/independent-check.md says what each found. The limit of 2 s has failed in the last two, and is not mended.
+set -u
+failed=0
+run() { target/release/hexad-checker run --dir "$(mktemp -d)" "$@" || failed=1; }
+main_job=(--timed --nodes 30 --triples 30000000 --rest-ms 100)
+cluster=(--shards=14 --set=log_retained_bytes=64000000 --set=hub_entries_min=20000)
+
+run --seed 1007 --faults disks
+run --seed 1003 --faults large "${main_job[@]}" --seconds 400 --rate 80 --write-rate 25000 -- "${cluster[@]}"
+run --seed 2003 --faults outages "${main_job[@]}" --seconds 300 --rate 50 --write-rate 15000 -- "${cluster[@]}"
+exit $failed
