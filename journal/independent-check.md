@@ -94,7 +94,7 @@ or two after a storm or a cut of everything: all nodes say `ready`, but the medi
 seconds, most often for peers that were "silent" for about 140 ms, on saturated cores. On 96 nodes no earlier fault is needed. The checker's reader at each
 node comes on top of the main job, and its small joins waited 1.1 to 1.8 s before each fault. The earlier runs had spare cores, and never saw this. Waiting for calm
 between faults would make these seeds pass, and is just what the promise does not ask for. Seed 1003 gave 2.62, 1.88, 2.01 and 1.44 s on four successive builds,
-so its passing on the last says little. A build in which false alarms raise a node's patience was run beside `617960e` on seed 2003, once, on a shared machine:
+so its passing on the last says little. A build in which false alarms raise a node's patience (`f6ccfcb`, since taken out) was run beside `617960e` on seed 2003, once, on a shared machine:
 two breaches against five, and 15,564 failed attempts against 23,622, but a worst stop of 3.61 s against 3.01.
 
 **11. Keyed writes have a bound that no document gave.** Seed 2002. After about 195,000 in nine minutes, on voters of 256 MiB, every keyed write
