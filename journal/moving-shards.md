@@ -50,6 +50,13 @@ yet heard, called itself ready. The test then killed the leader, and the two tha
 on, one of them having no log. The controller believed the same status, so it could have handed over a second vote
 too early. Both now count a voter only once it says that it is one.
 
+## Asking whether a node has left
+
+`DELETE /admin/nodes/N` is repeated until it answers 204. It looked whether the node was still a member, and then gave
+the order to drain it. If the node left between the two, the answer was a 400, "there is no node 1", and
+`hexad cluster retire` would have failed at the moment of success. The repair test met this once, in a fresh clone on two
+cores. The order now comes first and the look second, as they always did for a split, so every 204 takes that path.
+
 ## Testing
 
 `moves_and_splits_survive_any_faults` gives 60 random orders and faults to a cluster under writes: splits, drains,

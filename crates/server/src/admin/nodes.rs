@@ -110,9 +110,12 @@ async fn cancel(
 /// 202 while the node still hands over its replicas and its vote; 204 once it is no longer a member.
 async fn retire(State(server): State<Arc<Server>>, Path(node): Path<String>) -> Result<StatusCode, Problem> {
     let node = node_id(&node)?;
+    let ordered =
+        server.node.order(&PlacementOrder::Drain(node), server.deadline(Instant::now(), None)).await;
+    // Only afterwards: it may leave at any moment, and the order then fails for want of the node.
     if server.confirmed_layout().await?.placement.member(node).is_none() {
         return Ok(StatusCode::NO_CONTENT);
     }
-    server.node.order(&PlacementOrder::Drain(node), server.deadline(Instant::now(), None)).await?;
+    ordered?;
     Ok(StatusCode::ACCEPTED)
 }
