@@ -108,7 +108,7 @@ then fell to 22,000 triples/s, and a storm with a split or a move took 117 and 1
 The differential test sent a request again, up to five times, after a 503, though it injects no faults. The W3C and Graph Store tests shared that code.
 It could hide a bug. On a healthy cluster a 503 *is* the symptom of a lost batch, a needless election or a false alarm, and those come now and then: one that
 struck one request in ten would have got through six tries once in a million. The message that it printed is shown only when a test fails. `0ea2b29` removes the
-loop. The differential test then passed with a load average of 60 to 100, on 12 cores, and so did the W3C suite.
+loop. The differential test then passed with a load average of 60 to 100, on 12 cores, and so did the W3C suite. Somebody else reviewed the change.
 
 ## The checker's own mistakes
 
