@@ -30,11 +30,11 @@ stands half a second behind its original, and is withdrawn when the original is 
 
 A place has to be taken back from a hog, or from a node that died. The first version (8bea391) did so after 500 ms. I had reasoned that
 16 places then let in 32 queries a second at worst, which a zone of the large cluster can serve. But that makes the gate a fixed
-*rate* just when it is needed, and a smaller zone served about 22. It collapsed as before. Now the lease is four times the
+*rate* just when it is needed, and a smaller zone serves about 22, reckoned from its highest rate. It collapsed as before. Now the lease is four times the
 median of recent queries (e228477): when all are slow none loses its place, and a few hogs cannot move a median.
 
-Nine 4-core machines with 25 nodes each and 450 million triples, offered 450 queries/s, which is two to three times what they
-serve, for 15 s, with 50,000 triples/s to write:
+Nine 4-core machines with 25 nodes each and 450 million triples, offered 450 queries/s, where ten such machines serve about
+170, for 15 s, with 50,000 triples/s to write:
 
 | build | places | compound star, p50 and p99 | triples/s written | how queries failed |
 | --- | --- | --- | --- | --- |
@@ -71,7 +71,7 @@ against a limit of 320. A node is seldom cut off from its own zone, so that now 
 then passed.
 
 With all of this, and cells, and [the log's changes](silent-machines.md), [the same faults and seeds](../docs/scale.md#faults) pass at 1,000 nodes. We did not
-run them without the gate, so we do not know how much of that is its part. On the nine machines above, cells alone survived a zone's freezing for 4 s at 140 queries/s.
+run them without the gate, so we do not know how much of that is its part.
 
 ## Patience after a false alarm: built, and removed
 
@@ -91,4 +91,4 @@ faults, so the next thing to try is admission that keeps a backlog's queries wai
 ## Not done
 
 Gates do not send work to a zone that has room. Near the highest rate the busiest machines were at 75 to 90% and others at 55%, so that
-might give a tenth more. With 40 places in place of 20, one try at 500 queries/s failed where 20 had passed, on a store that had grown since. Queries that pass the gate under lasting overload have waited up to 4 s, which is the price of riding out a fault without errors.
+might give a tenth more. With 40 places in place of 20, one try at 500 queries/s failed where 20 had passed, on a store that had grown since. Queries that pass the gate under lasting overload wait about 4 s, and may wait 8, which is the price of riding out a fault without errors.
