@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::lane::Lane;
 use crate::question::Question;
+use crate::shelf::Shelf;
 
 /// From 1.
 pub type NodeId = u32;
@@ -22,6 +23,9 @@ pub enum Event {
     Write(Write),
     Read(Read),
     Window(Window),
+    Copy(Copy),
+    Deadline(Deadline),
+    Access(Access),
     /// What one of the main job's writes does to the graph, by its text.
     Effect {
         key: u64,
@@ -59,6 +63,9 @@ pub enum Promise {
     CatchesUpFirst,
     Available,
     Repairs,
+    Timeout,
+    Access,
+    RefusesStrangers,
     /// Not the system's: the run did enough for its silence to mean something.
     Evidence,
 }
@@ -75,6 +82,14 @@ pub enum Change {
     /// One of the main job's, by the hash of its idempotency key.
     Job {
         key: u64,
+    },
+    Shelve {
+        shelf: Shelf,
+        version: u64,
+    },
+    /// One that nothing reads, so that it may be sent again when its key could be forgotten.
+    Note {
+        serial: u64,
     },
 }
 
@@ -109,6 +124,94 @@ pub struct Answer {
     pub numbers: Vec<(u64, u64)>,
     /// All the other rows.
     pub rows: Digest,
+}
+
+/// A dump, or a backup as it was restored.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Copy {
+    pub means: Means,
+    pub call: Call,
+    /// Its contents, as answers at the commit that it names.
+    pub parts: Result<Vec<Read>, Failure>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Means {
+    Dump,
+    Backup,
+}
+
+/// A request whose client waited long past its `timeout`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Deadline {
+    pub call: Call,
+    pub timeout_us: u64,
+    /// The node answered `/health` promptly all the while.
+    pub had_pulse: bool,
+    pub timed_out: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Access {
+    pub call: Call,
+    pub bearer: Bearer,
+    pub door: Door,
+    /// None if the request failed for some other reason than its token.
+    pub opened: Option<bool>,
+}
+
+/// Whose token a request had, going by the commands that had ended when it was sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bearer {
+    Holder(Role),
+    Revoked,
+    /// With a forged token, or none.
+    Stranger,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    Read,
+    Write,
+    Admin,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Door {
+    Query,
+    /// This and `Post` are at `/store`.
+    Fetch,
+    Metrics,
+    Update,
+    Post,
+    Load,
+    Dump,
+    Tokens,
+}
+
+impl Door {
+    pub const ALL: [Self; 8] = [
+        Self::Query,
+        Self::Fetch,
+        Self::Metrics,
+        Self::Update,
+        Self::Post,
+        Self::Load,
+        Self::Dump,
+        Self::Tokens,
+    ];
+}
+
+impl Bearer {
+    /// The table of roles in docs/operations.md.
+    pub fn may_open(self, door: Door) -> bool {
+        let needed = match door {
+            Door::Query | Door::Fetch | Door::Metrics => Role::Read,
+            Door::Update | Door::Post => Role::Write,
+            Door::Load | Door::Dump | Door::Tokens => Role::Admin,
+        };
+        matches!(self, Self::Holder(role) if role >= needed)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -155,6 +258,8 @@ pub enum Due {
     /// Every node, struck or not, reads and writes before the fault ends.
     Detour,
     OnlyErrors,
+    /// As `Service`, while another cluster's nodes stand in for the struck ones. Those must answer nothing.
+    Shunned,
     /// A 503 that names one of these shards, or else an answer that did not need them.
     Without(Vec<String>),
 }

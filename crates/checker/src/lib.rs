@@ -10,7 +10,8 @@
 //! writes go to a [`lane`], a subgraph that is a pure function of its version, and every [`question`] also
 //! asks for the versions, so each answer has exactly one right value. The other writes draw numbered
 //! [`ticket`]s, which spell out the order in which they were serialized. Beside them may run the
-//! [`main_job`], whose requests go into the same history.
+//! [`main_job`], whose requests go into the same history, and the clients of [`record::Also`], such as those that
+//! fill and empty a [`shelf`].
 
 pub mod check;
 pub mod history;
@@ -20,4 +21,5 @@ pub mod machines;
 pub mod main_job;
 pub mod question;
 pub mod record;
+pub mod shelf;
 pub mod ticket;

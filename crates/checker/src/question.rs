@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::lane::{Lane, NAMESPACE, PREDICATES, kind_iri};
+use crate::shelf::Shelf;
 use crate::ticket::{COUNT_OF_TICKETS, SUM_OF_COUNTERS};
 
 pub const COLUMNS: &str = "key,number,a,b,c";
@@ -41,6 +42,10 @@ pub enum Question {
     Job,
     /// Every triple that is not a lane's, as N-Triples.
     Export,
+    /// A whole named graph, by the Graph Store Protocol.
+    Shelf(Shelf),
+    /// A join in that graph, from the objects' side: the items just before those with one tag.
+    Tagged(Shelf, u32),
 }
 
 /// Whose versions an answer gives.
@@ -52,6 +57,7 @@ pub enum Scope {
     Base,
     Draws,
     MainJob,
+    Shelf(Shelf),
 }
 
 impl Question {
@@ -63,6 +69,7 @@ impl Question {
             Point(_) | Sorted | Concatenated | Explosion => Scope::Base,
             Tally | Tickets => Scope::Draws,
             Job | Export => Scope::MainJob,
+            Self::Shelf(shelf) | Tagged(shelf, _) => Scope::Shelf(shelf),
         }
     }
 
@@ -73,7 +80,7 @@ impl Question {
                 format!("{{ <{}> :version ?number BIND({} AS ?key) }} UNION", lane.iri(), lane.0)
             }
             Scope::All => "{ ?key :version ?number } UNION".into(),
-            Scope::Base | Scope::Draws => String::new(),
+            Scope::Base | Scope::Draws | Scope::Shelf(_) => String::new(),
             Scope::MainJob => return "CONSTRUCT WHERE { ?s ?p ?o }".into(),
         };
         let order = if self == Self::Sorted { "ORDER BY DESC(?a) ?b" } else { "" };
@@ -109,7 +116,10 @@ impl Question {
                 format!("SELECT ?a (COUNT(*) AS ?b) {{ ?r :kind <{}>; :in ?a }} GROUP BY ?a", kind_iri(kind))
             }
             Self::Receipts => "SELECT ?a (COUNT(*) AS ?b) { ?r :receipt ?a } GROUP BY ?a".into(),
-            Self::Everything | Self::Export | Self::Job => "?a ?b ?c".into(),
+            Self::Everything | Self::Export | Self::Job | Self::Shelf(_) => "?a ?b ?c".into(),
+            Self::Tagged(shelf, tag) => {
+                format!("GRAPH <{}> {{ ?x :tag :tag-{tag} . ?a :next ?x; :note ?b }}", shelf.iri())
+            }
             Self::Point(index) => {
                 format!("SELECT (COUNT(*) AS ?a) {{ <{}> ?p ?o }}", Lane::BASE.record(1, index).iri)
             }

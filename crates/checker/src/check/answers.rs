@@ -4,6 +4,7 @@
 //! may take effect or not, but at a single commit: no snapshot may lack it once an earlier one has had it.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 
 use super::model::Model;
 use super::{History, Verdict};
@@ -12,16 +13,37 @@ use crate::lane::Lane;
 use crate::question::Scope;
 
 #[derive(Default)]
-struct Doubt {
+pub struct Steps {
+    /// Of versions 1, 2, 3 …
+    pub commits: Vec<u64>,
+    /// The snapshots that had, and that lacked, the step after those.
     first_with: Option<u64>,
     last_without: Option<u64>,
 }
 
-#[derive(Default)]
-struct Steps {
-    /// Of versions 1, 2, 3 …
-    commits: Vec<u64>,
-    next: Doubt,
+impl Steps {
+    pub fn due(&self, snapshot: u64) -> u64 {
+        self.commits.partition_point(|&commit| commit <= snapshot) as u64
+    }
+
+    pub fn note_with(&mut self, snapshot: u64) {
+        self.first_with = Some(self.first_with.map_or(snapshot, |first| first.min(snapshot)));
+    }
+
+    pub fn note_without(&mut self, snapshot: u64) {
+        self.last_without = self.last_without.max(Some(snapshot));
+    }
+
+    pub fn check_doubt(&self, owner: impl Debug, verdict: &mut Verdict) {
+        if let (Some(with), Some(without)) = (self.first_with, self.last_without)
+            && with <= without
+        {
+            verdict.broken(
+                Promise::Snapshot,
+                format!("{owner:?}'s last step is in commit {with} but not in {without}"),
+            );
+        }
+    }
 }
 
 pub fn check(history: &History, verdict: &mut Verdict) {
@@ -33,7 +55,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 
     let mut model = Model::default();
-    let is_of_lanes = |read: &Read| !matches!(read.question.scope(), Scope::Draws | Scope::MainJob);
+    let is_of_lanes = |read: &Read| matches!(read.question.scope(), Scope::One(_) | Scope::All | Scope::Base);
     for (read, answer) in history.answers().filter(|(read, _)| is_of_lanes(read)) {
         if let Err((promise, what)) = check_answer(history, &mut lanes, &mut model, read, answer) {
             verdict.broken(
@@ -44,14 +66,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 
     for (lane, steps) in lanes {
-        if let (Some(with), Some(without)) = (steps.next.first_with, steps.next.last_without)
-            && with <= without
-        {
-            verdict.broken(
-                Promise::Snapshot,
-                format!("{lane:?}'s last step is in commit {with} but not in {without}"),
-            );
-        }
+        steps.check_doubt(lane, verdict);
     }
 }
 
@@ -73,22 +88,21 @@ fn check_answer(
 
     for (&lane, steps) in lanes.iter_mut().filter(|(lane, _)| is_asked(**lane)) {
         let shown = versions.get(&lane).copied().unwrap_or(0);
-        let due = steps.commits.partition_point(|&commit| commit <= answer.commit) as u64;
+        let due = steps.due(answer.commit);
         let wrong = |promise| Err((promise, format!("shows {lane:?} at version {shown}, not {due}")));
         let is_last_acknowledged = due == steps.commits.len() as u64;
         if shown < due {
             return wrong(Promise::Durable);
         } else if shown == due {
             if is_last_acknowledged {
-                steps.next.last_without = steps.next.last_without.max(Some(answer.commit));
+                steps.note_without(answer.commit);
             }
             continue;
         }
         match history.fates.get(&Change::Step { lane, version: shown }).map(|fate| fate.possible_from_us) {
             Some(None) => return wrong(Promise::RefusedChangesNothing),
             Some(Some(from_us)) if is_last_acknowledged && from_us <= read.call.end_us => {
-                steps.next.first_with =
-                    Some(steps.next.first_with.map_or(answer.commit, |at| at.min(answer.commit)));
+                steps.note_with(answer.commit)
             }
             _ => return wrong(Promise::Snapshot),
         }

@@ -17,12 +17,8 @@ pub fn check(history: &History, events: &[Event], verdict: &mut Verdict) {
             effects.insert(key, (commit, deleted, inserted));
         }
     }
-    if effects.is_empty() {
-        return;
-    }
 
     let last_commit = effects.values().filter_map(|effect| effect.0).max();
-    let mut final_exports = 0;
     for (read, answer) in history.answers().filter(|(read, _)| read.question == Question::Export) {
         let (mut found, mut due) = (answer.rows, Digest::default());
         for &(commit, deleted, inserted) in effects.values() {
@@ -37,10 +33,13 @@ pub fn check(history: &History, events: &[Event], verdict: &mut Verdict) {
             let evidence = format!("the export of commit {} differs, by {surplus:+} triples", answer.commit);
             verdict.broken(promise, format!("{evidence}: {:?}", read.call));
         }
+    }
+    let mut final_exports = 0;
+    for (read, answer) in history.served().filter(|(read, _)| read.question == Question::Export) {
         final_exports += usize::from(Some(answer.commit) >= last_commit);
         verdict.notes.push(format!("node {} exported {} triples", read.call.node, answer.rows.count));
     }
-    if final_exports == 0 {
+    if final_exports == 0 && !effects.is_empty() {
         verdict.broken(Promise::Evidence, "the main job's graph was not read after its last write".into());
     }
 }

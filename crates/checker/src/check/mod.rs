@@ -4,17 +4,20 @@
 mod answers;
 mod draws;
 mod exports;
+mod extras;
 pub mod model;
 mod order;
 mod service;
+mod shelves;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::history::{Answer, Change, Event, Failure, Promise, Read, Window, Write};
+use crate::history::{Answer, Call, Change, Event, Failure, Promise, Read, Window, Write};
 use crate::lane::Style;
 use crate::question::Question;
 
+const KEY_LIFE_US: u64 = 600_000_000;
 const STATUS_MAX_US: u64 = 2_000_000;
 const VIOLATIONS_SHOWN_PER_PROMISE: usize = 8;
 
@@ -29,6 +32,11 @@ impl Verdict {
     fn broken(&mut self, promise: Promise, evidence: String) {
         self.violations.entry(promise).or_default().push(evidence);
     }
+
+    /// Notes how much the run did, and fails it if that is too little.
+    fn require(&mut self, what: String, is_enough: bool) {
+        if is_enough { self.notes.push(what) } else { self.broken(Promise::Evidence, what) }
+    }
 }
 
 /// All the attempts at one change, taken together.
@@ -37,19 +45,32 @@ struct Fate {
     commit: Option<u64>,
     /// The start of the first attempt that was not refused. With none, the change must never appear.
     possible_from_us: Option<u64>,
+    acknowledged_us: Option<u64>,
 }
 
 #[derive(Default)]
 struct History<'a> {
     writes: Vec<&'a Write>,
     reads: Vec<&'a Read>,
+    /// The parts of dumps and backups.
+    copied: Vec<&'a Read>,
     windows: Vec<&'a Window>,
     fates: BTreeMap<Change, Fate>,
 }
 
 impl<'a> History<'a> {
     fn answers(&self) -> impl Iterator<Item = (&'a Read, &'a Answer)> {
+        self.reads.iter().chain(&self.copied).filter_map(|&read| Some((read, read.reply.as_ref().ok()?)))
+    }
+
+    /// The answers to queries alone.
+    fn served(&self) -> impl Iterator<Item = (&'a Read, &'a Answer)> {
         self.reads.iter().filter_map(|&read| Some((read, read.reply.as_ref().ok()?)))
+    }
+
+    /// Storms have no windows, so this leaves them out.
+    fn meets_a_fault(&self, call: Call) -> bool {
+        self.windows.iter().any(|window| (call.start_us..call.end_us).contains(&window.start_us))
     }
 
     fn acknowledgements(&self) -> impl Iterator<Item = (&'a Write, u64)> {
@@ -66,6 +87,7 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
             Event::Write(write) => history.writes.push(write),
             Event::Read(read) => history.reads.push(read),
             Event::Window(window) => history.windows.push(window),
+            Event::Copy(copy) => history.copied.extend(copy.parts.iter().flatten()),
             Event::Observed { promise, what, held: false } => {
                 verdict.broken(*promise, format!("not so: {what}"))
             }
@@ -73,7 +95,7 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
             Event::Status { took_us } if timed && *took_us > STATUS_MAX_US => {
                 verdict.broken(Promise::Available, format!("`hexad cluster status` took {took_us} us"))
             }
-            Event::Observed { .. } | Event::Status { .. } | Event::Memory { .. } | Event::Effect { .. } => {}
+            _ => {}
         }
     }
     history.fates = fates(&history.writes, &mut verdict);
@@ -81,6 +103,8 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
     answers::check(&history, &mut verdict);
     draws::check(&history, &mut verdict);
     exports::check(&history, events, &mut verdict);
+    shelves::check(&history, &mut verdict);
+    extras::check(&history, events, timed, &mut verdict);
     service::check(&history, timed, &mut verdict);
     check_failures(&history, &mut verdict);
     check_memory(events, &mut verdict);
@@ -98,7 +122,10 @@ fn fates(writes: &[&Write], verdict: &mut Verdict) -> BTreeMap<Change, Fate> {
         }
         if let Ok(commit) = write.reply {
             let first = *fate.commit.get_or_insert(commit);
-            if first != commit {
+            fate.acknowledged_us.get_or_insert(write.call.end_us);
+            let may_be_forgotten = matches!(write.change, Change::Note { .. })
+                && fate.possible_from_us.is_some_and(|from_us| from_us + KEY_LIFE_US <= write.call.end_us);
+            if first != commit && !may_be_forgotten {
                 verdict.broken(Promise::AppliedOnce, format!("was commit {first} before: {write:?}"));
             }
         }
@@ -106,28 +133,32 @@ fn fates(writes: &[&Write], verdict: &mut Verdict) -> BTreeMap<Change, Fate> {
     fates
 }
 
-/// All our requests are valid, so only a few statuses can be right. Only the largest updates may be too large.
-/// A 503 to the main job must say what cannot be reached.
+/// All our requests are valid, so only a few statuses can be right. Only the largest updates may be too large,
+/// and never one that empties a graph. A 503 to the main job must say what cannot be reached.
 fn check_failures(history: &History, verdict: &mut Verdict) {
     let writes = history.writes.iter().map(|write| {
-        let is_large = matches!(write.change, Change::Step { lane, .. } if lane.style() == Style::Bulk);
+        let usual: &[u16] = match write.change {
+            Change::Step { lane, .. } if lane.style() == Style::Bulk => &[413, 422],
+            Change::Shelve { shelf, version } if shelf.deed(version).empties() => &[],
+            _ => &[422],
+        };
         let kind = if matches!(write.change, Change::Job { .. }) { "main job's writes" } else { "writes" };
-        (kind, write.reply.as_ref().err(), is_large, write as &dyn fmt::Debug)
+        (kind, write.reply.as_ref().err(), usual, write as &dyn fmt::Debug)
     });
     let reads = history.reads.iter().map(|read| {
         let kind = if read.question == Question::Job { "main job's reads" } else { "reads" };
-        (kind, read.reply.as_ref().err(), false, read as &dyn fmt::Debug)
+        let usual: &[u16] = if matches!(read.question, Question::Shelf(_)) { &[404, 422] } else { &[422] };
+        (kind, read.reply.as_ref().err(), usual, read as &dyn fmt::Debug)
     });
     let mut counts = BTreeMap::<&str, BTreeMap<String, u64>>::new();
-    for (kind, failure, is_large, request) in writes.chain(reads) {
+    for (kind, failure, usual, request) in writes.chain(reads) {
         let (name, is_allowed) = match failure {
             None => ("ok".into(), true),
-            Some(Failure::Status { code: 413, .. }) => ("413".into(), is_large),
             Some(Failure::Status { code: 503, body }) if kind.starts_with("main job") => {
                 ("503".into(), body.contains("shard") || body.contains("log"))
             }
             Some(Failure::Status { code, .. }) => {
-                (code.to_string(), matches!(code, 409 | 422 | 429 | 503 | 504))
+                (code.to_string(), matches!(code, 409 | 429 | 503 | 504) || usual.contains(code))
             }
             Some(Failure::NotSent) => ("not sent".into(), true),
             Some(Failure::Lost(_)) => ("no reply".into(), true),
@@ -168,7 +199,7 @@ fn check_evidence(history: &History, verdict: &mut Verdict) {
     let last_commit = history.acknowledgements().map(|(_, commit)| commit).max();
     for question in [Question::Everything, Question::Tickets] {
         if !history
-            .answers()
+            .served()
             .any(|(read, answer)| read.question == question && Some(answer.commit) >= last_commit)
         {
             verdict.broken(Promise::Evidence, format!("{question:?} was not read after the last write"));

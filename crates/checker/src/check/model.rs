@@ -59,6 +59,7 @@ impl Model {
             }
             Question::Explosion => single(BULK_RECORDS * BULK_RECORDS),
             Question::Tally | Question::Tickets | Question::Job | Question::Export => Digest::default(),
+            Question::Shelf(_) | Question::Tagged(..) => unreachable!("a shelf is its own model"),
         }
     }
 

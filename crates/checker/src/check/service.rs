@@ -11,8 +11,9 @@ const OUTAGE_MAX_US: u64 = 2_000_000;
 
 pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
     // A point query may be answered while most of the graph is out of reach, so it does not end an outage.
-    let joins =
-        history.answers().filter(|(read, _)| !matches!(read.question.scope(), Scope::Base | Scope::MainJob));
+    let joins = history
+        .served()
+        .filter(|(read, _)| matches!(read.question.scope(), Scope::One(_) | Scope::All | Scope::Draws));
     let reads: Vec<Call> = joins.map(|(read, _)| read.call).collect();
     let writes: Vec<Call> = history.acknowledgements().map(|(write, _)| write.call).collect();
 
@@ -32,12 +33,21 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
             seconds(reads_us),
             seconds(writes_us)
         );
-        if window.due == Due::Service && timed {
+        if matches!(window.due, Due::Service | Due::Shunned) && timed {
             check_none_fails(history, window, verdict);
+            if reads_us.max(writes_us) > OUTAGE_MAX_US {
+                verdict.broken(Promise::Available, note.clone());
+            }
         }
         match &window.due {
-            Due::Service if timed && reads_us.max(writes_us) > OUTAGE_MAX_US => {
-                verdict.broken(Promise::Available, note.clone());
+            Due::Shunned => {
+                let answered = history.served().map(|(read, _)| &read.call).chain(&writes);
+                for call in
+                    answered.filter(|call| window.struck.contains(&call.node) && is_within(window, call))
+                {
+                    verdict
+                        .broken(Promise::RefusesStrangers, format!("{call:?} succeeded in another cluster"));
+                }
             }
             Due::Reads
                 if reads_us == window.end_us - window.start_us || timed && reads_us > OUTAGE_MAX_US =>

@@ -78,13 +78,18 @@ pub fn record(options: &Options) -> Result<()> {
     let mut cluster =
         Cluster::new(&options.clients.binary, dir.clone(), options.memory_mib, recorder.clone());
     let memory = format!("--memory={}MiB", options.memory_mib);
-    let flags = SETTINGS.into_iter().chain([&*memory]).chain(options.flags.iter().map(String::as_str));
+    let own: Vec<_> = [memory].into_iter().chain(options.clients.token_setting()?).collect();
+    let flags = SETTINGS.into_iter().chain(own.iter().chain(&options.flags).map(String::as_str));
     cluster.grow(options.nodes, &flags.collect::<Vec<_>>())?;
-    let clients =
-        Clients::new(&recorder, &options.clients, cluster.nodes()?.iter().map(Node::endpoint).collect());
+    let clients = Clients::new(
+        &recorder,
+        &options.clients,
+        &options.dir,
+        cluster.nodes()?.iter().map(Node::endpoint).collect(),
+    );
 
     let mut nemesis = Nemesis { cluster, clients: &clients, recorder: &recorder, random, images };
-    let outcome = clients.run(|| match MainJob::new(&clients, &options.dir) {
+    let outcome = clients.run(|| match MainJob::new(&clients) {
         Some(job) => nemesis.run_under(&job, &plan),
         None => nemesis.run(&plan),
     });
@@ -115,7 +120,7 @@ pub(crate) fn look_for_panics(recorder: &Recorder, logs: &Path) {
 }
 
 /// Gives what the command printed.
-fn run(command: &mut Command) -> Result<String> {
+pub(crate) fn run(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("running {command:?}"))?;
     let errors = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{command:?} succeeds ({}): {}", output.status, errors.trim());

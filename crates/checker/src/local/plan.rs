@@ -40,6 +40,8 @@ pub enum Kind {
     Retire,
     /// A folder from another cluster, and then one in an unknown format.
     Foreign,
+    /// Nodes of another cluster, in the places of the struck ones.
+    Stranger,
     HardCase,
     /// The hard case with an empty disk in place of an old one.
     HardCaseEmpty,

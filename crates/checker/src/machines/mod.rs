@@ -97,7 +97,8 @@ pub fn host(options: &Options, host: &str, data: &Path) -> Result<()> {
     let ids =
         (0..options.nodes_each).map(|index| (machine as u32 * options.nodes_each + index + 1).to_string());
     let only = format!("--only={}", ids.collect::<Vec<_>>().join(","));
-    let own = [format!("--config={}", file.display()), format!("--host={host}"), only];
+    let mut own = vec![format!("--config={}", file.display()), format!("--host={host}"), only];
+    own.extend(options.clients.token_setting()?);
     let flags = SETTINGS.into_iter().chain(own.iter().chain(&options.flags).map(String::as_str));
     cluster.manage("up", &flags.collect::<Vec<_>>())?;
     cluster.watch_new_processes()?;
@@ -162,8 +163,8 @@ pub fn record(options: &Options) -> Result<()> {
     let are_ready = || endpoints.iter().all(is_ready);
     ensure!(eventually(PATIENCE, are_ready), "the cluster starts");
 
-    let clients = Clients::new(&recorder, &options.clients, endpoints.clone());
-    let job = MainJob::new(&clients, &options.dir).context("--triples is needed")?;
+    let clients = Clients::new(&recorder, &options.clients, &options.dir, endpoints.clone());
+    let job = MainJob::new(&clients).context("--triples is needed")?;
     let outcome = clients.run(|| {
         job.load(&endpoints[..ZONES])?;
         recorder.observe(Promise::Evidence, "the graph was loaded in time", Instant::now() < start);

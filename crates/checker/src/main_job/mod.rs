@@ -8,8 +8,8 @@ mod tap;
 pub mod triples;
 
 use std::io::BufReader;
-use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -46,14 +46,12 @@ pub struct Options {
 pub struct MainJob<'a> {
     clients: &'a Clients<'a>,
     triples: u64,
-    /// For the benchmark's report.
-    dir: &'a Path,
 }
 
 impl<'a> MainJob<'a> {
     /// None unless the options ask for it.
-    pub fn new(clients: &'a Clients<'a>, dir: &'a Path) -> Option<Self> {
-        Some(Self { clients, triples: clients.options.main_job.triples?, dir })
+    pub fn new(clients: &'a Clients<'a>) -> Option<Self> {
+        Some(Self { clients, triples: clients.options.main_job.triples? })
     }
 
     /// Loads the graph, through each of these nodes in turn if need be. A refused load must have left nothing.
@@ -88,7 +86,7 @@ impl<'a> MainJob<'a> {
         let endpoints = self.clients.endpoints.lock().clone();
         let taps = endpoints.into_iter().map(|to| tap::open(&runtime, to, recorder.clone()));
         let Options { seconds, rate, write_rate, .. } = options.main_job;
-        let report = self.dir.join("main-job");
+        let report = self.clients.dir.join("main-job");
         let mut bench = self
             .on_graph("bench")
             .args(["--endpoint", &taps.collect::<Result<Vec<_>>>()?.join(",")])
@@ -130,6 +128,7 @@ impl<'a> MainJob<'a> {
         let inserted = triples::digest(BufReader::new(generator.stdout.as_mut().expect("it is piped")))?;
         ensure!(generator.wait()?.success(), "the generator succeeds");
         self.clients.recorder.add(&Event::Effect { key: GRAPH_KEY, deleted: Digest::default(), inserted });
+        self.clients.is_job_loaded.store(true, Relaxed);
         Ok(())
     }
 

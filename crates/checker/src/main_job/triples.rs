@@ -9,7 +9,11 @@ use crate::lane::{NAMESPACE, PREDICATES};
 /// which one is left to the oracle.
 const STATUS: &str = "<http://example.org/lifegraph/status>";
 
-pub fn digest(mut text: impl BufRead) -> io::Result<Digest> {
+pub fn digest(text: impl BufRead) -> io::Result<Digest> {
+    digest_by(text, add)
+}
+
+pub fn digest_by(mut text: impl BufRead, add: fn(&mut Digest, &str)) -> io::Result<Digest> {
     let (mut digest, mut line) = (Digest::default(), String::new());
     while text.read_line(&mut line)? > 0 {
         add(&mut digest, line.trim_end());
@@ -34,7 +38,7 @@ pub fn deleted_and_inserted(update: &str) -> [Digest; 2] {
     digests
 }
 
-fn add(digest: &mut Digest, line: &str) {
+pub fn add(digest: &mut Digest, line: &str) {
     let mut terms = line.split(' ');
     let (subject, predicate) = (terms.next().unwrap_or_default(), terms.next().unwrap_or_default());
     let name = predicate.trim_matches(['<', '>']).strip_prefix(NAMESPACE);

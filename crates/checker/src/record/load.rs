@@ -1,4 +1,4 @@
-//! Bulk loads, by `hexad load`. Each is the one step of a lane of its own.
+//! Bulk loads, by `hexad load`. Each is the one step of a lane of its own, or fills a large shelf.
 
 use std::io::Write as _;
 use std::path::Path;
@@ -9,20 +9,27 @@ use anyhow::Result;
 
 use super::client::Endpoint;
 use crate::history::{Call, Change, Event, Failure, Recorder, Write};
-use crate::lane::{Lane, turtle};
+use crate::lane::turtle;
 
-/// The command is killed if it has not ended after `allowed`. Says whether it committed.
+/// The command is killed if it has not ended after `allowed`.
 pub fn load(
     recorder: &Recorder,
     binary: &Path,
     to: &Endpoint,
-    lane: Lane,
+    change: Change,
     allowed: Duration,
-) -> Result<bool> {
-    let text = turtle(&lane.step(1).inserts);
+) -> Result<Result<u64, Failure>> {
+    let (text, graph) = match change {
+        Change::Step { lane, version } => (turtle(&lane.step(version).inserts), None),
+        Change::Shelve { shelf, version } => {
+            (shelf.filling(version), Some(format!("--graph={}", shelf.iri())))
+        }
+        _ => unreachable!("nothing else is loaded in bulk"),
+    };
     let start_us = recorder.now_us();
     let mut child = Command::new(binary)
         .args(["load", "--format=ttl", "--threads=2", "--memory=128MiB", "--endpoint", &to.url])
+        .args(graph)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
@@ -38,10 +45,9 @@ pub fn load(
         child.kill()
     })?;
     let reply = outcome(&child.wait_with_output()?);
-    let committed = reply.is_ok();
     let call = Call { node: to.node, start_us, end_us: recorder.now_us() };
-    recorder.add(&Event::Write(Write { call, change: Change::Step { lane, version: 1 }, reply }));
-    Ok(committed)
+    recorder.add(&Event::Write(Write { call, change, reply: reply.clone() }));
+    Ok(reply)
 }
 
 pub fn outcome(output: &Output) -> Result<u64, Failure> {

@@ -2,27 +2,36 @@
 //!
 //! Most of them roam: each request goes to any node, so that a write on one is followed at once by a read on
 //! another. Each node also has a reader and a writer that stay with it, whatever happens to it.
+//!
+//! Those of [`Also`] run only when asked for, and draw their own random numbers, so that a seed without them stays the
+//! run that it was.
 
 pub mod client;
+mod clocks;
+pub mod copies;
 pub mod load;
 pub mod memory;
+mod shelves;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::prelude::*;
+use sha2::{Digest as _, Sha256};
 
 use self::client::{Client, Endpoint};
 use crate::history::{Change, Failure, NodeId, Promise, Recorder};
 use crate::lane::{BULK_RECORDS, KINDS, Lane, Style};
 use crate::main_job;
 use crate::question::Question;
+use crate::shelf::Shelf;
 
 /// For what must happen in the end. It is long enough for any machine: it tells "never" from "slowly".
 pub const PATIENCE: Duration = Duration::from_secs(180);
@@ -34,6 +43,8 @@ const SHUNNED_FOR: Duration = Duration::from_secs(2);
 const LARGE_UPDATES: usize = 32;
 const DRAWERS: usize = 3;
 const BUSY_LANES_READ: usize = 32;
+/// The first nodes are in as many zones.
+const SHELF_AUDITORS: usize = 3;
 
 #[derive(Debug, Clone, clap::Args)]
 #[group(skip)]
@@ -53,17 +64,75 @@ pub struct Options {
     /// Each client's rest between requests. Every node has two clients, so a large cluster needs more
     #[arg(long, default_value_t = 40)]
     pub rest_ms: u64,
+    /// More clients, with commas
+    #[arg(long, value_delimiter = ',')]
+    pub also: Vec<Also>,
+    /// The size of each of the large loads
+    #[arg(long, default_value_t = 3_000_000, value_parser = clap::value_parser!(u64).range(10_000..))]
+    pub load_triples: u64,
     #[command(flatten)]
     pub main_job: main_job::Options,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Also {
+    /// The Graph Store Protocol, CLEAR and DROP
+    Graphs,
+    /// Large bulk loads, one after another, each read back and dropped
+    Loads,
+    /// Dumps, and backups that are restored at the end
+    Copies,
+    /// Requests that are timed against their `timeout`
+    Timeouts,
+    /// Keys sent again in their tenth minute. The run lasts at least as long
+    LateKeys,
+    /// The cluster asks for tokens, and a client tries them. Put any administrator's token in HEXAD_TOKEN
+    Tokens,
+}
+
+impl Also {
+    fn roles(self) -> Vec<fn(&mut User)> {
+        let keep: fn(&mut User) = |user| user.keep_small_shelves();
+        match self {
+            Self::Graphs => vec![keep, keep, |user| user.read_shelves(false)],
+            Self::Loads => vec![|user| user.keep_large_shelves(), |user| user.read_shelves(true)],
+            Self::Copies => vec![|user| user.take_copies()],
+            Self::Timeouts => vec![|user| user.time_timeouts()],
+            Self::LateKeys => vec![|user| user.resend_late()],
+            Self::Tokens => vec![|user| user.try_tokens()],
+        }
+    }
+}
+
+impl Options {
+    /// The commands that the clients run find it in the environment too.
+    fn token(&self) -> Option<String> {
+        std::env::var("HEXAD_TOKEN").ok().filter(|_| self.also.contains(&Also::Tokens))
+    }
+
+    /// For `hexad cluster up`.
+    pub fn token_setting(&self) -> Result<Option<String>> {
+        if !self.also.contains(&Also::Tokens) {
+            return Ok(None);
+        }
+        let hash = Sha256::digest(self.token().context("--also tokens needs HEXAD_TOKEN")?);
+        let hex: String = hash.iter().map(|byte| format!("{byte:02x}")).collect();
+        Ok(Some(format!("--set=http.admin_token_sha256={hex}")))
+    }
 }
 
 pub struct Clients<'a> {
     pub recorder: &'a Arc<Recorder>,
     pub options: &'a Options,
+    /// For backups, and the benchmark's report.
+    pub dir: &'a Path,
     pub endpoints: Mutex<Vec<Endpoint>>,
+    pub is_job_loaded: AtomicBool,
     /// Roaming clients mostly keep away from a node that has just failed them, or the load would collapse.
     failed_at: Mutex<BTreeMap<NodeId, Instant>>,
     busy_lanes: Mutex<Vec<Lane>>,
+    shelves: Mutex<Vec<Shelf>>,
+    backups: Mutex<Vec<copies::Backup>>,
     serial: AtomicU64,
     /// Writes that were first sent, and acknowledged, in one attempt.
     acknowledged: AtomicU64,
@@ -71,13 +140,22 @@ pub struct Clients<'a> {
 }
 
 impl<'a> Clients<'a> {
-    pub fn new(recorder: &'a Arc<Recorder>, options: &'a Options, endpoints: Vec<Endpoint>) -> Self {
+    pub fn new(
+        recorder: &'a Arc<Recorder>,
+        options: &'a Options,
+        dir: &'a Path,
+        endpoints: Vec<Endpoint>,
+    ) -> Self {
         Self {
             recorder,
             options,
+            dir,
             endpoints: Mutex::new(endpoints),
+            is_job_loaded: AtomicBool::new(options.main_job.triples.is_none()),
             failed_at: Mutex::default(),
             busy_lanes: Mutex::new(vec![Lane::BASE]),
+            shelves: Mutex::default(),
+            backups: Mutex::default(),
             serial: AtomicU64::new(1),
             acknowledged: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
@@ -87,9 +165,10 @@ impl<'a> Clients<'a> {
     /// Keeps the load on an empty cluster for as long as `meanwhile` runs, and then reads everything back.
     pub fn run(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         let first = self.endpoints.lock()[0].clone();
-        let loaded = load::load(self.recorder, &self.options.binary, &first, Lane::BASE, PATIENCE)?;
-        ensure!(loaded, "the first bulk load failed");
-        let mut seeds = StdRng::seed_from_u64(self.options.seed);
+        let base = Change::Step { lane: Lane::BASE, version: 1 };
+        let loaded = load::load(self.recorder, &self.options.binary, &first, base, PATIENCE)?;
+        ensure!(loaded.is_ok(), "the first bulk load failed");
+        let (mut seeds, began) = (StdRng::seed_from_u64(self.options.seed), Instant::now());
         let outcome = thread::scope(|scope| {
             let mut start = |count: usize, role: fn(&mut User)| {
                 for _ in 0..count {
@@ -101,6 +180,10 @@ impl<'a> Clients<'a> {
             start(self.options.readers, |user| user.ask_questions());
             start(DRAWERS, |user| user.draw_tickets());
             start(1, |user| user.load_lanes());
+            for (number, role) in (1..).zip(self.options.also.iter().flat_map(|also| also.roles())) {
+                let mut user = self.user(self.options.seed ^ (number << 32), None);
+                scope.spawn(move || role(&mut user));
+            }
             scope.spawn(move || {
                 let mut housed = BTreeSet::new();
                 while !self.stopped.load(Relaxed) {
@@ -115,11 +198,21 @@ impl<'a> Clients<'a> {
                 }
             });
             let outcome = meanwhile();
+            if outcome.is_ok() && self.options.also.contains(&Also::LateKeys) {
+                sleep(clocks::RUN_MIN.saturating_sub(began.elapsed()));
+            }
             self.stopped.store(true, Relaxed);
             outcome
         });
         self.audit(if outcome.is_ok() { PATIENCE } else { PROBE_TIMEOUT });
-        outcome
+        outcome.and(self.restore_backups())
+    }
+
+    /// Until then a copy could not be judged, since the load may be in doubt.
+    fn wait_for_the_main_jobs_graph(&self) {
+        while !self.is_job_loaded.load(Relaxed) && !self.stopped.load(Relaxed) {
+            sleep(PAUSE);
+        }
     }
 
     /// Waits until writes that began after this call have been acknowledged, and says whether they were.
@@ -156,6 +249,9 @@ impl<'a> Clients<'a> {
     fn audit(&self, patience: Duration) {
         let endpoints = self.endpoints.lock().clone();
         thread::scope(|scope| {
+            for from in endpoints.iter().take(SHELF_AUDITORS) {
+                scope.spawn(move || self.audit_shelves(from, patience));
+            }
             for to in &endpoints {
                 scope.spawn(move || {
                     let client = self.client();
@@ -178,7 +274,7 @@ impl<'a> Clients<'a> {
     }
 
     pub fn client(&self) -> Client<'a> {
-        Client::new(self.recorder, self.options.main_job.triples.is_some())
+        Client::new(self.recorder, self.options.main_job.triples.is_some(), self.options.token())
     }
 
     fn user(&self, seed: u64, home: Option<Endpoint>) -> User<'_> {
@@ -251,8 +347,9 @@ impl User<'_> {
             let allowed =
                 if is_cut { usual.mul_f64(self.random.random_range(0.3..1.0)) } else { 3 * PROBE_TIMEOUT };
             let (to, began) = (self.choose_node(), Instant::now());
-            let loaded = load::load(self.all.recorder, &self.all.options.binary, &to, lane, allowed);
-            if loaded.expect("the binary ran before") {
+            let change = Change::Step { lane, version: 1 };
+            let loaded = load::load(self.all.recorder, &self.all.options.binary, &to, change, allowed);
+            if loaded.expect("the binary ran before").is_ok() {
                 usual = began.elapsed();
                 eventually(Duration::from_secs(4), || self.all.stopped.load(Relaxed));
             } else {

@@ -5,6 +5,7 @@
 
 mod disks;
 mod storm;
+mod stranger;
 
 use std::path::PathBuf;
 use std::thread::{self, sleep};
@@ -161,6 +162,7 @@ impl Nemesis<'_> {
             Kind::StayDead => self.stay_dead(blow),
             Kind::Retire => self.retire(blow),
             Kind::Foreign => self.foreign(blow),
+            Kind::Stranger => self.stranger(blow),
             Kind::HardCase | Kind::HardCaseEmpty => self.hard_case(blow),
             Kind::LoseShard => self.lose_shard(blow),
             Kind::Storm | Kind::DiskStorm => self.storm(blow),

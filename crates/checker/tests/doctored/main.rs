@@ -1,7 +1,9 @@
 //! The checker can fail: an honest history passes, and each way of doctoring it is caught, under the promise
 //! that it breaks.
 
-use std::collections::BTreeMap;
+mod extras;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_checker::check::check;
 use hexad_checker::check::model::Model;
@@ -9,6 +11,7 @@ use hexad_checker::history::{Answer, Call, Change, Due, Event, Failure, Promise,
 use hexad_checker::lane::Lane;
 use hexad_checker::main_job::triples;
 use hexad_checker::question::{Question, Scope};
+use hexad_checker::shelf::Shelf;
 
 const LANE: Lane = Lane(1);
 const OTHER: Lane = Lane(4);
@@ -22,6 +25,8 @@ struct Store {
     commit: u64,
     versions: BTreeMap<Lane, u64>,
     tickets: Vec<(u64, u64)>,
+    /// Each one's version and N-Triples.
+    shelves: BTreeMap<Shelf, (u64, BTreeSet<String>)>,
 }
 
 impl Store {
@@ -72,7 +77,7 @@ impl Store {
         let numbers = match question.scope() {
             Scope::One(lane) => versions.filter(|&(key, _)| key == lane.0).collect(),
             Scope::All => versions.collect(),
-            Scope::Base | Scope::MainJob => Vec::new(),
+            Scope::Base | Scope::MainJob | Scope::Shelf(_) => Vec::new(),
             Scope::Draws if question == Question::Tally => vec![(0, count), (1, count)],
             Scope::Draws => self.tickets.clone(),
         };

@@ -1,0 +1,107 @@
+//! The clients of [shelves](crate::shelf): the Graph Store Protocol, `CLEAR`, `DROP`, and large bulk loads.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rand::prelude::*;
+
+use super::client::Endpoint;
+use super::{Clients, PATIENCE, User, eventually, load};
+use crate::history::{Change, Failure, Promise};
+use crate::question::Question;
+use crate::shelf::{Deed, SMALL_ITEMS, Shelf, TRIPLES_PER_ITEM};
+
+const SHELVES_READ: usize = 4;
+
+impl Clients<'_> {
+    fn new_shelf(&self, items: u64) -> Shelf {
+        let shelf = Shelf { serial: self.serial.fetch_add(1, Relaxed), items };
+        self.shelves.lock().push(shelf);
+        shelf
+    }
+
+    /// Says whether the node gave the graph, or said that there is none.
+    fn fetch_shelf(&self, from: &Endpoint, shelf: Shelf) -> bool {
+        let outcome = self.client().read(from, Question::Shelf(shelf), shelf.is_large(), PATIENCE);
+        matches!(outcome, Ok(()) | Err(Failure::Status { code: 404, .. }))
+    }
+
+    pub(super) fn audit_shelves(&self, from: &Endpoint, patience: Duration) {
+        let shelves = self.shelves.lock().clone();
+        if !shelves.into_iter().all(|shelf| eventually(patience, || self.fetch_shelf(from, shelf))) {
+            let what = format!("node {} gives every shelf in the end", from.node);
+            self.recorder.observe(Promise::Available, what, false);
+        }
+    }
+}
+
+impl User<'_> {
+    pub(super) fn keep_small_shelves(&mut self) {
+        while self.goes_on() {
+            let shelf = self.all.new_shelf(SMALL_ITEMS);
+            let mut resendable = Vec::new();
+            for version in 1.. {
+                let (change, sent_at) = (Change::Shelve { shelf, version }, Instant::now());
+                let keyed = self.random.random_bool(0.9);
+                if !self.settle(change, keyed) || !self.goes_on() {
+                    break;
+                }
+                resendable.extend(keyed.then_some((change, sent_at)));
+                self.perhaps_resend(&mut resendable);
+            }
+        }
+    }
+
+    /// A large load is in flight most of the time. Each that commits is read back whole, and then dropped.
+    pub(super) fn keep_large_shelves(&mut self) {
+        self.all.wait_for_the_main_jobs_graph();
+        while self.goes_on() {
+            let shelf = self.all.new_shelf(self.all.options.load_triples / TRIPLES_PER_ITEM);
+            for version in 1.. {
+                let change = Change::Shelve { shelf, version };
+                let is_done = match shelf.deed(version) {
+                    Deed::Load => self.load_and_read_back(shelf, change),
+                    _ => self.settle(change, true),
+                };
+                if !is_done || !self.goes_on() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// A load that is refused is tried again. One whose outcome is unknown ends its shelf.
+    fn load_and_read_back(&mut self, shelf: Shelf, change: Change) -> bool {
+        loop {
+            let to = self.choose_node();
+            let reply = load::load(self.all.recorder, &self.all.options.binary, &to, change, PATIENCE);
+            match reply.expect("the binary ran before") {
+                Ok(_) => break,
+                Err(failure) if failure.promises_no_change() && self.goes_on() => {}
+                Err(_) => return false,
+            }
+        }
+        while self.goes_on() && !self.all.fetch_shelf(&self.choose_node(), shelf) {}
+        true
+    }
+
+    pub(super) fn read_shelves(&mut self, large: bool) {
+        while self.goes_on() {
+            let mut shelves = self.all.shelves.lock().clone();
+            shelves.retain(|shelf| shelf.is_large() == large);
+            let latest = &shelves[shelves.len().saturating_sub(SHELVES_READ)..];
+            let Some(&shelf) = latest.choose(&mut self.random) else { continue };
+            let question = match large {
+                true => Question::Tagged(shelf, self.random.random_range(9..11)),
+                false if self.random.random() => Question::Tagged(shelf, self.random.random_range(0..2)),
+                false => Question::Shelf(shelf),
+            };
+            let (to, timeout) = (self.choose_node(), self.choose_timeout());
+            let failure = self.client.read(&to, question, self.random.random_bool(0.15), timeout).err();
+            self.note(
+                &to,
+                failure.filter(|failure| !matches!(failure, Failure::Status { code: 404, .. })).as_ref(),
+            );
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A client that makes and revokes tokens, and tries every door with them, with old ones, with a forged one and with none.
+//!
+//! A write that should be denied is aimed at the base lane. So if it took effect all the same, answers would show it.
+
+use std::io::Write as _;
+use std::process::{Command, Stdio};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rand::prelude::*;
+use ureq::http::Method;
+
+use super::User;
+use super::client::{Client, Endpoint, Request};
+use crate::history::{Access, Bearer, Call, Door, Event, Failure, Role};
+use crate::lane::NAMESPACE;
+use crate::local::run;
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+const COMMAND_SECONDS_MAX: &str = "5";
+const TRIES_PER_TOKEN: usize = 10;
+const FORGED: &str = "hexad_AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA";
+
+impl User<'_> {
+    pub(super) fn try_tokens(&mut self) {
+        let mut revoked = Vec::new();
+        while self.goes_on() {
+            let name = format!("bearer-{}", self.all.serial.fetch_add(1, Relaxed));
+            let (role, flag) = if self.random.random() {
+                (Role::Read, "--role=read")
+            } else {
+                (Role::Write, "--role=write")
+            };
+            let to = self.choose_node();
+            let Ok(token) = run(&mut self.hexad(&to, &["token", "create", &name, flag])) else { continue };
+            self.try_doors(Bearer::Holder(role), Some(token.trim()), TRIES_PER_TOKEN);
+            let to = self.choose_node();
+            if run(&mut self.hexad(&to, &["token", "revoke", &name])).is_ok() {
+                self.try_doors(Bearer::Revoked, Some(token.trim()), TRIES_PER_TOKEN);
+                revoked.push(token);
+            }
+            for old in revoked.choose_multiple(&mut self.random, 3) {
+                self.try_doors(Bearer::Revoked, Some(old.trim()), 1);
+            }
+            self.try_doors(Bearer::Stranger, Some(FORGED), 1);
+            self.try_doors(Bearer::Stranger, None, 1);
+        }
+    }
+
+    fn try_doors(&mut self, bearer: Bearer, token: Option<&str>, tries: usize) {
+        for _ in 0..tries {
+            let (to, door) =
+                (self.choose_node(), *Door::ALL.choose(&mut self.random).expect("there are doors"));
+            let start_us = self.all.recorder.now_us();
+            let opened = self.try_door(&to, door, token, bearer.may_open(door));
+            let call = Call { node: to.node, start_us, end_us: self.all.recorder.now_us() };
+            self.all.recorder.add(&Event::Access(Access { call, bearer, door, opened }));
+            if !self.goes_on() {
+                return;
+            }
+        }
+    }
+
+    /// None if the request failed for some other reason than its token.
+    fn try_door(&self, to: &Endpoint, door: Door, token: Option<&str>, is_allowed: bool) -> Option<bool> {
+        let triple = format!("<{NAMESPACE}intruder> <{NAMESPACE}text> \"was here\" .");
+        let notes = format!("/store?graph={NAMESPACE}notes");
+        let request = match door {
+            Door::Query => Request::sparql("query", "ASK { <urn:a> <urn:b> <urn:c> }".into()),
+            Door::Fetch => Request::bare(Method::GET, format!("/store?graph={NAMESPACE}none")),
+            Door::Metrics => Request::bare(Method::GET, "/metrics?".into()),
+            Door::Update if is_allowed => Request::sparql(
+                "update",
+                format!("INSERT DATA {{ GRAPH <{NAMESPACE}notes> {{ {triple} }} }}"),
+            ),
+            Door::Update => Request::sparql("update", format!("INSERT DATA {{ {triple} }}")),
+            Door::Post if is_allowed => Request::triples(Method::POST, notes, triple),
+            Door::Post => Request::triples(Method::POST, "/store?default".into(), triple),
+            Door::Load => return self.try_command(to, &["load"], token, &triple),
+            Door::Dump => return self.try_command(to, &["dump"], token, ""),
+            Door::Tokens => return self.try_command(to, &["token", "list"], token, ""),
+        };
+        match Client::new(self.all.recorder, false, token.map(String::from)).send(to, &request, TIMEOUT) {
+            Ok(_) | Err(Failure::Status { code: 404, .. }) => Some(true),
+            Err(Failure::Status { code: 401 | 403, .. }) => Some(false),
+            Err(_) => None,
+        }
+    }
+
+    fn try_command(
+        &self,
+        to: &Endpoint,
+        arguments: &[&str],
+        token: Option<&str>,
+        input: &str,
+    ) -> Option<bool> {
+        let mut command = self.hexad(to, arguments);
+        command.env_remove("HEXAD_TOKEN").envs(token.map(|token| ("HEXAD_TOKEN", token)));
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
+        let mut child = child.expect("the binary ran before");
+        // A command that is denied at once has closed its input.
+        child.stdin.take().expect("it is piped").write_all(input.as_bytes()).ok();
+        let output = child.wait_with_output().ok()?;
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_denied = said.contains("401 Unauthorized") || said.contains("403 Forbidden");
+        (output.status.success() || is_denied).then_some(output.status.success())
+    }
+
+    fn hexad(&self, to: &Endpoint, arguments: &[&str]) -> Command {
+        let mut command = Command::new("timeout");
+        command.args(["--foreground", COMMAND_SECONDS_MAX]).arg(&self.all.options.binary);
+        command.args(arguments).args(["--endpoint", &to.url]);
+        command
+    }
+}

@@ -1,0 +1,141 @@
+//! A shelf is a named graph with one writer, which fills, replaces and empties it by every means there is.
+//!
+//! Like a [lane](crate::lane), its contents are a pure function of its version. But an empty graph cannot say which
+//! version it is at, so answers are matched to versions by their commits alone. All shelves draw on the same numbered
+//! items: a triple that is dropped from one graph stays in others, and soon comes back to this one. Each filling also
+//! adds a blank node, so that one applied twice shows.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::history::Digest;
+use crate::lane::{NAMESPACE, iri};
+
+pub const TRIPLES_PER_ITEM: u64 = 3;
+/// Shelves of this many items or fewer are small.
+pub const SMALL_ITEMS: u64 = 400;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shelf {
+    pub serial: u64,
+    /// The most that one step adds. A large shelf takes turns at a bulk load of so many, and a `DROP`.
+    pub items: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deed {
+    /// This and the next two are the Graph Store Protocol's.
+    Put,
+    Post,
+    Delete,
+    Clear,
+    Drop,
+    /// `DROP` and `INSERT DATA` in one request.
+    Refill,
+    Load,
+}
+
+impl Deed {
+    pub fn empties(self) -> bool {
+        matches!(self, Self::Delete | Self::Clear | Self::Drop)
+    }
+}
+
+impl Shelf {
+    pub fn is_large(self) -> bool {
+        self.items > SMALL_ITEMS
+    }
+
+    pub fn iri(self) -> String {
+        iri(format_args!("shelf-{}-{}", self.serial, self.items))
+    }
+
+    pub fn from_iri(iri: &str) -> Option<Self> {
+        let (serial, items) = iri.strip_prefix(NAMESPACE)?.strip_prefix("shelf-")?.split_once('-')?;
+        Some(Self { serial: serial.parse().ok()?, items: items.parse().ok()? })
+    }
+
+    fn hash(self, purpose: u64, version: u64) -> u64 {
+        xxh3_64([self.serial, purpose, version].map(u64::to_le_bytes).as_flattened())
+    }
+
+    /// What brings it to this version. Only even versions empty it, so there is always something to remove.
+    pub fn deed(self, version: u64) -> Deed {
+        use Deed::*;
+        let deeds: &[Deed] = match (self.is_large(), version.is_multiple_of(2)) {
+            (true, false) => &[Load],
+            (true, true) => &[Drop, Clear, Delete],
+            (false, false) => &[Put, Post, Post, Refill],
+            (false, true) => &[Put, Post, Post, Post, Delete, Clear, Drop],
+        };
+        deeds[self.hash(0, version) as usize % deeds.len()]
+    }
+
+    fn added(self, version: u64) -> Range<u64> {
+        let first = self.hash(1, version) % (2 * self.items);
+        let count = if self.is_large() { self.items } else { 1 + self.hash(2, version) % self.items };
+        first..first + count
+    }
+
+    /// The N-Triples that a step sends, unless it empties the shelf.
+    pub fn filling(self, version: u64) -> String {
+        let lines = self.added(version).flat_map(item_lines).chain([receipt_line("_:receipt")]);
+        lines.map(|line| line + "\n").collect()
+    }
+
+    /// The items, and the number of receipts.
+    fn contents(self, version: u64) -> (BTreeSet<u64>, usize) {
+        let mut fillings = Vec::new();
+        for version in (1..=version).rev().take_while(|&version| !self.deed(version).empties()) {
+            fillings.push(self.added(version));
+            if matches!(self.deed(version), Deed::Put | Deed::Refill) {
+                break;
+            }
+        }
+        (fillings.iter().cloned().flatten().collect(), fillings.len())
+    }
+
+    pub fn is_empty(self, version: u64) -> bool {
+        version == 0 || self.deed(version).empties()
+    }
+
+    pub fn triples(self, version: u64) -> Digest {
+        let (items, receipts) = self.contents(version);
+        items.into_iter().flat_map(item_lines).chain(vec![receipt_line("_:"); receipts]).collect()
+    }
+
+    /// The rows of [`Question::Tagged`](crate::question::Question::Tagged).
+    pub fn tagged(self, version: u64, tag: u32) -> Digest {
+        let (items, _) = self.contents(version);
+        let before = items.iter().filter(|&&item| tag_of(item + 1) == tag && items.contains(&(item + 1)));
+        before.map(|item| format!("{NAMESPACE}item-{item},note {item},")).collect()
+    }
+}
+
+/// Adds one line of N-Triples, whatever its blank node is called.
+pub fn add_line(digest: &mut Digest, line: &str) {
+    match line.split_once(' ') {
+        Some((subject, rest)) if subject.starts_with("_:") => digest.add(&format!("_: {rest}")),
+        _ => digest.add(line),
+    }
+}
+
+/// Each tag is half as common as the one before.
+fn tag_of(item: u64) -> u32 {
+    item.trailing_zeros()
+}
+
+fn item_lines(item: u64) -> [String; TRIPLES_PER_ITEM as usize] {
+    [
+        format!("<{NAMESPACE}item-{item}> <{NAMESPACE}tag> <{NAMESPACE}tag-{}> .", tag_of(item)),
+        format!("<{NAMESPACE}item-{item}> <{NAMESPACE}next> <{NAMESPACE}item-{}> .", item + 1),
+        format!("<{NAMESPACE}item-{item}> <{NAMESPACE}note> \"note {item}\" ."),
+    ]
+}
+
+fn receipt_line(blank_node: &str) -> String {
+    format!("{blank_node} <{NAMESPACE}note> \"receipt\" .")
+}
