@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use hexad_tests::{Cluster, NodeId};
+use hexad_tests::{Builder, Cluster, NodeId};
 
 /// How a query starts, a piece in which `#` counts up and `@` is one more, how often, how it ends, and its status.
 const QUERIES: &[(&str, &str, usize, &str, u16)] = &[
@@ -112,4 +112,73 @@ fn computed_sort_keys_are_counted() {
     );
     assert_eq!(cluster.query(1, &query).status, 422);
     assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+}
+
+/// The query is small, and so is each term, but it makes hundreds of copies of some part.
+fn assert_copies_are_counted(builder: Builder, query: &str, status: u16) {
+    let cluster = builder.nodes(1).memory("128MiB").start();
+    insert_numbers(&cluster, 500);
+    for (subject, letter) in [("a", "x"), ("b", "y")] {
+        cluster.update(1, &format!("INSERT DATA {{ <{subject}> <text> '{}' }}", letter.repeat(500_000))).ok();
+    }
+    let reply = cluster.query(1, &query.replace("<self>", &format!("<{}/sparql>", cluster.url(1))));
+    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+    assert_eq!(reply.status, status, "{}", reply.text());
+}
+
+#[test]
+fn a_row_of_many_long_texts_is_counted() {
+    let patterns: String = (0..200).map(|n| format!("<a> <text> ?a{n} . <b> <text> ?b{n} . ")).collect();
+    assert_copies_are_counted(Cluster::builder(), &format!("SELECT * {{ {patterns} }}"), 422);
+}
+
+#[test]
+fn a_separator_in_every_group_is_counted() {
+    let concat = format!("GROUP_CONCAT(?v; SEPARATOR='{}')", "x".repeat(500_000));
+    let query = format!("SELECT ({concat} AS ?all) {{ ?s <v> ?v }} GROUP BY ?s");
+    assert_copies_are_counted(Cluster::builder(), &query, 422);
+}
+
+#[test]
+fn a_long_filter_is_not_copied_for_every_branch_of_a_union() {
+    let union: String = (0..500).map(|n| format!("UNION {{ ?s <v> {n} }} ")).collect();
+    let filter = format!("FILTER(STR(?s) != '{}')", "x".repeat(500_000));
+    let query = format!("SELECT * {{ {{ <a> <v> ?s }} {union} {filter} }}");
+    assert_copies_are_counted(Cluster::builder(), &query, 200);
+}
+
+#[test]
+fn long_values_are_not_copied_for_every_branch_of_a_union() {
+    let (rows, union) = ("1 ".repeat(8_000), "UNION { ?s <v> ?v } ".repeat(1_500));
+    let query = format!("SELECT (COUNT(*) AS ?n) {{ VALUES ?v {{ {rows} }} {{ ?s <v> ?v }} {union} }}");
+    assert_copies_are_counted(Cluster::builder(), &query, 200);
+}
+
+/// Each row comes alone, as after a filter that few pass, and becomes a sorted run of its own.
+#[test]
+fn long_keys_are_counted_while_runs_are_merged() {
+    let key = "CONCAT(?t, ?t, ?t, ?t, ?t, ?t, ?t, ?t, STR(?v))";
+    let query = format!("SELECT ?v {{ <a> <text> ?t . ?s <v> ?v FILTER(?v < 20) }} ORDER BY {key}");
+    assert_copies_are_counted(Cluster::builder().set("batch_rows_max", "1"), &query, 422);
+}
+
+#[test]
+fn a_long_text_in_every_row_for_a_service_is_counted() {
+    let builder = Cluster::builder().set("http.services", "['http://127.0.0.1:{port}/sparql']");
+    assert_copies_are_counted(builder, "ASK { <a> <text> ?t . ?s <v> ?v SERVICE <self> { ?s ?v ?t } }", 422);
+}
+
+/// The first twentieth of the scan gives a quarter of what may be spilled, and the rest gives nothing.
+#[test]
+fn a_spill_that_fits_is_not_refused_for_how_it_begins() {
+    let builder = Cluster::builder().nodes(1).set("spill_bytes_max", "4194304");
+    let cluster = builder.set("operator_bytes_max", "65536").set("batch_rows_max", "64").start();
+    insert_numbers(&cluster, 20_000);
+    let sorted = |filter| {
+        format!("SELECT ?v {{ ?s <v> ?v {filter} }} ORDER BY CONCAT('{}', STR(?v))", "x".repeat(1_000))
+    };
+    assert_eq!(cluster.select(1, &sorted("FILTER(?v < 1000)")).len(), 1_000);
+
+    let hopeless = cluster.query(1, &sorted(""));
+    assert!(hopeless.status == 422 && hopeless.text().contains("on course"), "{}", hopeless.text());
 }

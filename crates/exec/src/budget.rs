@@ -8,7 +8,8 @@
 //! part. The rest is kept for what a task *needs* to run at all.
 //!
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
-//! as that is plain, and not after minutes of work.
+//! as that is plain, and not after minutes of work. Where its course is only a guess, it is refused early only
+//! to make room for other queries.
 //!
 //! **Cores.** Long attempts run on threads of low priority, and take turns there, a client at a time. Of one
 //! client's, that which has done least goes first, since it is the likeliest to end soon. Among *huge* ones the
@@ -21,6 +22,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use hexad_model::{Error, Result};
 use hexad_runtime::{ClientKey, Disk, Env, FairQueue, Place, Pool, Reservation};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 /// An attempt is long once it is on course to handle this many rows on this node. Time is no guide: on a busy
 /// node, the short ones are late too. It is huge once it has handled them.
@@ -45,8 +47,8 @@ const DISK_BLAME_BYTES: u64 = 16 << 20;
 const DISK_LOOK_BYTES: u64 = 1 << 20;
 /// A spill is forecast once it has taken one part in so many of the quota.
 const FORECAST_AFTER_PARTS: u64 = 1_024;
-/// A forecast can be wrong, as when a scan meets its largest keys first. So it is believed only when one part in
-/// so many of the quota is taken, or sooner by the number of spills that contend for it.
+/// A forecast is believed only when one part in so many of the quota is taken, or sooner by the number of spills
+/// that contend for it.
 const BELIEVED_AFTER_PARTS: u64 = 16;
 pub(crate) const SPILL_DIR: &str = "spill";
 
@@ -93,7 +95,8 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Arc<Share> {
-        Arc::new(Share { budget: self.clone(), handled_rows: 0.into(), expected_rows: 0.into() })
+        let (handled_rows, expected_rows, spilled_bytes) = Default::default();
+        Arc::new(Share { budget: self.clone(), handled_rows, expected_rows, spilled_bytes })
     }
 
     pub fn disk(&self) -> &Disk {
@@ -108,7 +111,7 @@ impl Budget {
         format!("{SPILL_DIR}/{}", self.spill_files.fetch_add(1, Relaxed))
     }
 
-    pub fn take_spill(&self, bytes: u64) -> Result<()> {
+    fn take_spill(&self, bytes: u64) -> Result<()> {
         let (quota, before) = (self.limits.spill_bytes, self.spilled_bytes());
         if before > DISK_BLAME_BYTES && (before + bytes) / DISK_LOOK_BYTES > before / DISK_LOOK_BYTES {
             let free_bytes = self.disk().free_bytes().map_err(|error| self.cannot_spill(error))?;
@@ -126,36 +129,46 @@ impl Budget {
             .map_err(|_| Error::OverBudget(format!("queries may spill at most {quota} bytes on a node")))
     }
 
-    pub fn forecast(self: &Arc<Self>) -> Forecast {
-        Forecast { budget: self.clone(), expected_bytes: 0 }
-    }
-
     /// A disk that fails is this node's fault and not the query's, so another replica may be tried.
     pub fn cannot_spill(&self, error: Error) -> Error {
         Error::Unreachable { node: self.env.node, reason: format!("it cannot spill: {error}") }
     }
+}
 
-    pub fn return_spill(&self, bytes: u64) {
-        self.spilled_bytes.fetch_sub(bytes, Relaxed);
-    }
+/// How much more a task is expected to give.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Growth {
+    /// All that it will give, over what it has so far.
+    pub times: u32,
+    /// Whether every row of its source gives as many rows as any other. After a filter or a join on keys they may
+    /// all come at the start, and then `times` is far too high.
+    pub is_even: bool,
+}
+
+impl Growth {
+    /// For a sender that has sent all.
+    pub const NONE: Self = Self { times: 1, is_even: true };
 }
 
 /// How large one spill is expected to become.
 pub(crate) struct Forecast {
-    budget: Arc<Budget>,
+    share: Arc<Share>,
     expected_bytes: u64,
 }
 
 impl Forecast {
-    /// For a spill of `bytes` that is to become `growth` times as large. Fails if the node's spills are on
-    /// course to pass the quota, and this one to pass its equal part.
-    pub fn revise(&mut self, bytes: u64, growth: u32) -> Result<()> {
-        let quota = self.budget.limits.spill_bytes;
+    /// For a spill that has `bytes` so far. Fails if the node's spills are on course to pass the quota, and this
+    /// one to pass its equal part.
+    pub fn revise(&mut self, bytes: u64, growth: Growth) -> Result<()> {
+        let quota = self.share.budget.limits.spill_bytes;
         if bytes <= quota / FORECAST_AFTER_PARTS {
             return Ok(());
         }
-        let (spills, all_bytes) = self.set(bytes.saturating_mul(growth.into()));
-        let is_believed = growth > 1 && self.budget.spilled_bytes() > quota / BELIEVED_AFTER_PARTS / spills;
+        let (spills, all_bytes) = self.set(bytes.saturating_mul(growth.times.into()));
+        // A guess is never held against a query that is in nobody's way.
+        let excused_bytes = if growth.is_even { 0 } else { self.share.spilled_bytes.load(Relaxed) };
+        let taken_bytes = self.share.budget.spilled_bytes().saturating_sub(excused_bytes);
+        let is_believed = growth.times > 1 && taken_bytes > quota / BELIEVED_AFTER_PARTS / spills;
         if is_believed && all_bytes > u128::from(quota) && self.expected_bytes > quota / spills {
             let own_bytes = self.expected_bytes;
             // At once, so that no other is refused for the room that this one leaves.
@@ -170,7 +183,7 @@ impl Forecast {
     /// Gives the number of all forecasts, and their sum.
     fn set(&mut self, expected_bytes: u64) -> (u64, u128) {
         let before = std::mem::replace(&mut self.expected_bytes, expected_bytes);
-        let (spills, all_bytes) = &mut *self.budget.forecasts.lock();
+        let (spills, all_bytes) = &mut *self.share.budget.forecasts.lock();
         *spills = *spills + u64::from(expected_bytes > 0) - u64::from(before > 0);
         *all_bytes = *all_bytes + u128::from(expected_bytes) - u128::from(before);
         (*spills, *all_bytes)
@@ -191,9 +204,25 @@ pub(crate) struct Share {
     handled_rows: AtomicU64,
     /// The most that it has ever been on course to handle.
     expected_rows: AtomicU64,
+    spilled_bytes: AtomicU64,
 }
 
 impl Share {
+    /// Its own part is counted first and given back last, so that it never passes for another query's.
+    pub fn take_spill(&self, bytes: u64) -> Result<()> {
+        self.spilled_bytes.fetch_add(bytes, Relaxed);
+        self.budget.take_spill(bytes).inspect_err(|_| _ = self.spilled_bytes.fetch_sub(bytes, Relaxed))
+    }
+
+    pub fn return_spill(&self, bytes: u64) {
+        self.budget.spilled_bytes.fetch_sub(bytes, Relaxed);
+        self.spilled_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    pub fn forecast(self: &Arc<Self>) -> Forecast {
+        Forecast { share: self.clone(), expected_bytes: 0 }
+    }
+
     pub fn grant(self: &Arc<Self>) -> Grant {
         Grant { share: self.clone(), reservation: self.budget.env.memory.empty(Pool::Query) }
     }
@@ -304,6 +333,10 @@ mod tests {
 
     const QUOTA: u64 = 1 << 20;
 
+    fn even(times: u32) -> Growth {
+        Growth { times, is_even: true }
+    }
+
     fn budget(env: &Env) -> Arc<Budget> {
         let (operator_bytes, batch_rows) = (usize::MAX, 1);
         let limits =
@@ -351,13 +384,27 @@ mod tests {
     #[test]
     fn a_hopeless_spill_is_refused_early_but_not_on_its_first_rows() {
         sim::run(0, async |world| {
+            let share = budget(&world.start(1)).share();
+            let mut forecast = share.forecast();
+            share.take_spill(QUOTA / 32).unwrap();
+            assert!(forecast.revise(QUOTA / 32, even(1_000)).is_ok());
+            share.take_spill(QUOTA / 8 - QUOTA / 32).unwrap();
+            assert!(forecast.revise(QUOTA / 8, even(8)).is_ok());
+            assert!(matches!(forecast.revise(QUOTA / 8, even(16)), Err(Error::OverBudget(_))));
+        });
+    }
+
+    #[test]
+    fn a_guess_refuses_a_query_only_to_make_room_for_another() {
+        sim::run(0, async |world| {
             let budget = budget(&world.start(1));
-            let mut forecast = budget.forecast();
-            budget.take_spill(QUOTA / 32).unwrap();
-            assert!(forecast.revise(QUOTA / 32, 1_000).is_ok());
-            budget.take_spill(QUOTA / 8 - QUOTA / 32).unwrap();
-            assert!(forecast.revise(QUOTA / 8, 8).is_ok());
-            assert!(matches!(forecast.revise(QUOTA / 8, 16), Err(Error::OverBudget(_))));
+            let (share, other, guess) =
+                (budget.share(), budget.share(), Growth { times: 100, is_even: false });
+            let mut forecast = share.forecast();
+            share.take_spill(QUOTA / 2).unwrap();
+            assert!(forecast.revise(QUOTA / 2, guess).is_ok());
+            other.take_spill(QUOTA / 8).unwrap();
+            assert!(forecast.revise(QUOTA / 2, guess).is_err());
         });
     }
 
@@ -365,12 +412,12 @@ mod tests {
     fn of_spills_that_do_not_fit_together_only_a_large_one_is_refused() {
         sim::run(0, async |world| {
             let budget = budget(&world.start(1));
-            let [mut first, mut second, mut small] = [(); 3].map(|()| budget.forecast());
+            let [mut first, mut second, mut small] = [(); 3].map(|()| budget.share().forecast());
             budget.take_spill(QUOTA / 4).unwrap();
-            assert!(first.revise(QUOTA / 10, 5).is_ok() && second.revise(QUOTA / 10, 5).is_ok());
-            assert!(small.revise(QUOTA / 20, 4).is_ok());
-            assert!(second.revise(QUOTA / 10, 5).is_err());
-            assert!(first.revise(QUOTA / 10, 5).is_ok());
+            assert!(first.revise(QUOTA / 10, even(5)).is_ok() && second.revise(QUOTA / 10, even(5)).is_ok());
+            assert!(small.revise(QUOTA / 20, even(4)).is_ok());
+            assert!(second.revise(QUOTA / 10, even(5)).is_err());
+            assert!(first.revise(QUOTA / 10, even(5)).is_ok());
         });
     }
 }

@@ -11,6 +11,7 @@ use hexad_plan::Var;
 use hexad_runtime::{ClientKey, Lane, Message};
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Growth;
 use crate::cells::{Cells, ShardSet};
 use crate::operator::Op;
 use crate::rows::Batch;
@@ -238,8 +239,7 @@ pub(crate) struct Push {
     pub to: ShardIndex,
     pub task: u32,
     pub sequence: u32,
-    /// The sender expects to send this many times as much in all as it has so far.
-    pub growth: u32,
+    pub growth: Growth,
     pub batch: Batch,
 }
 

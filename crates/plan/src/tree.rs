@@ -19,6 +19,8 @@ pub struct Program {
     pub names: Vec<String>,
     pub dataset: Dataset,
     pub base_iri: Option<String>,
+    /// The query's length with every term written in full, which is about what one copy of its operators takes.
+    pub text_bytes: usize,
 }
 
 /// `FROM` and `FROM NAMED`, as constants. `None` means the store's own.

@@ -177,14 +177,13 @@ impl Accumulator {
         }
     }
 
-    pub fn size_bytes(&self) -> usize {
-        size_of::<Self>()
-            + match &self.0 {
-                State::Extreme { key, best, .. } => key.capacity() + best.heap_bytes(),
-                State::Sample(sample) => sample.heap_bytes(),
-                State::Concat { text, separator } => text.capacity() + separator.len(),
-                _ => 0,
-            }
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            State::Extreme { key, best, .. } => key.capacity() + best.heap_bytes(),
+            State::Sample(sample) => sample.heap_bytes(),
+            State::Concat { text, separator } => text.capacity() + separator.len(),
+            _ => 0,
+        }
     }
 
     /// `None` leaves the variable unbound.

@@ -16,8 +16,40 @@ use crate::operator::{self, Graphs, Op, Operand};
 use crate::protocol::{Route, ShardIndex, Source};
 use crate::rows::Batch;
 
-/// Each graph adds branches to a flow, and nested `GRAPH`s multiply them. Beyond this they are run and made one.
+/// Each arm of a `UNION`, and each graph, adds branches to a flow. Every branch has its own tasks, and its own copy
+/// of the rows and operators that come from the query's text. Beyond either limit they are run and made one.
 const BRANCHES_MAX: f64 = 64.0;
+const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
+
+/// The union of any number of flows, with a bounded number of branches.
+struct Merger {
+    stored: Flow,
+    pending: Flow,
+}
+
+impl Merger {
+    fn new() -> Self {
+        Self { stored: Flow::empty(), pending: Flow::empty() }
+    }
+
+    async fn add(self, flow: Flow, coordinator: &mut Coordinator<'_>, want: &Want) -> Result<Self> {
+        let copies_max = COPIED_TEXT_BYTES_MAX / coordinator.program.text_bytes;
+        let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(copies_max).max(1);
+        let (mut stored, mut pending) = (self.stored, Flow::union([self.pending, flow]));
+        if pending.branches.len() > branches_max {
+            stored = Flow::union([stored, coordinator.run(pending.trim(want), Route::Stay).await?]);
+            pending = Flow::empty();
+        }
+        if stored.branches.len() > branches_max {
+            stored = coordinator.run(stored, Route::Stay).await?;
+        }
+        Ok(Self { stored, pending })
+    }
+
+    fn finish(self) -> Flow {
+        Flow::union([self.stored, self.pending])
+    }
+}
 
 impl Coordinator<'_> {
     /// The join of `input` with the solutions of `plan`.
@@ -103,11 +135,12 @@ impl Coordinator<'_> {
             Kind::Service(service) => Box::pin(self.service(input, service, &plan.vars, want)),
             Kind::Closure(closure) => Box::pin(self.closure(input, closure, want)),
             Kind::Union(branches) => Box::pin(async move {
-                let (input, mut flows) = (self.share(input, &want.and(&plan.mentions)).await?, Vec::new());
+                let (input, mut all) = (self.share(input, &want.and(&plan.mentions)).await?, Merger::new());
                 for branch in branches {
-                    flows.push(self.join(input.clone(), branch, want).await?);
+                    let flow = self.join(input.clone(), branch, want).await?;
+                    all = all.add(flow, self, want).await?;
                 }
-                Ok(Flow::union(flows))
+                Ok(all.finish())
             }),
             Kind::Optional { left, right, condition } => Box::pin(async move {
                 let read =
@@ -176,22 +209,15 @@ impl Coordinator<'_> {
         }
         let inner_want = want.and(&name.var().into_iter().collect());
         let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
-        let (enclosing, mut pending, mut stored) = (self.current_graph, Flow::empty(), Flow::empty());
+        let (enclosing, mut all) = (self.current_graph, Merger::new());
         for graph in graphs {
             self.current_graph = graph;
             let flow = self.join(input.clone(), inner, &inner_want).await?;
             let flow = name.var().into_iter().fold(flow, |flow, var| flow.assign(var, Operand::Const(graph)));
-            pending = Flow::union([pending, flow]);
-            if pending.branches.len() as f64 > self.tuned(BRANCHES_MAX) {
-                stored = Flow::union([stored, self.run(pending.trim(want), Route::Stay).await?]);
-                pending = Flow::empty();
-            }
-            if stored.branches.len() as f64 > self.tuned(BRANCHES_MAX) {
-                stored = self.run(stored, Route::Stay).await?;
-            }
+            all = all.add(flow, self, want).await?;
         }
         self.current_graph = enclosing;
-        Ok(Flow::union([stored, pending]))
+        Ok(all.finish())
     }
 
     async fn list_graphs(&mut self) -> Result<Vec<Id>> {

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::flow::{Branch, Relation, Start};
 use super::{Coordinator, Flow, Location};
+use crate::budget::Growth;
 use crate::operator::Op;
 use crate::protocol::{
     Delivery, Due, ENTRY, Input, Output, Pipeline, Push, Report, Route, RunCell, Sent, ShardIndex, Source,
@@ -187,7 +188,8 @@ impl Coordinator<'_> {
                 if output.is_for_entry() {
                     self.next_number += 1;
                     let (attempt, relation, task) = (context.header.id, output.relation, self.next_number);
-                    let push = Push { attempt, relation, to: ENTRY, task, sequence: 0, growth: 1, batch };
+                    let push =
+                        Push { attempt, relation, to: ENTRY, task, sequence: 0, growth: Growth::NONE, batch };
                     context.state.accept(push)?;
                     tally.parts.entry(ENTRY).or_default().push(Due { task, from: head, batches: 1 });
                 } else {

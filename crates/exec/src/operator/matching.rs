@@ -102,7 +102,11 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
                 if let Some(range) = range.as_mut().filter(|_| was_full) {
                     range.note_read(context, pattern, matches.len())?;
                 }
+                let read = matches.len();
                 discard_misfits(&mut matches, pattern, &mut previous);
+                if matches.len() < read {
+                    context.note_uneven();
+                }
                 if only_counts {
                     matches.key.iter().for_each(|&key| counts[key as usize] += 1);
                 } else {

@@ -107,12 +107,25 @@ impl Op {
             _ => 0,
         }
     }
+
+    /// Whether how many rows it gives for a row depends on the row. A reduction says so itself, once it merges any.
+    fn is_uneven(&self) -> bool {
+        match self {
+            Self::Match(pattern) => pattern.places.iter().any(|place| matches!(place, Place::Bound(_))),
+            Self::Join(join) => !join.keys.is_empty(),
+            Self::Nested { .. } | Self::Filter(_) | Self::KeepIf { .. } | Self::Call(_) => true,
+            _ => false,
+        }
+    }
 }
 
 pub(crate) fn pipeline<'a>(context: &'a Context, ops: &'a [Op], input: Rows<'a>) -> Rows<'a> {
     // These stop or dwindle by themselves, so what is left of the input says nothing of what is to come.
     if ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_) | Op::Unseen { .. })) {
         context.note_progress(1, 1);
+    }
+    if ops.iter().any(Op::is_uneven) {
+        context.note_uneven();
     }
     ops.iter().fold(input, |input, op| match op {
         Op::Match(pattern) => matching::join_index(context, pattern, input),
@@ -193,7 +206,7 @@ impl<'a> Parts<'a> {
             vars,
             depth,
             buffers: (0..SPILL_PARTS).map(|_| context.buffer()).collect(),
-            forecast: context.engine.budget.forecast(),
+            forecast: context.state.share.forecast(),
         }
     }
 

@@ -51,6 +51,10 @@ pub(crate) enum Fold {
 }
 
 impl Fold {
+    fn functions(&self) -> &[Function] {
+        if let Self::Aggregates(functions) = self { functions } else { &[] }
+    }
+
     /// `COUNT(*)` needs only the rows' weights, which are far smaller and quicker than partial aggregates.
     pub fn before_shipping(&self) -> Self {
         match self {
@@ -106,7 +110,11 @@ pub(super) fn reduce<'a>(
                 grant.need(groups.bytes_with(&batch), "grouping")?;
             }
             context.pace(batch.len).await?;
+            let known = groups.table.len();
             groups.add(context, &batch, &mut grant).await?;
+            if groups.table.len() - known < batch.len {
+                context.note_uneven();
+            }
         }
         for range in groups.ranges(context) {
             match &mut parts {
@@ -139,23 +147,29 @@ struct Groups<'a> {
     accumulators: Vec<Accumulator>,
     /// What the notes and accumulators hold beyond their fixed size.
     heap_bytes: usize,
+    /// The part of that which a group has from the start, such as a separator.
+    first_heap_bytes: usize,
 }
 
 impl<'a> Groups<'a> {
     fn new(spec: &'a Reduce) -> Self {
         let (weights, notes, accumulators) = Default::default();
-        Self { spec, table: Table::new(&spec.keys), weights, notes, accumulators, heap_bytes: 0 }
+        let first_heap_bytes =
+            spec.fold.functions().iter().map(|function| Accumulator::new(&function.kind).heap_bytes()).sum();
+        let table = Table::new(&spec.keys);
+        Self { spec, table, weights, notes, accumulators, heap_bytes: 0, first_heap_bytes }
     }
 
     fn functions(&self) -> &'a [Function] {
-        if let Fold::Aggregates(functions) = &self.spec.fold { functions } else { &[] }
+        self.spec.fold.functions()
     }
 
     fn bytes_with(&self, batch: &Batch) -> usize {
         let rows = if self.spec.keys.is_empty() { 1 } else { batch.len };
         let group_bytes = 16 + 2 * self.functions().len() * size_of::<Accumulator>();
         let note_bytes = batch.notes.as_ref().map_or(0, |notes| notes.bytes.len());
-        self.table.bytes_with(rows) + (self.table.len() + rows) * group_bytes + self.heap_bytes + note_bytes
+        let heap_bytes = self.heap_bytes + rows * self.first_heap_bytes + note_bytes;
+        self.table.bytes_with(rows) + (self.table.len() + rows) * group_bytes + heap_bytes
     }
 
     fn ranges(&self, context: &Context) -> impl Iterator<Item = Range<usize>> + use<> {
@@ -170,6 +184,7 @@ impl<'a> Groups<'a> {
         for _ in before..self.table.len() {
             self.accumulators
                 .extend(self.functions().iter().map(|function| Accumulator::new(&function.kind)));
+            self.heap_bytes += self.first_heap_bytes;
         }
         numbers
     }
@@ -269,9 +284,9 @@ impl<'a> Groups<'a> {
     #[inline]
     fn change(&mut self, slot: usize, change: impl FnOnce(&mut Accumulator) -> Result<()>) -> Result<()> {
         let accumulator = &mut self.accumulators[slot];
-        let before = accumulator.size_bytes();
+        let before = accumulator.heap_bytes();
         change(accumulator)?;
-        self.heap_bytes = (self.heap_bytes + accumulator.size_bytes()).saturating_sub(before);
+        self.heap_bytes = self.heap_bytes + accumulator.heap_bytes() - before;
         Ok(())
     }
 

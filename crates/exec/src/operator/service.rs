@@ -19,6 +19,8 @@ use crate::rows::Batch;
 use crate::worker::{Context, Terms};
 
 const REQUEST_ROWS_MAX: usize = 256;
+/// The `VALUES` block, the query, and the query as it is sent.
+const REQUEST_COPIES: usize = 3;
 const ROW_NUMBER: &str = "hexad_row_number";
 
 /// The way to other SPARQL endpoints.
@@ -87,6 +89,14 @@ async fn request(
         remote.columns.iter().filter(|column| rows.get(column.var).is_some()).collect();
     let base =
         context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
+    // A term is fetched once, but written out for each row that has it.
+    let texts =
+        numbers.iter().flat_map(|&row| keys.iter().filter_map(move |key| terms.get(key.var, row as usize)));
+    let mut grant = context.grant();
+    grant.need(
+        REQUEST_COPIES * texts.map(|term| term.encoded().len()).sum::<usize>(),
+        "a request to a SERVICE",
+    )?;
     let query =
         format!("{base}SELECT * {{ {}{{ {} }} }}", values_block(&keys, rows, terms, numbers), remote.pattern);
     let names = remote.columns.iter().map(|column| column.name.clone()).chain([ROW_NUMBER.into()]);

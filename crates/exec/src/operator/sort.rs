@@ -185,12 +185,18 @@ impl<'a> Runs<'a> {
 /// No run can later give a key below the least of the last keys in hand, so all rows up to it are final.
 fn merge(context: &Context, runs: Vec<Arc<Buffer>>) -> Rows<'_> {
     Box::pin(try_stream! {
-        let mut grant = context.grant();
-        grant.need(2 * runs.len() * RUN_PIECE_BYTES, "merging sorted rows")?;
+        let (mut grant, mut reserved_bytes) = (context.grant(), 0);
         let mut heads: Vec<_> = runs.into_iter().map(|run| (run.read(), Batch::default(), 0)).collect();
         loop {
-            for (run, piece, done) in heads.iter_mut().filter(|(_, piece, done)| *done == piece.len) {
-                (*piece, *done) = (run.next().transpose()?.unwrap_or_default(), 0);
+            // A piece has a whole row at least, however long its key.
+            let mut held_bytes = 0;
+            for (run, piece, done) in &mut heads {
+                if *done == piece.len {
+                    (*piece, *done) = (run.next().transpose()?.unwrap_or_default(), 0);
+                }
+                held_bytes += piece.size_bytes();
+                reserved_bytes = reserved_bytes.max(2 * held_bytes);
+                grant.need(reserved_bytes, "merging sorted rows")?;
             }
             heads.retain(|(_, piece, _)| !piece.is_empty());
             let Some(bar) = heads.iter().map(|(_, piece, _)| piece.note(piece.len - 1)).min().map(Vec::from) else { break };

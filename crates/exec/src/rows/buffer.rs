@@ -8,7 +8,7 @@ use hexad_runtime::File;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Batch;
-use crate::budget::{Budget, Grant, SPILL_DIR, Share};
+use crate::budget::{Grant, SPILL_DIR, Share};
 
 /// A spilled batch's length and checksum.
 const HEADER_BYTES: usize = 16;
@@ -16,7 +16,7 @@ const REMOVED_IN_PLACE_BYTES_MAX: u64 = 1 << 20;
 
 /// Gives its batches back in the order in which they came.
 pub(crate) struct Buffer {
-    budget: Arc<Budget>,
+    share: Arc<Share>,
     held: VecDeque<Batch>,
     held_bytes: usize,
     grant: Grant,
@@ -28,8 +28,8 @@ pub(crate) struct Buffer {
 
 impl Buffer {
     pub fn new(share: &Arc<Share>) -> Self {
-        let (budget, grant) = (share.budget.clone(), share.grant());
-        Self { budget, held: VecDeque::new(), held_bytes: 0, grant, spill: None, rows: 0, bytes: 0 }
+        let (share, grant) = (share.clone(), share.grant());
+        Self { share, held: VecDeque::new(), held_bytes: 0, grant, spill: None, rows: 0, bytes: 0 }
     }
 
     pub fn push(&mut self, batch: Batch) -> Result<()> {
@@ -47,7 +47,7 @@ impl Buffer {
     pub fn push_to_disk(&mut self, batch: &Batch) -> Result<()> {
         let spill = match &mut self.spill {
             Some(spill) => spill,
-            None => self.spill.insert(SpillFile::create(&self.budget)?),
+            None => self.spill.insert(SpillFile::create(&self.share)?),
         };
         spill.write(batch)?;
         (self.rows, self.bytes) = (self.rows + batch.len, self.bytes + batch.size_bytes());
@@ -79,7 +79,7 @@ impl Buffer {
 }
 
 struct SpillFile {
-    budget: Arc<Budget>,
+    share: Arc<Share>,
     path: String,
     /// Its pages are freed by whoever closes it last.
     file: Arc<File>,
@@ -87,13 +87,13 @@ struct SpillFile {
 }
 
 impl SpillFile {
-    fn create(budget: &Arc<Budget>) -> Result<Self> {
-        let path = budget.next_spill_path();
+    fn create(share: &Arc<Share>) -> Result<Self> {
+        let (budget, path) = (&share.budget, share.budget.next_spill_path());
         if !budget.disk().exists(SPILL_DIR) {
             budget.disk().create_dir(SPILL_DIR).map_err(|error| budget.cannot_spill(error))?;
         }
         let file = budget.disk().create(&path).map_err(|error| budget.cannot_spill(error))?;
-        Ok(Self { budget: budget.clone(), path, file: Arc::new(file), len: 0 })
+        Ok(Self { share: share.clone(), path, file: Arc::new(file), len: 0 })
     }
 
     fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -101,16 +101,16 @@ impl SpillFile {
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
-        self.budget.take_spill(record.len() as u64)?;
+        self.share.take_spill(record.len() as u64)?;
         self.len += record.len() as u64;
-        self.file.append(&record).map_err(|error| self.budget.cannot_spill(error))
+        self.file.append(&record).map_err(|error| self.share.budget.cannot_spill(error))
     }
 
     fn read(&self, offset: &mut u64) -> Result<Option<Batch>> {
         if *offset == self.len {
             return Ok(None);
         }
-        let damaged = || self.budget.cannot_spill(Error::Corrupt(self.path.clone()));
+        let damaged = || self.share.budget.cannot_spill(Error::Corrupt(self.path.clone()));
         let mut header = [[0; 8]; 2];
         self.file.read_at(*offset, header.as_flattened_mut()).map_err(|_| damaged())?;
         let [size, checksum] = header.map(u64::from_le_bytes);
@@ -131,21 +131,17 @@ impl SpillFile {
 impl Drop for SpillFile {
     /// Freeing a gigabyte of cached pages takes a large part of a second, so it is done on another thread.
     fn drop(&mut self) {
-        let (budget, path, len) = (self.budget.clone(), std::mem::take(&mut self.path), self.len);
+        let (share, path, len) = (self.share.clone(), std::mem::take(&mut self.path), self.len);
         let remove = move || {
-            if let Err(error) = budget.disk().remove(&path) {
+            if let Err(error) = share.budget.disk().remove(&path) {
                 tracing::warn!(path, %error, "a spill file stays until the next start");
             }
-            budget.return_spill(len);
+            share.return_spill(len);
         };
         if len < REMOVED_IN_PLACE_BYTES_MAX {
             return remove();
         }
-        let (tasks, file) = (self.budget.env.tasks.clone(), self.file.clone());
-        self.budget
-            .env
-            .tasks
-            .spawn(async move { tasks.blocking(move || (remove(), drop(file))).await })
-            .detach();
+        let (tasks, file) = (self.share.budget.env.tasks.clone(), self.file.clone());
+        tasks.clone().spawn(async move { tasks.blocking(move || (remove(), drop(file))).await }).detach();
     }
 }

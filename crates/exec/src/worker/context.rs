@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::{AttemptState, Engine};
-use crate::budget::Grant;
+use crate::budget::{Grant, Growth};
 use crate::protocol::{Header, Input, RelationId, ShardIndex, Transfer, Usage};
 use crate::rows::Buffer;
 
@@ -71,6 +71,7 @@ struct Working {
     handled_rows: u64,
     turn: Option<Place>,
     growth: Option<u32>,
+    is_even: bool,
 }
 
 impl Context {
@@ -100,6 +101,7 @@ impl Context {
                 handled_rows: 0,
                 turn: None,
                 growth: None,
+                is_even: true,
             }),
             engine,
             header,
@@ -173,9 +175,14 @@ impl Context {
         working.growth = Some(working.growth.map_or(growth, |before| before.min(growth)));
     }
 
-    /// It is expected to give this many times as much in all as it has so far.
-    pub fn growth(&self) -> u32 {
-        self.working.lock().growth.unwrap_or(1)
+    /// Notes that some rows of its source may give more than others.
+    pub fn note_uneven(&self) {
+        self.working.lock().is_even = false;
+    }
+
+    pub fn growth(&self) -> Growth {
+        let working = self.working.lock();
+        Growth { times: working.growth.unwrap_or(1), is_even: working.is_even }
     }
 
     /// Waits for something that may take any time, or need a turn itself, without keeping this task's turn.

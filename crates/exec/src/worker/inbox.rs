@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::dictionary::TemporaryTerms;
-use crate::budget::{Budget, Forecast, Grant, Share};
+use crate::budget::{Budget, Forecast, Grant, Growth, Share};
 use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex};
 use crate::rows::{Buffer, Table};
 
@@ -45,7 +45,7 @@ struct Inbox {
     received: BTreeSet<(u32, u32)>,
     buffer: Arc<Buffer>,
     /// The least [`Push::growth`] so far, which is that of the sender that is furthest on.
-    growth: u32,
+    growth: Growth,
     forecast: Forecast,
     /// Why a batch could not be kept. Its sender may not have waited to hear.
     failure: Option<Error>,
@@ -102,8 +102,8 @@ impl AttemptState {
         let new = || Inbox {
             received: BTreeSet::new(),
             buffer: Arc::new(Buffer::new(&self.share)),
-            growth: u32::MAX,
-            forecast: self.share.budget.forecast(),
+            growth: Growth { times: u32::MAX, is_even: true },
+            forecast: self.share.forecast(),
             failure: None,
         };
         self.inboxes.lock().entry((relation, shard)).or_insert_with(|| Arc::new(Mutex::new(new()))).clone()
@@ -113,9 +113,10 @@ impl AttemptState {
         let inbox = self.inbox(push.relation, push.to);
         let inbox = &mut *inbox.lock();
         if inbox.failure.is_none() && inbox.received.insert((push.task, push.sequence)) {
-            inbox.growth = inbox.growth.min(push.growth.max(1));
+            inbox.growth.times = inbox.growth.times.min(push.growth.times.max(1));
+            inbox.growth.is_even &= push.growth.is_even;
             let held_rows = (inbox.buffer.rows + push.batch.len) as u64;
-            self.share.count_rows(0, held_rows.saturating_mul(inbox.growth.into()));
+            self.share.count_rows(0, held_rows.saturating_mul(inbox.growth.times.into()));
             inbox.failure = match Arc::get_mut(&mut inbox.buffer) {
                 Some(buffer) => buffer
                     .push(push.batch)
@@ -154,7 +155,7 @@ impl AttemptState {
                 to: shard,
                 task: relation,
                 sequence: 0,
-                growth: 1,
+                growth: Growth::NONE,
                 batch,
             })?;
             input.due.push(Due { task: relation, from: shard, batches: 1 });

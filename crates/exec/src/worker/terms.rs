@@ -64,13 +64,14 @@ impl Context {
         }
         loop {
             let range = start..start + rows;
-            let limit = if rows == 1 { usize::MAX } else { max_bytes };
-            if let Some((list, columns)) = self.fetch(batch, &vars, range.clone(), limit).await? {
+            if let Some((list, columns)) = self.fetch(batch, &vars, range.clone(), max_bytes).await? {
                 grant.need(list.size_bytes(), "reading terms")?;
                 *self.last_term_bytes.lock() = list.size_bytes() / (rows * vars.len());
                 return Ok(Terms { rows: range, list, columns, _grant: grant });
             }
-            if grant.would_like(8 * max_bytes) {
+            if rows == 1 {
+                return self.terms_one_by_one(batch, &vars, start, grant).await;
+            } else if grant.would_like(8 * max_bytes) {
                 max_bytes *= 4;
             } else {
                 rows = rows.div_ceil(4);
@@ -78,6 +79,26 @@ impl Context {
         }
     }
 
+    /// For a row with long texts. It may have hundreds, so each is reserved before the next is fetched.
+    async fn terms_one_by_one(
+        &self,
+        batch: &Batch,
+        vars: &[Var],
+        row: usize,
+        mut grant: Grant,
+    ) -> Result<Terms> {
+        let (mut list, mut columns) = (TermList::default(), Vec::new());
+        for &var in vars.iter().filter(|&&var| batch.get(var).is_some_and(|ids| has_text(ids[row]))) {
+            let fetched = self.fetch(batch, &[var], row..row + 1, usize::MAX).await?;
+            let (term, _) = fetched.ok_or_else(|| Error::Internal("a shard withheld a term".into()))?;
+            grant.need(list.size_bytes() + term.size_bytes(), "reading terms")?;
+            columns.push((var, vec![list.len() as u32]));
+            list.append(term);
+        }
+        Ok(Terms { rows: row..row + 1, list, columns, _grant: grant })
+    }
+
+    /// `None` if the terms take more than `max_bytes`.
     async fn fetch(
         &self,
         batch: &Batch,

@@ -64,6 +64,7 @@ pub fn lower(query: &Query) -> Result<Program> {
         names,
         dataset,
         base_iri: base_iri.as_ref().map(|iri| iri.to_string()),
+        text_bytes: query.to_string().len(),
     })
 }
 
