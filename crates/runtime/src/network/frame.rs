@@ -8,14 +8,17 @@
 //! bit in an id would be a wrong answer.
 
 use std::io;
+use std::sync::Arc;
 
 use hexad_model::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::read_ahead::ReadAhead;
+use super::backlog::{Backlog, TICK};
+use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 const HEADER_BYTES: usize = 21;
@@ -91,21 +94,24 @@ pub(super) fn malformed(reason: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.into())
 }
 
-pub(super) struct FrameReader<R>(ReadAhead<R>);
+pub(super) struct FrameReader<R> {
+    reader: ReadAhead<R>,
+    backlog: Arc<Backlog>,
+}
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(reader: R) -> Self {
-        Self(ReadAhead::new(reader))
+    pub fn new(reader: R, backlog: &Arc<Backlog>) -> Self {
+        Self { reader: ReadAhead::new(reader), backlog: backlog.clone() }
     }
 
-    /// Reads a frame. `progressed` is called now and then while a large one arrives.
+    /// Reads a frame. `progressed` is called now and then while a large one arrives, or waits for room.
     pub async fn next(
         &mut self,
         max_payload_bytes: usize,
         mut progressed: impl FnMut(),
     ) -> io::Result<Frame> {
         let mut header = [0; HEADER_BYTES];
-        self.0.read_exact(&mut header).await?;
+        self.reader.read_exact(&mut header).await?;
         let word = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
         let kind = *KINDS.get(usize::from(header[20])).ok_or_else(|| malformed("unknown kind of frame"))?;
         let payload_bytes = word(4) as usize;
@@ -113,15 +119,22 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             return Err(malformed("a frame is too long"));
         }
 
-        let frame_bytes = HEADER_BYTES + payload_bytes;
+        let (backlog, frame_bytes) = (&self.backlog, HEADER_BYTES + payload_bytes);
+        let mut _held = None;
+        if payload_bytes > AHEAD_BYTES_MAX {
+            while timeout(TICK, backlog.has_room_for(frame_bytes)).await.is_err() {
+                progressed();
+            }
+            _held = Some(backlog.hold(frame_bytes));
+        }
         let mut bytes = Vec::with_capacity(HEADER_BYTES + payload_bytes.min(READ_STEP_BYTES));
         bytes.extend_from_slice(&header);
         while bytes.len() < frame_bytes {
             let step_bytes = (frame_bytes - bytes.len()).min(READ_STEP_BYTES);
             bytes.reserve(step_bytes);
-            let mut step = (&mut self.0).take(step_bytes as u64);
+            let mut step = (&mut self.reader).take(step_bytes as u64);
             while step.limit() > 0 {
-                if step.read_buf(&mut bytes).await? == 0 {
+                if backlog.unless_stalled(|| frame_bytes, step.read_buf(&mut bytes)).await? == 0 {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
             }

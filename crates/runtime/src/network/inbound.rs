@@ -40,7 +40,7 @@ struct Inbound {
 pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io::Result<Stream>>) {
     let greeting = async {
         let Stream { reader, mut writer } = stream.await?;
-        let mut reader = FrameReader::new(reader);
+        let mut reader = FrameReader::new(reader, &network.arriving);
         let peer = handshake::answer(&network, &mut reader, &mut writer).await?;
         io::Result::Ok((peer, reader, writer))
     };
@@ -52,9 +52,9 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
         _ => return,
     };
     let connection = Arc::new(Inbound {
+        outbox: Outbox::new(&network.leaving),
         network,
         peer,
-        outbox: Outbox::default(),
         cancellable: Mutex::default(),
         awaited: Notify::new(),
         heard: AtomicBool::new(false),
@@ -135,6 +135,9 @@ impl Inbound {
 
     fn reply(&self, call: Option<u64>, encoded: Result<Vec<u8>>) {
         let Some(call) = call else { return };
+        let no_room = || Error::Unreachable { node: self.network.node, reason: "its queues are full".into() };
+        let encoded =
+            encoded.and_then(|it| self.network.leaving.takes(it.len()).then_some(it).ok_or_else(no_room));
         // An error is encoded alike whatever the type of the reply that it replaces.
         let Ok(reply) = encoded.or_else(|error| encode(&Err::<(), Error>(error))) else { return };
         self.network.sent.count(reply.len());

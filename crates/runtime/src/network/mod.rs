@@ -4,11 +4,13 @@
 //! waits behind a megabyte of rows. Requests go out on the connection that their sender dialled
 //! (`outbound`), and replies come back on it (`inbound`). Whatever is queued while a write is under way goes
 //! out in the next one (`outbox`), so a busy connection needs far fewer system calls than it has messages.
+//! What all connections hold together is bounded too (`backlog`).
 //!
-//! Left out on purpose: retries and deadlines. A call
-//! fails when its connection does, and then the request may or may not have been handled.
+//! Left out on purpose: retries and deadlines. A call fails when its connection does, and then the request may
+//! or may not have been handled.
 
 mod arbitrary;
+mod backlog;
 mod frame;
 mod handlers;
 mod handshake;
@@ -31,6 +33,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use self::backlog::Backlog;
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
@@ -67,6 +70,9 @@ pub struct Traffic {
     pub messages_received: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// Of the frames that wait for a socket just now, and of the large ones that are arriving.
+    pub bytes_leaving: usize,
+    pub bytes_arriving: usize,
 }
 
 const NEVER_SENT: &str = "cannot connect";
@@ -100,6 +106,8 @@ struct Shared {
     outbound: RwLock<FxHashMap<(NodeId, Lane), Arc<Outbound>>>,
     sent: Counter,
     received: Counter,
+    leaving: Arc<Backlog>,
+    arriving: Arc<Backlog>,
 }
 
 #[derive(Default)]
@@ -116,7 +124,13 @@ impl Counter {
 }
 
 impl Network {
-    pub(crate) fn new(node: NodeId, cluster: &str, tasks: &Tasks, dialer: impl Dialer + 'static) -> Self {
+    pub(crate) fn new(
+        node: NodeId,
+        cluster: &str,
+        budget_bytes: usize,
+        tasks: &Tasks,
+        dialer: impl Dialer + 'static,
+    ) -> Self {
         Self(Arc::new(Shared {
             node,
             cluster: cluster.to_owned(),
@@ -127,6 +141,8 @@ impl Network {
             outbound: RwLock::default(),
             sent: Counter::default(),
             received: Counter::default(),
+            leaving: Backlog::new(budget_bytes),
+            arriving: Backlog::new(budget_bytes),
         }))
     }
 
@@ -137,7 +153,7 @@ impl Network {
                 Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) })
             }
         }
-        Self::new(node, "", tasks, Offline)
+        Self::new(node, "", 0, tasks, Offline)
     }
 
     /// Sends `message` and waits for its handler's result, however long that takes. It fails with
@@ -149,6 +165,9 @@ impl Network {
         }
         let mut connection = self.connection(to, M::LANE);
         connection.outbox.has_room().await;
+        if M::LANE != Lane::Control {
+            self.0.leaving.has_room_for(0).await;
+        }
         let mut request = encode(&message)?;
         drop(message);
         let request_bytes = request.len();
@@ -170,12 +189,13 @@ impl Network {
         self.0.handlers.call_in_place(self.0.node, message).await
     }
 
-    /// Sends `message` one way. It is lost if the connection fails, or is far behind.
+    /// Sends `message` one way. It is lost if the connection fails, or if it or the whole node is far behind.
     pub fn send<M: Message>(&self, to: NodeId, message: M) {
         if to == self.0.node {
             return self.0.handlers.send_locally(&self.0.tasks, to, message);
         }
         match encode(&message) {
+            Ok(request) if !self.0.leaving.takes(request.len()) => {}
             Ok(request) => {
                 self.0.sent.count(request.len());
                 self.connection(to, M::LANE).send(frame::seal(request, Kind::Send, message_type::<M>(), 0));
@@ -214,6 +234,8 @@ impl Network {
             messages_received: self.0.received.messages.load(Relaxed),
             bytes_sent: self.0.sent.bytes.load(Relaxed),
             bytes_received: self.0.received.bytes.load(Relaxed),
+            bytes_leaving: self.0.leaving.bytes(),
+            bytes_arriving: self.0.arriving.bytes(),
         }
     }
 
@@ -233,7 +255,8 @@ impl Network {
         let (connection, is_new) = {
             let mut connections = self.0.outbound.write();
             let before = connections.len();
-            let connection = connections.entry((to, lane)).or_insert_with(|| Outbound::new(to, lane)).clone();
+            let connection =
+                connections.entry((to, lane)).or_insert_with(|| Outbound::new(&self.0, to, lane)).clone();
             (connection, connections.len() > before)
         };
         if is_new {

@@ -58,11 +58,11 @@ enum Ending {
 }
 
 impl Outbound {
-    pub fn new(peer: NodeId, lane: Lane) -> Arc<Self> {
+    pub fn new(network: &Shared, peer: NodeId, lane: Lane) -> Arc<Self> {
         Arc::new(Self {
             peer,
             lane,
-            outbox: Outbox::default(),
+            outbox: Outbox::new(&network.leaving),
             calls: Mutex::default(),
             used: Notify::new(),
             heard: AtomicBool::new(false),
@@ -170,12 +170,12 @@ impl Running {
             let address = network.addresses.read().get(&connection.peer).cloned();
             let dialling = network.dialer.dial(connection.peer, address);
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
-            let mut reader = FrameReader::new(reader);
+            let mut reader = FrameReader::new(reader, &network.arriving);
             let greeting = handshake::greet(network, connection.peer, &mut reader, &mut writer);
             timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
             io::Result::Ok((reader, writer))
         };
-        let (mut reader, mut writer) = match connect.await {
+        let (mut reader, mut writer) = match connection.outbox.unless_stalled(connect).await {
             Ok(halves) => halves,
             Err(error) => return self.reason = format!("{NEVER_SENT}: {error}"),
         };

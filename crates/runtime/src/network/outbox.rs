@@ -3,38 +3,46 @@
 use std::collections::VecDeque;
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+
+use super::backlog::{Backlog, Held};
 
 /// Above this, callers wait, and a peer's further requests are left unread.
 const FULL_BYTES: usize = 2 << 20;
 /// Frames are copied together up to this size. Beyond it, the copy costs more than the system call.
 const JOINED_BYTES: usize = 32 << 10;
 
-#[derive(Default)]
 pub(super) struct Outbox {
+    backlog: Arc<Backlog>,
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
 }
 
-#[derive(Default)]
 struct Queue {
     chunks: VecDeque<Vec<u8>>,
-    bytes: usize,
+    /// The chunks, and the one that is being written.
+    held: Held,
     closed: bool,
 }
 
 impl Outbox {
+    pub fn new(backlog: &Arc<Backlog>) -> Self {
+        let queue = Mutex::new(Queue { chunks: VecDeque::new(), held: backlog.hold(0), closed: false });
+        Self { backlog: backlog.clone(), queue, filled: Notify::new(), drained: Notify::new() }
+    }
+
     pub fn push(&self, frame: Vec<u8>) {
         let mut queue = self.queue.lock();
         if queue.closed {
             return;
         }
         let was_empty = queue.chunks.is_empty();
-        queue.bytes += frame.len();
+        queue.held.grow(frame.len());
         match queue.chunks.back_mut() {
             Some(last) if last.len() + frame.len() <= JOINED_BYTES => last.extend_from_slice(&frame),
             _ => queue.chunks.push_back(frame),
@@ -46,7 +54,7 @@ impl Outbox {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.queue.lock().bytes
+        self.queue.lock().held.bytes()
     }
 
     pub async fn has_room(&self) {
@@ -61,29 +69,42 @@ impl Outbox {
 
     /// Drops what is queued, and all that is pushed later.
     pub fn close(&self) {
-        *self.queue.lock() = Queue { closed: true, ..Queue::default() };
+        *self.queue.lock() = Queue { chunks: VecDeque::new(), held: self.backlog.hold(0), closed: true };
         self.drained.notify_waiters();
     }
 
-    /// Writes frames as they come, until the socket fails.
+    /// Waits for a step that the queue cannot drain without.
+    pub async fn unless_stalled<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        self.backlog.unless_stalled(|| self.queued_bytes(), step).await
+    }
+
+    /// Writes frames as they come, until the socket fails or stalls.
     pub async fn drain_into(&self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         loop {
             while let Some(chunk) = self.pop() {
-                writer.write_all(&chunk).await?;
+                let mut rest = chunk.as_slice();
+                while !rest.is_empty() {
+                    if self.unless_stalled(writer.write_buf(&mut rest)).await? == 0 {
+                        return Err(io::ErrorKind::WriteZero.into());
+                    }
+                }
+                self.release(chunk);
             }
-            writer.flush().await?;
+            self.unless_stalled(writer.flush()).await?;
             self.filled.notified().await;
         }
     }
 
     fn pop(&self) -> Option<Vec<u8>> {
-        let mut queue = self.queue.lock();
-        let chunk = queue.chunks.pop_front()?;
-        let was_full = queue.bytes > FULL_BYTES;
-        queue.bytes -= chunk.len();
-        if was_full && queue.bytes <= FULL_BYTES {
+        self.queue.lock().chunks.pop_front()
+    }
+
+    fn release(&self, chunk: Vec<u8>) {
+        let held = &mut self.queue.lock().held;
+        let was_full = held.bytes() > FULL_BYTES;
+        held.shrink(chunk.len());
+        if was_full && held.bytes() <= FULL_BYTES {
             self.drained.notify_waiters();
         }
-        Some(chunk)
     }
 }

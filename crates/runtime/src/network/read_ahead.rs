@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, ReadBuf};
 
 /// A caller with room for this much reads straight into its own buffer.
-const AHEAD_BYTES_MAX: usize = 16 << 10;
+pub(super) const AHEAD_BYTES_MAX: usize = 16 << 10;
 
 pub(super) struct ReadAhead<R> {
     reader: R,

@@ -40,6 +40,7 @@ impl Network {
         let network = Self::new(
             config.node,
             &config.cluster,
+            config.memory_bytes,
             tasks,
             Tcp { own_address: address.ip(), tls: config.tls.clone() },
         );

@@ -88,7 +88,7 @@ impl World {
         let tasks = Tasks::simulated(node, self.disk(node).delays());
         let env = Env {
             node,
-            net: self.0.switch.plug_in(node, &tasks),
+            net: self.0.switch.plug_in(node, memory_bytes, &tasks),
             disk: self.disk(node).mount(&tasks),
             memory: Memory::new(memory_bytes),
             tasks,

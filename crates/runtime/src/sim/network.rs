@@ -65,8 +65,9 @@ impl Switch {
         })))
     }
 
-    pub fn plug_in(&self, node: NodeId, tasks: &Tasks) -> Network {
-        let network = Network::new(node, World::CLUSTER, tasks, Port { switch: self.clone(), node });
+    pub fn plug_in(&self, node: NodeId, budget_bytes: usize, tasks: &Tasks) -> Network {
+        let network =
+            Network::new(node, World::CLUSTER, budget_bytes, tasks, Port { switch: self.clone(), node });
         self.0.lock().listeners.insert(node, network.clone());
         network
     }
