@@ -3,6 +3,9 @@
 use hexad_model::Placement;
 use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 
+use crate::state::RECENT_BYTES_MAX;
+use crate::storage::FILTER_BITS_PER_KEY;
+
 #[derive(Debug, Clone)]
 pub struct LogConfig {
     /// The placement that the cluster was founded with; the same on every node, for ever.
@@ -35,8 +38,8 @@ impl LogConfig {
 /// The bound on everything that the log holds in memory, as shares of [`Pool::Log`].
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Limits {
-    /// Idempotency keys.
-    pub keys_bytes: usize,
+    /// Idempotency keys in files, each of which has its bits in a filter.
+    pub filed_keys: usize,
     /// Terms that were numbered lately.
     pub terms_bytes: usize,
     /// Quads that were written lately.
@@ -53,7 +56,7 @@ impl Limits {
     pub fn of(memory: &Memory) -> Self {
         let percent = |share: usize| memory.limit(Pool::Log) / 100 * share;
         Self {
-            keys_bytes: percent(30),
+            filed_keys: percent(30).saturating_sub(RECENT_BYTES_MAX) * 8 / FILTER_BITS_PER_KEY,
             terms_bytes: percent(15),
             window_bytes: percent(15),
             cache_bytes: percent(10),

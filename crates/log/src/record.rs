@@ -8,6 +8,7 @@ use hexad_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::loads::{LoadId, LoadOutcome, LoadRecord};
+use crate::state::Key;
 
 /// A request for one commit.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,6 +46,12 @@ pub enum Record {
 }
 
 impl Record {
+    /// The hash of the client's idempotency key.
+    pub(crate) fn key(&self) -> Option<Key> {
+        let Self::Write(write) = self else { return None };
+        write.key.as_deref().map(Key::of_text)
+    }
+
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         const FIXED_BYTES: usize = 256;

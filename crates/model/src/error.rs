@@ -21,6 +21,9 @@ pub enum Error {
     /// Too busy now; the same request may succeed later.
     #[error("overloaded: {0}")]
     Overloaded(String),
+    /// As [`Error::Overloaded`], but it may last for minutes, so the node does not wait for it to pass.
+    #[error("overloaded: {0}")]
+    Exhausted(String),
     /// This node did not answer, or cannot serve what it was asked for. Another replica may.
     #[error("node {node} is unreachable: {reason}")]
     Unreachable { node: crate::NodeId, reason: String },

@@ -11,7 +11,7 @@ use crate::NodeConfig;
 
 const FILE: &str = "identity.json";
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

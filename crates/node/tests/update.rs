@@ -149,3 +149,22 @@ fn an_update_too_large_for_memory_is_refused_but_a_drop_is_never_too_large() {
         cluster.wait_until("memory is given back", || used() == standing).await;
     });
 }
+
+/// The clock is the simulation's.
+#[test]
+fn an_update_whose_key_the_log_has_no_room_for_is_refused_at_once() {
+    sim::run(6, async |world| {
+        let config = TestConfig { memory_bytes: 16 << 20, ..TestConfig::new(1) };
+        let cluster = TestCluster::start_with(&world, config).await;
+        for number in 0..20_000 {
+            let (key, started) = (number.to_string(), Instant::now());
+            if let Err(error) = keyed_update(cluster.node(1), "INSERT DATA { <a> <p> <b> }", Some(&key)).await
+            {
+                assert!(error.to_string().contains("idempotency keys"), "{error}");
+                assert!(started.elapsed() < TIMEOUT / 100, "after {:?}", started.elapsed());
+                return;
+            }
+        }
+        panic!("no update was refused");
+    });
+}

@@ -42,7 +42,7 @@ impl From<Error> for Problem {
             Error::Syntax { .. } | Error::Invalid(_) => StatusCode::BAD_REQUEST,
             Error::Conflict(_) => StatusCode::CONFLICT,
             Error::OverBudget(_) => StatusCode::UNPROCESSABLE_ENTITY,
-            Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+            Error::Overloaded(_) | Error::Exhausted(_) => StatusCode::TOO_MANY_REQUESTS,
             Error::Unreachable { .. } | Error::Unavailable(_) | Error::Corrupt(_) | Error::Disk(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

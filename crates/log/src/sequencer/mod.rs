@@ -26,7 +26,15 @@ pub(crate) struct Sequencer {
     last: Commit,
     terms: RecentTerms,
     window: Window,
-    keys_bytes_max: usize,
+    filed_keys_max: usize,
+}
+
+/// What the files of idempotency keys said of a write's key.
+#[derive(Clone, Copy)]
+pub(crate) enum Filed {
+    At(Commit),
+    /// No commit up to this one has it.
+    NotThrough(Commit),
 }
 
 pub(crate) enum Decision {
@@ -67,7 +75,7 @@ impl Sequencer {
             last,
             terms: RecentTerms::new(last, limits.terms_bytes),
             window: Window::new(last, limits.window_bytes),
-            keys_bytes_max: limits.keys_bytes,
+            filed_keys_max: limits.filed_keys,
         }
     }
 
@@ -80,23 +88,28 @@ impl Sequencer {
     }
 
     /// The commit that this request, or one with the same key, has made. It may not be committed yet.
-    pub fn earlier_commit(&self, request: Key, record: &Record) -> Option<Commit> {
-        let key = match record {
-            Record::Write(write) => write.key.as_deref().map(Key::of_text),
-            _ => None,
-        };
-        self.state.requests.get(request).or_else(|| self.state.keys.get(key?))
+    pub fn earlier_commit(&self, request: Key, record: &Record, filed: Option<Filed>) -> Option<Commit> {
+        match filed {
+            Some(Filed::At(commit)) => Some(commit),
+            _ => self.state.requests.get(request).or_else(|| self.state.keys.recent.get(record.key()?)),
+        }
+    }
+
+    /// Whether some keys were not yet in the files when those were searched, and are no longer here.
+    pub fn is_out_of_date(&self, filed: Filed) -> bool {
+        matches!(filed, Filed::NotThrough(through) if through < self.state.keys.recent.forgotten_through())
     }
 
     /// Decides on a record for which there is no [`Sequencer::earlier_commit`].
     pub fn decide(&mut self, request: Key, record: &Record, time_ms: u64) -> Result<Decision> {
         let mut draft = self.draft(time_ms);
         draft.effect.request = (!is_idempotent(record)).then_some(request);
+        draft.effect.key = record.key();
         let verdict = match record {
             Record::Write(write) => {
-                if write.key.is_some() && !self.state.has_room_for_a_key(time_ms, self.keys_bytes_max) {
+                if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.filed_keys_max {
                     let reason = "the commit log holds as many idempotency keys as its memory allows";
-                    return Err(Error::Overloaded(reason.into()));
+                    return Err(Error::Exhausted(reason.into()));
                 }
                 write::check(write)?;
                 self.write(write, &mut draft)
@@ -158,3 +171,6 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests;

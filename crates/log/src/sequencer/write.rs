@@ -4,7 +4,6 @@ use hexad_model::{Commit, Error, HubState, Id, Inline, Quad, Result, ShardChange
 
 use super::{Draft, Sequencer, Verdict};
 use crate::record::{Outcome, ShardEvent, Write};
-use crate::state::Key;
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
 pub(super) fn check(write: &Write) -> Result<()> {
@@ -75,7 +74,6 @@ impl Sequencer {
         slices.iter_mut().for_each(|slice| slice.clears.clone_from(&clears));
         self.deliver(slices, draft);
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
-        draft.effect.key = write.key.as_deref().map(Key::of_text);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
     }

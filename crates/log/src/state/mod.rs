@@ -2,16 +2,19 @@
 //!
 //! Applying an [`Effect`] decides nothing and cannot fail, so voters agree whatever their memory budgets.
 
-mod keys;
+mod idempotency;
 mod layout_change;
+mod recent;
 
 use std::sync::Arc;
 
 use hexad_model::{Commit, Layout, NodeId, Placement};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::keys::{Key, Keys};
+pub(crate) use self::idempotency::{IdempotencyKeys, RECENT_BYTES_MAX};
 pub(crate) use self::layout_change::LayoutChange;
+use self::recent::RecentKeys;
+pub(crate) use self::recent::{Generation, Key};
 use crate::entry::Effect;
 use crate::loads::{LoadContext, LoadEffects, LoadOutcome, LoadRecord, Loads};
 use crate::record::Counters;
@@ -19,21 +22,17 @@ use crate::record::Counters;
 /// The commit at which a cluster is founded. It holds no quads.
 pub(crate) const FOUNDING_COMMIT: Commit = 1;
 
-/// The promise is ten minutes; the rest allows for a leader whose clock runs fast.
-const KEY_LIFE_MS: u64 = 11 * 60 * 1000;
-
-/// How many appends are remembered. One that is sent again after more than these has an unknown outcome.
-const REQUESTS_MAX: usize = 16 * 1024;
+/// So 16,384 appends are remembered, or those of four minutes. One that is sent again later has an unknown outcome.
+const REQUEST_GENERATIONS: usize = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct State {
     pub layout: Arc<Layout>,
     pub counters: Counters,
     pub loads: Loads,
-    /// Clients' idempotency keys.
-    pub keys: Keys,
-    /// The latest appends.
-    pub requests: Keys,
+    pub keys: IdempotencyKeys,
+    /// The names of the latest appends.
+    pub requests: RecentKeys,
     pub time_ms: u64,
     /// A node that is owed a vote.
     pub heir: Option<NodeId>,
@@ -46,15 +45,16 @@ impl State {
             layout: founding_layout(placement),
             counters: Counters::default(),
             loads: Loads::default(),
-            keys: Keys::default(),
-            requests: Keys::default(),
+            keys: IdempotencyKeys::default(),
+            requests: RecentKeys::default(),
             time_ms: 0,
             heir: None,
             trimmable: 0,
         }
     }
 
-    pub fn apply(&mut self, commit: Commit, effect: &Effect) {
+    /// Gives a generation of idempotency keys if that is now to be filed.
+    pub fn apply(&mut self, commit: Commit, effect: &Effect) -> Option<Arc<Generation>> {
         if let Some(record) = &effect.load {
             self.apply_load(commit, record.clone());
         }
@@ -72,14 +72,11 @@ impl State {
         self.trimmable = self.trimmable.max(effect.trimmable.unwrap_or(0));
 
         self.time_ms = self.time_ms.max(effect.time_ms);
-        self.keys.forget_before(self.time_ms.saturating_sub(KEY_LIFE_MS));
-        if let Some(key) = effect.key {
-            self.keys.insert(key, commit, self.time_ms);
-        }
         if let Some(request) = effect.request {
             self.requests.insert(request, commit, self.time_ms);
-            self.requests.keep_newest(REQUESTS_MAX);
+            self.requests.keep(REQUEST_GENERATIONS, 0);
         }
+        self.keys.apply(effect.key, commit, self.time_ms)
     }
 
     pub fn apply_load(&mut self, commit: Commit, record: LoadRecord) -> (LoadOutcome, LoadEffects) {
@@ -87,10 +84,6 @@ impl State {
         let context =
             LoadContext { commit, layout: &self.layout, counters: &mut self.counters, effects: &mut effects };
         (self.loads.apply(record, context), effects)
-    }
-
-    pub fn has_room_for_a_key(&self, time_ms: u64, bytes_max: usize) -> bool {
-        self.keys.bytes_since(time_ms.saturating_sub(KEY_LIFE_MS)) < bytes_max
     }
 }
 

@@ -4,6 +4,7 @@
 //! log/voter/base                 the state at the commit just before the first entry
 //! log/voter/ballot               term and vote
 //! log/voter/<first>.segment      entries, each in a checksummed frame
+//! log/voter/<last>.keys          a generation of idempotency keys
 //! ```
 //!
 //! The base stays where the log is trimmed to, not at the newest commit. A voter that starts from nothing
@@ -13,6 +14,7 @@
 //! later, and it leaves the memory only once it is both synced and applied.
 
 mod files;
+mod key_files;
 mod open;
 mod segment;
 mod writer;
@@ -28,11 +30,12 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::files::{Ballot, Base, FOLDER, read_checked, write_checked};
+pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub(crate) use self::open::{Opened, open};
 use self::segment::Segment;
 pub(crate) use self::writer::{Job, Writer};
 use crate::entry::{effect_of, size_bytes};
-use crate::state::voters;
+use crate::state::{Generation, voters};
 
 /// The most that is read from a segment at once, unless one entry is larger.
 pub(crate) const READ_BYTES: usize = 256 << 10;
@@ -55,6 +58,7 @@ pub(crate) fn node_id(raft_id: u64) -> Option<NodeId> {
 
 pub(crate) struct Store {
     disk: Disk,
+    pub key_files: KeyFiles,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
     /// Held while the base is being replaced.
@@ -185,6 +189,18 @@ impl Store {
         base.map_err(|error| self.note_damage(error))
     }
 
+    /// `None` if the file has been removed. This blocks.
+    pub fn read_keys(&self, name: Commit) -> Result<Option<Arc<Generation>>> {
+        self.key_files.read(name).map_err(|error| self.note_damage(error))
+    }
+
+    /// Only while `base_file` is held. This blocks.
+    fn write_base(&self, base: &Base) -> Result<()> {
+        self.key_files.write()?;
+        base.write(&self.disk)?;
+        self.key_files.remove_expired(&base.state.keys)
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.segments.lock().iter().map(|segment| segment.bytes).sum()
     }
@@ -214,7 +230,7 @@ impl Store {
                 base.position = Position { term: entry.term, index: entry.index };
             }
         }
-        base.write(&self.disk)
+        self.write_base(&base)
     }
 
     /// Called between Raft's steps, so that the log never shrinks within one. A [`Job`] removes the files.

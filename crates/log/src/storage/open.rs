@@ -14,7 +14,7 @@ use hexad_runtime::Disk;
 use parking_lot::Mutex;
 
 use super::segment::{Segment, read_frame};
-use super::{Ballot, Base, FOLDER, Store, Tail};
+use super::{Ballot, Base, FOLDER, KeyFiles, Store, Tail};
 use crate::entry::effect_of;
 use crate::state::State;
 
@@ -36,12 +36,13 @@ pub(crate) fn open(disk: &Disk, may_cut: bool) -> Result<Opened> {
         disk.remove(format!("{FOLDER}/{name}"))?;
     }
     let mut ballot = unless_damaged(Ballot::read(disk), true)?.unwrap_or_default();
-    let base = unless_damaged(Base::read(disk), may_cut)?;
+    let (base, key_files) = unless_damaged(read_base(disk), may_cut)?.unzip();
     let position = base.as_ref().map(|base| base.position).unwrap_or_default();
     let mut scan = Scan {
         tail: Tail { base: position, last: position.index, ..Tail::default() },
         is_cut: base.is_none(),
         state: base.map(|base| base.state),
+        key_files: key_files.unwrap_or_else(|| KeyFiles::new(disk)),
         applied: position.index,
         lost_through: 0,
     };
@@ -55,7 +56,7 @@ pub(crate) fn open(disk: &Disk, may_cut: bool) -> Result<Opened> {
         if segment.bytes > 0 { segments.push_back(segment) } else { unwanted.push(segment) }
     }
 
-    let Scan { tail, state, applied, lost_through, .. } = scan;
+    let Scan { tail, state, key_files, applied, lost_through, .. } = scan;
     if lost_through > tail.last {
         let damage = format!("commits {} to {lost_through} of the commit log are damaged", tail.last + 1);
         if !may_cut {
@@ -68,6 +69,7 @@ pub(crate) fn open(disk: &Disk, may_cut: bool) -> Result<Opened> {
     if state.is_none() {
         Base::remove(disk)?;
     }
+    key_files.remove_strays()?;
     unwanted.iter().rev().try_for_each(|segment| disk.remove(segment.path()))?;
     if let Some(last) = segments.back() {
         // Its last writes may be readable without being safe. A sync is not enough: if one failed before the
@@ -81,12 +83,19 @@ pub(crate) fn open(disk: &Disk, may_cut: bool) -> Result<Opened> {
     ballot.term = ballot.term.max(tail.term(tail.last));
     let store = Store {
         disk: disk.clone(),
+        key_files,
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
         base_file: Mutex::new(()),
         damage: Mutex::new(None),
     };
     Ok(Opened { store: Arc::new(store), ballot, state, applied })
+}
+
+fn read_base(disk: &Disk) -> Result<Option<(Base, KeyFiles)>> {
+    let Some(base) = Base::read(disk)? else { return Ok(None) };
+    let key_files = KeyFiles::open(disk, &base.state.keys)?;
+    Ok(Some((base, key_files)))
 }
 
 fn unless_damaged<T>(read: Result<Option<T>>, is_tolerated: bool) -> Result<Option<T>> {
@@ -102,6 +111,7 @@ fn unless_damaged<T>(read: Result<Option<T>>, is_tolerated: bool) -> Result<Opti
 struct Scan {
     tail: Tail,
     state: Option<State>,
+    key_files: KeyFiles,
     applied: Commit,
     /// Whether the log has ended.
     is_cut: bool,
@@ -137,10 +147,11 @@ impl Scan {
     fn apply_through(&mut self, committed: Commit) -> Result<()> {
         let state = self.state.as_mut().expect("a log without a base is cut at once");
         for entry in self.tail.cache.iter().take_while(|entry| entry.index <= committed) {
-            state.apply(entry.index, &effect_of(entry)?);
+            let sealed = state.apply(entry.index, &effect_of(entry)?);
+            self.key_files.follow(&state.keys, sealed);
             self.applied = entry.index;
         }
         self.tail.evict(self.applied, 0);
-        Ok(())
+        self.key_files.write()
     }
 }

@@ -70,9 +70,10 @@ impl Writer {
         if let Some(base) = &job.base {
             let _replacing = store.base_file.lock();
             self.remove_from(0)?;
-            base.write(&store.disk)?;
+            store.write_base(base)?;
         }
         if let Some(first) = job.entries.first() {
+            store.key_files.write()?;
             self.remove_from(first.index).map_err(|error| store.note_damage(error))?;
             self.append(&job.entries, job.committed)?;
         }

@@ -13,7 +13,7 @@ use super::messages::{Append, AppendReply};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
-use crate::sequencer::{Decision, Proposal, Sequencer, is_idempotent};
+use crate::sequencer::{Decision, Filed, Proposal, Sequencer, is_idempotent};
 use crate::state::{is_one_sided, majority, voters_of};
 use crate::storage::raft_id;
 
@@ -29,6 +29,8 @@ type Reply = oneshot::Sender<Result<AppendReply>>;
 
 pub(super) struct Request {
     pub append: Append,
+    /// For a write with an idempotency key.
+    pub filed: Option<Filed>,
     pub reply: Reply,
 }
 
@@ -143,8 +145,8 @@ impl Voter {
             && raft.lead_transferee.is_none()
     }
 
-    pub(super) fn append(&mut self, Request { append, reply }: Request) {
-        match self.decide(&append) {
+    pub(super) fn append(&mut self, Request { append, filed, reply }: Request) {
+        match self.decide(&append, filed) {
             Ok(Ok((commit, outcome))) => {
                 let leader = self.leader.as_mut().expect("only a leader decides");
                 leader.waiting.entry(commit).or_default().push((outcome, reply));
@@ -156,14 +158,21 @@ impl Voter {
     }
 
     /// An outcome and the commit that it waits for, or else an answer that can go at once.
-    fn decide(&mut self, append: &Append) -> Result<Result<(Commit, Outcome), AppendReply>> {
+    fn decide(
+        &mut self,
+        append: &Append,
+        filed: Option<Filed>,
+    ) -> Result<Result<(Commit, Outcome), AppendReply>> {
         let Append { term, request, sent_after, record } = append;
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Err(AppendReply::NotTaken));
         }
         let (sequencer, news) = (&self.leader.as_ref().expect("it can propose").sequencer, self.news());
-        if let Some(commit) = sequencer.earlier_commit(*request, record) {
+        if let Some(commit) = sequencer.earlier_commit(*request, record, filed) {
             return Ok(Ok((commit, Outcome::Repeated { commit })));
+        }
+        if filed.is_some_and(|filed| sequencer.is_out_of_date(filed)) {
+            return Ok(Err(AppendReply::NotTaken));
         }
         if *sent_after < sequencer.state().requests.forgotten_through() && !is_idempotent(record) {
             return Ok(Err(AppendReply::Forgotten));

@@ -8,11 +8,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::Either;
 use hexad_model::{Error, Layout, Result};
 use protobuf::Message as _;
+use raft::prelude::{Message, MessageType};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
     Append, AppendReply, Canvass, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey,
@@ -21,13 +24,14 @@ use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
 use crate::client::Shared;
 use crate::record::ReadPoint;
 use crate::state::{FOUNDING_COMMIT, State, voters};
-use crate::storage::{self, Ballot, Base, FOLDER, Opened, Position, READ_BYTES};
+use crate::storage::{self, Ballot, Base, FOLDER, Opened, Position};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// Longer than an election takes to begin.
 const PROBE_HOLD: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
-const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// After each read, of at most about 256 KiB. That makes 4 MiB a second.
+const SCRUB_PAUSE: Duration = Duration::from_micros(62_500);
 
 /// Fails if this node is the only voter, and its log cannot be read.
 pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
@@ -68,7 +72,7 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
         };
         if let Err(error) = result {
             tracing::error!("the voter has stopped, and will start again: {error}");
-            tokio::time::sleep(RESTART_PAUSE).await;
+            sleep(RESTART_PAUSE).await;
         }
     }
 }
@@ -88,7 +92,7 @@ async fn discard_log(shared: &Shared) {
             let disk = shared.env.disk.clone();
             let _ = shared.env.tasks.blocking(move || disk.remove_dir(FOLDER)).await;
         }
-        tokio::time::sleep(RESTART_PAUSE).await;
+        sleep(RESTART_PAUSE).await;
     }
 }
 
@@ -122,7 +126,7 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
 /// Reads the whole log over and over. The store remembers any damage, and the voter looks at every tick.
 async fn scrub(shared: Arc<Shared>, voter: Handle) {
     loop {
-        tokio::time::sleep(SCRUB_INTERVAL).await;
+        sleep(SCRUB_INTERVAL).await;
         let disk = shared.env.disk.clone();
         if let Err(error @ Error::Corrupt(_)) = shared.env.tasks.blocking(move || Ballot::read(&disk)).await {
             tracing::error!("{error}; writing it again");
@@ -131,6 +135,12 @@ async fn scrub(shared: Arc<Shared>, voter: Handle) {
         let View { news, is_fresh: true, .. } = voter.view.borrow().clone() else { continue };
         let store = voter.store.clone();
         let _ = shared.env.tasks.blocking(move || store.read_base()).await;
+        let store = voter.store.clone();
+        for name in shared.env.tasks.blocking(move || store.key_files.names()).await.unwrap_or_default() {
+            let store = voter.store.clone();
+            let _ = shared.env.tasks.blocking(move || store.read_keys(name).map(drop)).await;
+            sleep(SCRUB_PAUSE).await;
+        }
         let mut next = voter.store.base() + 1;
         while next <= news.commit {
             let store = voter.store.clone();
@@ -140,13 +150,13 @@ async fn scrub(shared: Arc<Shared>, voter: Handle) {
             };
             next += entries.len() as u64;
             drop(entries);
-            tokio::time::sleep(Duration::from_secs_f64(READ_BYTES as f64 / SCRUB_BYTES_PER_SECOND)).await;
+            sleep(SCRUB_PAUSE).await;
         }
     }
 }
 
 fn serve(shared: &Arc<Shared>) {
-    let net = &shared.env.net;
+    let (net, keys) = (&shared.env.net, Keys::serve(shared));
     let node = shared.clone();
     net.handle(move |from, signal: RaftSignal| {
         if let Some(address) = signal.address.filter(|_| node.env.net.address(from).is_none()) {
@@ -155,10 +165,19 @@ fn serve(shared: &Arc<Shared>) {
         if !node.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
             node.layouts.hear_of(signal.layout_version, from);
         }
-        std::future::ready(pass_to_raft(&node, &signal.message, Some(signal.can_write)))
+        std::future::ready(
+            parse(&signal.message).and_then(|it| pass_to_raft(&node, it, Some(signal.can_write))),
+        )
     });
-    let node = shared.clone();
-    net.handle(move |_, data: RaftData| std::future::ready(pass_to_raft(&node, &data.0, None)));
+    let (node, receiver) = (shared.clone(), keys.clone());
+    net.handle(move |from, RaftData(bytes)| match parse(&bytes) {
+        Ok(base) if base.get_msg_type() == MessageType::MsgSnapshot => {
+            let receiver = receiver.clone();
+            Either::Left(async move { receiver.receive_base(from, base).await })
+        }
+        // At once, so that entries stay in order.
+        entries => Either::Right(std::future::ready(entries.and_then(|it| pass_to_raft(&node, it, None)))),
+    });
     let node = shared.clone();
     net.handle(move |from, pin: Pin| std::future::ready(pass(&node, Input::Pin(from, pin))));
     let node = shared.clone();
@@ -186,25 +205,39 @@ fn serve(shared: &Arc<Shared>) {
     });
     let (node, pending_bytes) = (shared.clone(), Arc::new(AtomicUsize::new(0)));
     net.handle(move |_, append: Append| {
-        let (reply, answer) = oneshot::channel();
         let admitted = Pending::admit(&pending_bytes, append.record.size_bytes(), node.limits.pending_bytes);
-        let passed = admitted.map(|pending| (pending, pass(&node, Input::Append(Request { append, reply }))));
+        let (node, keys) = (node.clone(), keys.clone());
         async move {
-            match passed? {
-                (_, Err(_)) => Ok(AppendReply::NotTaken),
-                (_pending, Ok(())) => answer.await.unwrap_or(Ok(AppendReply::Unknown)),
-            }
+            let _pending = admitted?;
+            answer_append(&node, &keys, append).await
         }
     });
+}
+
+async fn answer_append(shared: &Shared, keys: &Keys, append: Append) -> Result<AppendReply> {
+    let Ok(voter) = shared.voter() else { return Ok(AppendReply::NotTaken) };
+    // Even a key that is found goes to the leader's task: no snapshot may yet hold what a follower has applied.
+    let filed = match append.record.key() {
+        Some(key) => Some(keys.look_up(&voter, key).await?),
+        None => None,
+    };
+    let (reply, answer) = oneshot::channel();
+    match voter.inputs.try_send(Input::Append(Request { append, filed, reply })) {
+        Ok(()) => answer.await.unwrap_or(Ok(AppendReply::Unknown)),
+        Err(_) => Ok(AppendReply::NotTaken),
+    }
 }
 
 fn pass(shared: &Shared, input: Input) -> Result<()> {
     shared.voter()?.inputs.try_send(input).map_err(|_| shared.unreachable("its voter is too busy"))
 }
 
-fn pass_to_raft(shared: &Shared, bytes: &Bytes, can_write: Option<bool>) -> Result<()> {
-    let message = raft::prelude::Message::parse_from_carllerche_bytes(bytes)
-        .map_err(|error| Error::Corrupt(format!("a Raft message: {error}")))?;
+fn parse(bytes: &Bytes) -> Result<Message> {
+    Message::parse_from_carllerche_bytes(bytes)
+        .map_err(|error| Error::Corrupt(format!("a Raft message: {error}")))
+}
+
+fn pass_to_raft(shared: &Shared, message: Message, can_write: Option<bool>) -> Result<()> {
     pass(shared, Input::Raft { message: Box::new(message), can_write })
 }
 

@@ -1,14 +1,17 @@
-//! A voter: one task that owns a raft-rs core, and never waits for the disk or the network.
+//! A voter: one task that owns a raft-rs core. It never waits for the network or for a sync, and reads the disk only
+//! for a follower that is far behind.
 //!
 //! - `lifecycle` starts and stops it as the layout and its disk demand, and takes its messages.
 //! - `replication` carries out what Raft asks for: send, sync, apply.
-//! - `leader` takes records, and decides when the log may be trimmed.
+//! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
+//! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey` and `abstention` keep a voter whose disk may be old from harming a committed entry.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
 mod abstention;
+mod keys;
 mod leader;
 mod lifecycle;
 pub(crate) mod messages;
@@ -352,8 +355,8 @@ impl Voter {
 
     /// Every part has its own bound, so this only keeps the node's accounts true.
     fn count_memory(&mut self) {
-        let keys =
-            self.state.as_ref().map_or(0, |state| state.keys.bytes_since(0) + state.requests.bytes_since(0));
+        let recent = |state: &State| state.keys.recent.size_bytes() + state.requests.size_bytes();
+        let keys = self.state.as_ref().map_or(0, recent) + self.store.key_files.size_bytes();
         let cache = self.store.evict(self.applied, self.shared.limits.cache_bytes);
         let _ = self.memory.try_resize(keys + cache + self.leader.as_ref().map_or(0, Leader::size_bytes));
     }

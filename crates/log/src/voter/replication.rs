@@ -191,6 +191,7 @@ impl Voter {
         if !ready.snapshot().is_empty() {
             let base: Base = decode(&ready.snapshot().data)?;
             self.store.reset(base.position);
+            self.store.key_files.follow(&base.state.keys, None);
             self.shared.layouts.adopt(base.state.layout.clone());
             (self.state, self.applied) = (Some(base.state.clone()), base.position.index);
             job.base = Some(base);
@@ -224,7 +225,8 @@ impl Voter {
     fn apply(&mut self, entry: &Entry) -> Result<()> {
         let effect = effect_of(entry)?;
         let state = self.state.as_mut().expect("a base comes before any entry");
-        state.apply(entry.index, &effect);
+        let sealed = state.apply(entry.index, &effect);
+        self.store.key_files.follow(&state.keys, sealed);
         self.applied = entry.index;
         let Some(change) = effect.layout else { return Ok(()) };
         self.shared.layouts.advance(change, state.layout.clone());

@@ -4,6 +4,7 @@ mod cluster;
 mod faults;
 mod feeds;
 mod history;
+mod keys;
 mod machines;
 mod records;
 mod restarts;

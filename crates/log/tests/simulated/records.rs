@@ -1,13 +1,12 @@
 //! What each kind of record does, and when it is refused.
 
-use hexad_log::{LoadOutcome, LoadRecord, LogConfig, Outcome, ReadPattern, Reads, Record, ShardEvent, Write};
+use hexad_log::{LoadOutcome, LoadRecord, Outcome, ReadPattern, Reads, Record, ShardEvent, Write};
 use hexad_model::{
     Commit, Error, GraphTarget, HubState, Id, Placement, Quad, Shard, Term, TermKind, TermList,
 };
 use hexad_runtime::sim;
-use tokio::time::sleep;
 
-use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, insert, placement, quad};
+use crate::cluster::{ALL_BUCKETS, Cluster, insert, quad};
 
 fn terms(names: impl IntoIterator<Item = String>) -> TermList {
     let terms: Vec<Term> = names.into_iter().map(|name| Term::iri(&name)).collect();
@@ -115,47 +114,6 @@ fn a_read_older_than_the_window_conflicts_by_predicate() {
         assert!(conflicts(&cluster, before, about(Some(quad(0).subject), Some(busy))).await);
         assert!(conflicts(&cluster, before, about(Some(quad(0).subject), None)).await);
         assert!(!conflicts(&cluster, before, about(None, Some(quad(1).predicate))).await);
-    });
-}
-
-#[test]
-fn a_key_holds_for_ten_minutes_across_restarts() {
-    sim::run(1, async |world| {
-        let mut cluster = Cluster::start(world, 3, 3).await;
-        let keyed = |number: u64| Write { key: Some(number.to_string()), ..insert(number) };
-        let commit = cluster.write(0, keyed(1)).await;
-        sleep(590 * SECOND).await;
-        cluster.write(0, keyed(2)).await;
-        (0..3).for_each(|node| cluster.world.crash(node));
-        for node in 0..3 {
-            cluster.restart(node).await;
-        }
-        assert_eq!(cluster.append(2, Record::Write(keyed(1))).await, Ok(Outcome::Repeated { commit }));
-
-        sleep(120 * SECOND).await;
-        cluster.write(0, keyed(3)).await;
-        assert!(cluster.write(0, keyed(1)).await > commit, "it is forgotten in the end");
-    });
-}
-
-#[test]
-fn keys_beyond_the_memory_budget_are_refused_and_not_forgotten() {
-    sim::run(1, async |world| {
-        let cluster = Cluster::start_with(world, LogConfig::new(placement(1, 1)), 8 << 20).await;
-        let keyed = |number: u64| Record::Write(Write { key: Some(number.to_string()), ..insert(number) });
-        let (first, mut number) = (cluster.commit(0, keyed(0)).await, 1);
-        let refusal = loop {
-            assert!(number < 10_000);
-            match cluster.append(0, keyed(number)).await {
-                Ok(_) => number += 1,
-                Err(error) => break error,
-            }
-        };
-        assert!(matches!(refusal, Error::Overloaded(_)), "{refusal}");
-        assert_eq!(cluster.commit(0, keyed(0)).await, first);
-        cluster.write(0, insert(number)).await;
-        sleep(800 * SECOND).await;
-        cluster.commit(0, keyed(number + 1)).await;
     });
 }
 

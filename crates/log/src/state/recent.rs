@@ -1,0 +1,106 @@
+//! The keys of the latest commits, by which one that is sent again is known.
+//!
+//! All but the newest are in sorted, immutable generations: 24 bytes a key, and shared between copies.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use hexad_model::Commit;
+use serde::{Deserialize, Serialize};
+
+/// A generation is sealed when it is this large, or this old.
+pub(super) const GENERATION_KEYS: usize = 4096;
+const GENERATION_MS: u64 = 60_000;
+
+pub(super) const SEALED_KEY_BYTES: usize = size_of::<(Key, Commit)>();
+/// The nodes of a B-tree may be half empty.
+pub(super) const OPEN_KEY_BYTES: usize = 2 * SEALED_KEY_BYTES;
+
+/// 128 bits, without the padding of a `u128`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Key([u8; 16]);
+
+impl Key {
+    pub fn new(bits: u128) -> Self {
+        Self(bits.to_le_bytes())
+    }
+
+    pub fn of_text(text: &str) -> Self {
+        Self::new(xxhash_rust::xxh3::xxh3_128(text.as_bytes()))
+    }
+
+    pub fn short_hash(self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
+    }
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RecentKeys {
+    sealed: VecDeque<Arc<Generation>>,
+    open: BTreeMap<Key, Commit>,
+    opened_ms: u64,
+    newest_ms: u64,
+    forgotten_through: Commit,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    /// Sorted.
+    pub keys: Vec<(Key, Commit)>,
+    /// The last of their commits, and its time.
+    pub last: Commit,
+    pub newest_ms: u64,
+}
+
+impl Generation {
+    pub fn get(&self, key: Key) -> Option<Commit> {
+        let position = self.keys.binary_search_by_key(&key, |&(key, _)| key).ok()?;
+        Some(self.keys[position].1)
+    }
+}
+
+impl RecentKeys {
+    pub fn get(&self, key: Key) -> Option<Commit> {
+        self.open.get(&key).copied().or_else(|| self.sealed.iter().find_map(|generation| generation.get(key)))
+    }
+
+    /// Gives the generation before `key`, if it is the first of a new one.
+    pub fn insert(&mut self, key: Key, commit: Commit, time_ms: u64) -> Option<Arc<Generation>> {
+        let mut sealed = None;
+        if self.open.len() >= GENERATION_KEYS || time_ms >= self.opened_ms + GENERATION_MS {
+            let keys: Vec<_> = std::mem::take(&mut self.open).into_iter().collect();
+            let last = keys.iter().map(|&(_, commit)| commit).max();
+            sealed = last.map(|last| Arc::new(Generation { keys, last, newest_ms: self.newest_ms }));
+            self.sealed.extend(sealed.clone());
+            self.opened_ms = time_ms;
+        }
+        self.open.insert(key, commit);
+        self.newest_ms = time_ms;
+        sealed
+    }
+
+    /// Every key of a later commit is remembered.
+    pub fn forgotten_through(&self) -> Commit {
+        self.forgotten_through
+    }
+
+    /// No key of a later commit is in a generation yet.
+    pub fn sealed_through(&self) -> Commit {
+        self.sealed.back().map_or(self.forgotten_through, |newest| newest.last)
+    }
+
+    /// Forgets all but the newest `generations`, and any whose keys are all from before `time_ms`.
+    pub fn keep(&mut self, generations: usize, time_ms: u64) {
+        while let Some(oldest) = self.sealed.front()
+            && (self.sealed.len() > generations || oldest.newest_ms < time_ms)
+        {
+            self.forgotten_through = oldest.last;
+            self.sealed.pop_front();
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let sealed: usize = self.sealed.iter().map(|generation| generation.keys.len()).sum();
+        sealed * SEALED_KEY_BYTES + self.open.len() * OPEN_KEY_BYTES
+    }
+}

@@ -1,0 +1,162 @@
+//! The idempotency keys that the state no longer holds: a file for each generation, and its Bloom filter.
+//!
+//! A key costs 20 bits of memory. A filter never decides that a write is a repeat: the file is read, and the whole
+//! key compared. With 400 files, about one new key in forty has a file read for nothing.
+//!
+//! The files that the base lists are part of the base. They are synced before it is, they stay until a later base
+//! has dropped them, and damage to one is damage to the base. Later files are made again by replaying the entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fastbloom::BloomFilter;
+use hexad_model::{Commit, Error, Result};
+use hexad_runtime::Disk;
+use parking_lot::Mutex;
+
+use super::{FOLDER, read_checked, write_checked};
+use crate::state::{Generation, IdempotencyKeys, Key};
+
+pub(crate) const FILTER_BITS_PER_KEY: usize = 20;
+const SUFFIX: &str = ".keys";
+
+pub(crate) struct KeyFiles {
+    disk: Disk,
+    index: Mutex<Index>,
+    /// Held while files are written.
+    writing: Mutex<()>,
+}
+
+/// A file's name is the last commit of its generation.
+#[derive(Default)]
+struct Index {
+    /// Of the files that have not expired.
+    filters: BTreeMap<Commit, BloomFilter>,
+    /// The next job writes them, and no later entry is applied before that.
+    unwritten: BTreeMap<Commit, Arc<Generation>>,
+    filed_through: Commit,
+    removed_through: Commit,
+}
+
+impl KeyFiles {
+    pub fn new(disk: &Disk) -> Self {
+        Self { disk: disk.clone(), index: Mutex::default(), writing: Mutex::default() }
+    }
+
+    /// Reads the files that a base lists. This blocks.
+    pub fn open(disk: &Disk, keys: &IdempotencyKeys) -> Result<Self> {
+        let files = Self::new(disk);
+        for name in keys.file_names() {
+            let generation = read_checked(disk, &path(name))?.ok_or_else(|| missing(name))?;
+            files.index.lock().filters.insert(name, filter_of(&generation));
+        }
+        files.index.lock().removed_through = keys.expired_through();
+        files.follow(keys, None);
+        Ok(files)
+    }
+
+    /// Keeps up with the state. It has just `sealed` a generation, or all of its files are here already.
+    pub fn follow(&self, keys: &IdempotencyKeys, sealed: Option<Arc<Generation>>) {
+        sealed.into_iter().for_each(|generation| self.add(generation));
+        let mut index = self.index.lock();
+        while let Some(expired) = index.filters.first_entry().filter(|it| *it.key() <= keys.expired_through())
+        {
+            expired.remove();
+        }
+        index.filed_through = keys.recent.sealed_through();
+    }
+
+    pub fn add(&self, generation: Arc<Generation>) {
+        let filter = filter_of(&generation);
+        let mut index = self.index.lock();
+        index.filters.insert(generation.last, filter);
+        index.unwritten.insert(generation.last, generation);
+    }
+
+    pub fn has(&self, name: Commit) -> bool {
+        self.index.lock().filters.contains_key(&name)
+    }
+
+    /// The files that may hold `key`, and the commit up to which every key is filed or has expired.
+    pub fn candidates(&self, key: Key) -> (Vec<Commit>, Commit) {
+        let index = self.index.lock();
+        let passing = index.filters.iter().filter(|(_, filter)| filter.contains_hash(key.short_hash()));
+        (passing.map(|(&name, _)| name).collect(), index.filed_through)
+    }
+
+    /// `None` if the file has been removed, or was never here. This blocks.
+    pub(super) fn read(&self, name: Commit) -> Result<Option<Arc<Generation>>> {
+        let is_filed = {
+            let index = self.index.lock();
+            if let Some(unwritten) = index.unwritten.get(&name) {
+                return Ok(Some(unwritten.clone()));
+            }
+            name <= index.filed_through
+        };
+        match read_checked(&self.disk, &path(name))? {
+            None if is_filed && name > self.index.lock().removed_through => Err(missing(name)),
+            generation => Ok(generation),
+        }
+    }
+
+    /// Returns once every generation that has been added is durable. This blocks.
+    pub fn write(&self) -> Result<()> {
+        let _writing = self.writing.lock();
+        let unwritten: Vec<_> = self.index.lock().unwritten.values().cloned().collect();
+        for generation in unwritten {
+            let path = path(generation.last);
+            // After a restart most are there already.
+            match read_checked::<Generation>(&self.disk, &path) {
+                Ok(Some(found)) if found == *generation => self.disk.sync_dir(FOLDER)?,
+                _ => write_checked(&self.disk, &path, &generation)?,
+            }
+            self.index.lock().unwritten.remove(&generation.last);
+        }
+        Ok(())
+    }
+
+    /// Removes the files that had expired by the base, whose `keys` these are. This blocks.
+    pub fn remove_expired(&self, keys: &IdempotencyKeys) -> Result<()> {
+        self.index.lock().removed_through = keys.expired_through();
+        self.remove_if(|name| name <= keys.expired_through())
+    }
+
+    /// Removes what a crash left: files that had expired, and those that the log has not got to. This blocks.
+    pub fn remove_strays(&self) -> Result<()> {
+        let Index { removed_through, filed_through, .. } = *self.index.lock();
+        self.remove_if(|name| name <= removed_through || name > filed_through)
+    }
+
+    fn remove_if(&self, is_unwanted: impl Fn(Commit) -> bool) -> Result<()> {
+        let unwanted = self.names()?.into_iter().filter(|&name| is_unwanted(name));
+        unwanted.map(path).try_for_each(|path| self.disk.remove(path))
+    }
+
+    /// Of the files on the disk. This blocks.
+    pub fn names(&self) -> Result<Vec<Commit>> {
+        let files = self.disk.list(FOLDER)?;
+        Ok(files.iter().filter_map(|file| file.strip_suffix(SUFFIX)?.parse().ok()).collect())
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.index.lock().filters.values().map(|filter| filter.num_bits() / 8).sum()
+    }
+}
+
+fn path(name: Commit) -> String {
+    format!("{FOLDER}/{name:020}{SUFFIX}")
+}
+
+fn missing(name: Commit) -> Error {
+    Error::Corrupt(format!("{} is missing", path(name)))
+}
+
+fn filter_of(generation: &Generation) -> BloomFilter {
+    let keys = generation.keys.len();
+    let mut filter =
+        BloomFilter::with_num_bits(keys.max(1) * FILTER_BITS_PER_KEY).seed(&0).expected_items(keys);
+    for (key, _) in &generation.keys {
+        filter.insert_hash(key.short_hash());
+    }
+    filter
+}

@@ -1,0 +1,205 @@
+//! Idempotency keys: how many the voters hold, and that none is forgotten within its ten minutes.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_log::{LogConfig, Outcome, Record, Write};
+use hexad_model::{Commit, Error, NodeId};
+use hexad_runtime::sim::{self, World};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, insert, placement};
+
+const PROMISED: Duration = Duration::from_secs(600);
+
+#[test]
+fn a_key_holds_for_ten_minutes_across_restarts() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 3, 3).await;
+        let keyed = |number: u64| Write { key: Some(number.to_string()), ..insert(number) };
+        let commit = cluster.write(0, keyed(1)).await;
+        sleep(590 * SECOND).await;
+        cluster.write(0, keyed(2)).await;
+        (0..3).for_each(|node| cluster.world.crash(node));
+        for node in 0..3 {
+            cluster.restart(node).await;
+        }
+        assert_eq!(cluster.append(2, Record::Write(keyed(1))).await, Ok(Outcome::Repeated { commit }));
+
+        sleep(120 * SECOND).await;
+        cluster.write(0, keyed(3)).await;
+        assert!(cluster.write(0, keyed(1)).await > commit, "it is forgotten in the end");
+    });
+}
+
+#[test]
+fn keys_beyond_the_memory_budget_are_refused_and_not_forgotten() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start_with(world, LogConfig::new(placement(1, 1)), 8 << 20).await;
+        let keyed = |number: u64| Record::Write(Write { key: Some(number.to_string()), ..insert(number) });
+        let (first, mut number) = (cluster.commit(0, keyed(0)).await, 1);
+        let refusal = loop {
+            assert!(number < 10_000);
+            match cluster.append(0, keyed(number)).await {
+                Ok(_) => number += 1,
+                Err(error) => break error,
+            }
+        };
+        assert!(matches!(refusal, Error::Exhausted(_)), "{refusal}");
+        assert_eq!(cluster.commit(0, keyed(0)).await, first);
+        cluster.write(0, insert(number)).await;
+        sleep(800 * SECOND).await;
+        cluster.commit(0, keyed(number + 1)).await;
+    });
+}
+
+fn keyed(number: u64) -> Write {
+    Write { key: Some(number.to_string()), ..insert(number) }
+}
+
+async fn assert_remembered(cluster: &Cluster, node: NodeId, number: u64, commit: Commit) {
+    let outcome = cluster.append(node, Record::Write(keyed(number))).await;
+    assert_eq!(outcome, Ok(Outcome::Repeated { commit }), "key {number}");
+}
+
+async fn with_short_log(world: World, memory_bytes: usize, segment_bytes: u64) -> Cluster {
+    let config =
+        LogConfig { segment_bytes, retained_bytes: segment_bytes, ..LogConfig::new(placement(3, 3)) };
+    Cluster::start_with(world, config, memory_bytes).await
+}
+
+fn let_trim(cluster: &Cluster, through: Commit) {
+    (0..3).for_each(|node| cluster.log(node).report_durable(ALL_BUCKETS, through));
+}
+
+fn key_files(cluster: &Cluster, node: NodeId) -> Vec<String> {
+    cluster.world.disk(node).files().into_iter().filter(|file| file.ends_with(".keys")).collect()
+}
+
+/// Files go only as the base moves. Once that is at the end of the log, all voters must have the same.
+async fn files_when_trimmed(cluster: &Cluster) -> usize {
+    for number in 0..20 {
+        cluster.write(0, insert(number)).await;
+    }
+    let_trim(cluster, cluster.now(0).await);
+    sleep(10 * SECOND).await;
+    let files = [0, 1, 2].map(|node| key_files(cluster, node));
+    assert!(files.iter().all(|it| *it == files[0]), "{files:?}");
+    files[0].len()
+}
+
+/// Writes at a steady rate, and then has every voter learn the keys of the last ten minutes from the others.
+fn sustain(memory_bytes: usize, per_second: u64, seconds: u32) {
+    sim::run(1, async |world| {
+        let mut cluster = with_short_log(world, memory_bytes, 1 << 20).await;
+        let (started, mut commits) = (Instant::now(), Vec::new());
+        for second in 1..=seconds {
+            let numbers = commits.len() as u64..commits.len() as u64 + per_second;
+            commits.extend(join_all(numbers.map(|number| cluster.write(0, keyed(number)))).await);
+            let_trim(&cluster, cluster.log(0).known_commit());
+            sleep_until(started + second * SECOND).await;
+        }
+        for node in 0..3 {
+            cluster.world.kill(node);
+            cluster.world.disk(node).wipe();
+            cluster.restart(node).await;
+            cluster.settle().await;
+        }
+        let first = started.elapsed().saturating_sub(PROMISED).as_secs() * per_second;
+        let sample = (0..).zip(commits).skip(first as usize).step_by(per_second as usize + 1);
+        join_all(sample.map(|(number, commit)| assert_remembered(&cluster, 1, number, commit))).await;
+    });
+}
+
+#[test]
+fn voters_hold_more_keys_than_would_fit_in_their_memory() {
+    sustain(64 << 20, 100, 720);
+}
+
+#[test]
+#[ignore = "it makes one and a half million commits"]
+fn voters_of_256_mib_take_two_thousand_keys_a_second() {
+    sustain(256 << 20, 2000, 780);
+}
+
+#[test]
+fn no_fault_of_one_disk_loses_a_key_and_old_files_are_removed() {
+    for seed in sim::seeds(0..4) {
+        println!("HEXAD_SEEDS={seed}");
+        sim::run(seed, async |world| {
+            let mut cluster = with_short_log(world.clone(), 128 << 20, 500).await;
+            let images = [0, 1, 2].map(|node| world.disk(node).image());
+            let (random, mut written) = (world.random(), Vec::new());
+            for _ in 0..20 {
+                for _ in 0..10 {
+                    written.push((Instant::now(), cluster.write(0, keyed(written.len() as u64)).await));
+                }
+                let_trim(&cluster, cluster.log(0).known_commit().saturating_sub(random.below(30)));
+                let node = random.below(3) as NodeId;
+                let disk = world.disk(node);
+                match random.below(6) {
+                    0 => drop(random.choose(&key_files(&cluster, node)).map(|file| disk.corrupt(file))),
+                    fault => {
+                        world.crash(node);
+                        match fault {
+                            1 | 2 => disk.wipe(),
+                            3 => disk.restore(&images[node as usize]),
+                            _ => {}
+                        }
+                        cluster.restart(node).await;
+                        disk.stop_process_after(random.below(30));
+                        sleep(2 * SECOND).await;
+                        world.crash(node);
+                        cluster.restart(node).await;
+                    }
+                }
+                // Time for the scrub, and for the next keys to begin another file.
+                sleep(61 * SECOND).await;
+                cluster.settle().await;
+                for (number, &(_, commit)) in
+                    (0..).zip(&written).filter(|(_, (at, _))| at.elapsed() < PROMISED)
+                {
+                    assert_remembered(&cluster, node, number, commit).await;
+                }
+            }
+            // Each file takes a minute of the log's clock, which loses time whenever the leader changes.
+            assert!(files_when_trimmed(&cluster).await <= 11);
+        });
+    }
+}
+
+#[test]
+fn the_files_of_eleven_minutes_are_kept() {
+    sim::run(1, async |world| {
+        let cluster = with_short_log(world, 128 << 20, 500).await;
+        for number in 0..20 {
+            sleep(61 * SECOND).await;
+            cluster.write(0, keyed(number)).await;
+        }
+        assert_eq!(files_when_trimmed(&cluster).await, 10, "and the last key is not filed yet");
+    });
+}
+
+#[test]
+fn the_scrub_finds_a_damaged_file_of_keys_and_it_is_made_again() {
+    for is_trimmed in [false, true] {
+        sim::run(1, async |world| {
+            let cluster = with_short_log(world, 128 << 20, 500).await;
+            cluster.write(0, keyed(0)).await;
+            sleep(61 * SECOND).await;
+            for number in 1..30 {
+                cluster.write(0, keyed(number)).await;
+            }
+            let_trim(&cluster, if is_trimmed { cluster.now(0).await } else { 0 });
+            sleep(10 * SECOND).await;
+            for node in 0..3 {
+                let file = key_files(&cluster, node).remove(0);
+                let read = || cluster.nodes[&node].0.disk.read(&file).unwrap();
+                let sound = read();
+                assert!(cluster.world.disk(node).corrupt(&file));
+                sleep(60 * SECOND).await;
+                assert_eq!(read(), sound, "{file} of node {node}");
+            }
+        });
+    }
+}
