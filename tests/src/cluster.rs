@@ -237,6 +237,13 @@ impl Cluster {
         std::io::read_to_string(file).ok()?.trim().parse().ok()
     }
 
+    /// The most that the node's process has held, as the kernel counts it. That includes its code.
+    pub fn peak_mib(&self, id: NodeId) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(id).unwrap())).unwrap();
+        let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+        kib.unwrap().parse::<u64>().unwrap() >> 10
+    }
+
     fn signal(&self, id: NodeId, signal: Signal) {
         let pid = self.pid(id).and_then(Pid::from_raw).unwrap_or_else(|| panic!("node {id} is not running"));
         kill_process(pid, signal).unwrap();

@@ -54,13 +54,7 @@ fn they_are_answered_or_refused() {
     let request = cluster.query_request(1, &format!("SELECT * {{ {graphs} {}", "}".repeat(31)));
     let status = request.parameter("timeout", "4").send().status;
     assert!([422, 504].contains(&status), "{status}");
-    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
-}
-
-fn peak_kib(cluster: &Cluster, node: NodeId) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(node).unwrap())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    peak.unwrap().parse().unwrap()
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
 fn insert_numbers(cluster: &Cluster, count: usize) {
@@ -75,7 +69,7 @@ fn groups_that_grow_within_one_batch_are_counted() {
     insert_numbers(&cluster, 500);
     let query = "SELECT ?s (GROUP_CONCAT(?v) AS ?all) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
     assert_eq!(cluster.query(1, query).status, 422);
-    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
 /// With two threads, long queries have one turn between them.
@@ -111,7 +105,7 @@ fn computed_sort_keys_are_counted() {
         "x".repeat(32_700)
     );
     assert_eq!(cluster.query(1, &query).status, 422);
-    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
 /// The query is small, and so is each term, but it makes hundreds of copies of some part.
@@ -122,7 +116,7 @@ fn assert_copies_are_counted(builder: Builder, query: &str, status: u16) {
         cluster.update(1, &format!("INSERT DATA {{ <{subject}> <text> '{}' }}", letter.repeat(500_000))).ok();
     }
     let reply = cluster.query(1, &query.replace("<self>", &format!("<{}/sparql>", cluster.url(1))));
-    assert!(peak_kib(&cluster, 1) < 128 << 10, "{} KiB", peak_kib(&cluster, 1));
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
     assert_eq!(reply.status, status, "{}", reply.text());
 }
 

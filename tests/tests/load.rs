@@ -145,6 +145,26 @@ fn a_large_load_reads_back_term_for_term() {
     assert!(found == expected);
 }
 
+/// Sixteen runs, or a group of sixteen blocks, or a page of a dump, would each be too much to hold at once.
+#[test]
+fn long_terms_are_merged_read_and_dumped_within_the_budget_and_longer_ones_are_refused() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("threads", "2").start();
+    let load = |numbers: std::ops::Range<usize>, bytes: usize, status| {
+        let text =
+            lines(numbers, |n| format!("<urn:s{n}> <urn:p> \"{n}\", \"{n:03}{}\" .", "x".repeat(bytes - 3)));
+        finish(start_load(&cluster, 1, &[&file(&cluster, "long.ttl", text)]), status)
+    };
+    (0..3).for_each(|part| drop(load(part * 24..part * 24 + 24, 2 << 20, 0)));
+    let lengths = cluster.select(1, "SELECT (SUM(STRLEN(?o)) AS ?n) { ?s ?p ?o FILTER(CONTAINS(?o, 'x')) }");
+    assert_eq!(lengths, [[(72 * (2 << 20)).to_string()]]);
+    assert_eq!(String::from_utf8(cluster.hexad(&["dump"]).stdout).unwrap().lines().count(), 2 * 72);
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
+
+    let complaint = load(100..101, 3 << 20, 1);
+    assert!(complaint.contains("this node's memory allows"), "{complaint}");
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 2 * 72);
+}
+
 #[test]
 fn bad_input_is_named_and_changes_nothing() {
     let cluster = cluster();
@@ -259,7 +279,7 @@ fn a_load_outlives_its_endpoint_and_the_replica_that_missed_it_catches_up() {
     cluster.kill(leader);
     finish(load, 0);
     cluster.up();
-    // Only the node that missed the load is left with it, and the others must get it back from there.
+    // The others lose their disks in turn, so the node that missed the load must have it to lend.
     for other in cluster.ids().into_iter().filter(|&id| id != leader) {
         cluster.kill(other);
         std::fs::remove_dir_all(cluster.data_dir(other)).unwrap();

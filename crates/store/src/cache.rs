@@ -17,6 +17,8 @@ use std::sync::{Arc, Weak};
 use hexad_runtime::{Memory, Pool, Reservation, prefetch};
 use parking_lot::Mutex;
 
+use crate::codec::LONG_BYTES;
+
 /// A page's reference counts, its place in the queue, and the allocator's headers.
 const PAGE_OVERHEAD_BYTES: usize = 96;
 /// The queue is not swept for the slots of dropped shelves while it is shorter than this.
@@ -25,8 +27,6 @@ const SWEEP_LEN_MIN: usize = 1024;
 const KEPT_ONE_IN: u64 = 8;
 /// It counts as full with less than this part of it free.
 const FULL_BELOW_PARTS: usize = 16;
-/// A larger block, which holds some very long term, always has room made for it.
-const PASSING_BYTES_MAX: usize = 32 << 10;
 
 /// One for each node, shared by its shards.
 #[derive(Clone)]
@@ -154,7 +154,7 @@ impl Cache {
         charge
     }
 
-    /// Takes a block whose slot was found empty, and may keep it there.
+    /// Takes a block whose slot was found empty, and may keep it there. A long one always has room made for it.
     pub(crate) fn offer<T: Send + Sync + 'static>(
         &self,
         shelf: &Arc<Shelf<T>>,
@@ -166,7 +166,7 @@ impl Cache {
         // Multiples of the golden ratio, which fall in with no period of the reader's.
         let draw = self.0.misses.fetch_add(1, Relaxed).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let bytes = Page::<T>::size_bytes(heap_bytes);
-        let may_pass = used > limit - limit / FULL_BELOW_PARTS && bytes <= PASSING_BYTES_MAX;
+        let may_pass = used > limit - limit / FULL_BELOW_PARTS && bytes <= LONG_BYTES;
         if !may_pass || draw < u64::MAX / KEPT_ONE_IN {
             return self.keep(shelf, index, value, heap_bytes);
         }

@@ -58,7 +58,7 @@ impl ShardStore {
 fn verify_chapter(run: &Run, mut chapter: usize) -> Option<Result<u64>> {
     for directory in run.directories() {
         if chapter < directory.len() {
-            return Some(directory.verify_chapter(&run.file().file, chapter));
+            return Some(directory.verify_chapter(&run.file().file, chapter, usize::MAX));
         }
         chapter -= directory.len();
     }

@@ -113,8 +113,8 @@ impl Snapshot {
         self.terms_within(ids, usize::MAX, out).map(drop)
     }
 
-    /// As [`Self::terms_of`], but it gives up and returns false once the terms pass `max_bytes`. While it works
-    /// it holds them twice. One long call is faster than several short ones.
+    /// As [`Self::terms_of`], but it gives up and returns false once the terms pass `max_bytes`, having appended
+    /// none or the first few. While it works it holds them twice. One long call is faster than several short ones.
     pub fn terms_within(&self, ids: &[Id], max_bytes: usize, out: &mut TermList) -> Result<bool> {
         crate::dictionary::terms_of(&self.0, ids, max_bytes, out)
     }

@@ -143,11 +143,13 @@ impl Call for TermsOf {
 
     async fn answer(self, node: &Node) -> Result<TermList> {
         read(node, self.shard, self.at, move |snapshot| {
-            let mut terms = TermList::default();
-            for ids in self.ids.chunks(TERMS_STEP) {
-                snapshot.terms_of(ids, &mut terms)?;
-                if terms.size_bytes() >= TERMS_REPLY_BYTES {
-                    break;
+            let (mut terms, mut step) = (TermList::default(), TERMS_STEP);
+            while terms.size_bytes() < TERMS_REPLY_BYTES
+                && let Some(ids) = self.ids[terms.len()..].chunks(step).next()
+            {
+                let max_bytes = if step == 1 { usize::MAX } else { TERMS_REPLY_BYTES };
+                if !snapshot.terms_within(ids, max_bytes, &mut terms)? {
+                    step = step.div_ceil(8);
                 }
             }
             Ok(terms)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hexad_log::LoadId;
 use hexad_model::{Commit, Error, Result, ShardId};
-use hexad_runtime::{Disk, Env, File, Pool, Reservation};
+use hexad_runtime::{Disk, Env, File, MESSAGE_BYTES_MAX, Pool, Reservation};
 use hexad_store::ShardStore;
 
 use crate::Node;
@@ -21,6 +21,9 @@ const CONNECTION_BYTES: usize = 512 << 10;
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
 /// A load leaves this much of the disk to the log and to the writes that were acknowledged already.
 const FREE_BYTES_MIN: u64 = 64 << 20;
+/// A term is held whole, and a few times over, by whatever reads or merges it. So it may be only this part of
+/// the memory budget, which is a little more than the largest write.
+const TERM_BUDGET_PARTS: usize = 50;
 
 pub(super) fn load_folder(load: LoadId) -> PathBuf {
     Path::new(FOLDER).join(load.to_string())
@@ -141,10 +144,11 @@ impl Upload {
     pub async fn finish(mut self) -> Result<()> {
         self.write_buffer().await?;
         let Self { env, partial, path, .. } = self;
+        let term_bytes_max = (env.memory.budget() / TERM_BUDGET_PARTS).min(MESSAGE_BYTES_MAX / 4);
         let seal = move || {
             let Partial { disk, file } = &*partial;
             file.sync()?;
-            hexad_store::verify_file(disk, file.path())?;
+            hexad_store::verify_file(disk, file.path(), term_bytes_max)?;
             disk.rename(file.path(), &path)?;
             disk.sync_dir(path.parent().expect("a staged file is in a folder"))
         };

@@ -121,7 +121,7 @@ async fn fetch_file(
         return Ok(());
     }
     let disk = shared.env.disk.clone();
-    tasks.blocking(move || verify_file(&disk, path)).await
+    tasks.blocking(move || verify_file(&disk, path, usize::MAX)).await
 }
 
 async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {

@@ -173,7 +173,7 @@ fn damage_that_a_lender_has_not_noticed_is_not_copied() {
 
         cluster.wait_until("it is copied", || node.is_ready()).await;
         for run in shard_files(world, 4).iter().filter(|file| file.ends_with(".run")) {
-            hexad_store::verify_file(&node.env().disk, run).unwrap();
+            hexad_store::verify_file(&node.env().disk, run, usize::MAX).unwrap();
         }
     });
 }

@@ -27,6 +27,8 @@ pub(crate) trait Block: Sized + Send + Sync + 'static {
     fn decode_shared(bytes: &[u8]) -> Result<Self::Shared>;
 }
 
+/// A longer term or block is handled alone, so that nobody holds a group of them.
+pub(crate) const LONG_BYTES: usize = 32 << 10;
 /// Ends every block, so that any field can be read with one eight-byte load.
 const PADDING: [u8; 7] = [0; 7];
 

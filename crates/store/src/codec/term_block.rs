@@ -3,6 +3,9 @@
 //! What all of a block's terms start with is stored once. The rest is compressed with FSST (Boncz, Neumann
 //! and Leis, 2020): each byte of output stands for up to eight bytes of text, from a table of 255 symbols
 //! that a chapter's blocks share.
+//!
+//! A long term has a block to itself, and so is all prefix. Nobody reads it by the way, or makes room for its
+//! codes to grow eightfold.
 
 use std::ops::Range;
 
@@ -12,10 +15,10 @@ use hexad_runtime::prefetch;
 
 use super::column::Column;
 use super::column_encoder::ColumnEncoder;
-use super::{Block, PADDING, Reader, malformed, put_varint};
+use super::{Block, LONG_BYTES, PADDING, Reader, malformed, put_varint};
 
 const BLOCK_TERMS_MAX: usize = 256;
-/// Before compression. A block is cut once it has this much, so one long term makes a long block.
+/// Before compression. A block is cut once it has this much.
 const BLOCK_TEXT_BYTES: usize = 8 << 10;
 /// A shorter block is not cut at a gap in the keys.
 const BLOCK_TERMS_MIN: usize = 48;
@@ -177,12 +180,13 @@ impl TermEncoder {
         &self.text[self.start(term)..self.ends[term]]
     }
 
-    /// Whether a term with this key would start a block. Blocks end at gaps, because consecutive keys take
-    /// no space and need no search.
-    pub fn starts_block(&self, key: u64) -> bool {
+    /// Whether this term would start a block. Blocks end at gaps, because consecutive keys take no space and
+    /// need no search.
+    pub fn starts_block(&self, key: u64, term: &str) -> bool {
         let Some(&first) = self.block_starts.last() else { return true };
         let terms = self.keys.len() - first;
         terms == BLOCK_TERMS_MAX
+            || term.len() > LONG_BYTES
             || self.text.len() - self.start(first) >= BLOCK_TEXT_BYTES
             || (terms >= BLOCK_TERMS_MIN
                 && self.keys[first] + terms as u64 - 1 == self.keys[first + terms - 1]
@@ -190,7 +194,7 @@ impl TermEncoder {
     }
 
     pub fn push(&mut self, key: u64, term: &str) {
-        if self.starts_block(key) {
+        if self.starts_block(key, term) {
             self.block_starts.push(self.keys.len());
         }
         self.keys.push(key);

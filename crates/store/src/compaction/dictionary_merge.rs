@@ -1,5 +1,6 @@
 //! Merging dictionary runs: first the terms, then the hashes. Terms are never removed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Id, Result, ShardId};
@@ -13,20 +14,26 @@ use crate::run::DictionaryRun;
 struct Input {
     run: Arc<DictionaryRun>,
     terms: Stream<TermBlock>,
-    /// The position of the next term in its block, and its key.
-    index: usize,
+    /// The terms of the block that are still to be merged, and the key of the first.
+    left: Range<usize>,
     key: Option<u64>,
     hashes: EntryReader,
 }
 
 impl Input {
-    fn move_to(&mut self, index: usize) -> Result<()> {
-        self.index = index;
-        if self.terms.block().is_none_or(|(block, _)| index >= block.len()) {
-            self.terms.advance(&self.run.terms)?;
-            self.index = 0;
+    fn next_term(&mut self) -> Result<()> {
+        let table = &self.run.terms;
+        self.left.start += 1;
+        if self.left.is_empty() {
+            self.terms.advance(table)?;
+            // It may be long, so it is read only when its turn has come.
+            if let Some(&[key, ..]) = self.terms.lone_key() {
+                (self.left, self.key) = (0..1, Some(key));
+                return Ok(());
+            }
+            self.left = 0..self.terms.block(table)?.map_or(0, |(block, _)| block.len());
         }
-        self.key = self.terms.block().map(|(block, _)| block.key(self.index));
+        self.key = self.terms.block(table)?.map(|(block, _)| block.key(self.left.start));
         Ok(())
     }
 }
@@ -34,10 +41,10 @@ impl Input {
 /// Calls `visit` with the id of every term of `run`.
 pub(crate) fn for_each_id(run: &DictionaryRun, mut visit: impl FnMut(Id)) -> Result<()> {
     let mut terms = Stream::<TermBlock>::new();
-    terms.advance(&run.terms)?;
-    while let Some((block, _)) = terms.block() {
+    while terms.advance(&run.terms)?
+        && let Some((block, _)) = terms.block(&run.terms)?
+    {
         (0..block.len()).for_each(|index| visit(id_of_term_key(block.key(index))));
-        terms.advance(&run.terms)?;
     }
     Ok(())
 }
@@ -58,11 +65,11 @@ impl DictionaryMerge {
             let mut input = Input {
                 run: run.clone(),
                 terms: Stream::new(),
-                index: 0,
+                left: 0..0,
                 key: None,
                 hashes: EntryReader::new(),
             };
-            input.move_to(0).map(|()| input)
+            input.next_term().map(|()| input)
         };
         let inputs = runs.iter().map(open).collect::<Result<_>>()?;
         Ok(Self {
@@ -89,13 +96,13 @@ impl DictionaryMerge {
         let mut is_wanted = self.shard.contains(bucket_of_term_key(key));
         for input in self.inputs.iter_mut().filter(|input| input.key == Some(key)) {
             if std::mem::take(&mut is_wanted)
-                && let Some((block, symbols)) = input.terms.block()
+                && let Some((block, symbols)) = input.terms.block(&input.run.terms)?
             {
                 self.text.clear();
-                block.read(block.locate(input.index), symbols, &mut self.text)?;
+                block.read(block.locate(input.left.start), symbols, &mut self.text)?;
                 self.writer.push_term(key, self.text.as_str()?)?;
             }
-            input.move_to(input.index + 1)?;
+            input.next_term()?;
         }
         Ok(true)
     }

@@ -78,7 +78,7 @@ impl EntryReader {
             self.entries.clear();
             self.taken = 0;
             self.blocks.advance(table)?;
-            if let Some((block, ())) = self.blocks.block() {
+            if let Some((block, ())) = self.blocks.block(table)? {
                 block.read(0, &[0; 3], block.whole(), stamp, &mut self.entries);
             }
         }

@@ -55,7 +55,7 @@ impl<W: Write> DictionaryWriter<W> {
         }
         let is_full = self.chapter.block_count() == CHAPTER_BLOCKS_MAX
             || self.chapter.text_bytes() >= CHAPTER_TEXT_BYTES;
-        if is_full && self.chapter.starts_block(key) {
+        if is_full && self.chapter.starts_block(key, term) {
             self.end_chapter()?;
         }
         self.chapter.push(key, term);

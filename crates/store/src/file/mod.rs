@@ -137,8 +137,8 @@ pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)
     Ok((body, checksum))
 }
 
-/// Reads a whole run file and checks every checksum in it.
-pub fn verify_file(disk: &Disk, path: impl AsRef<Path>) -> Result<()> {
+/// Reads a whole run file and checks every checksum in it. A longer term is refused unread.
+pub fn verify_file(disk: &Disk, path: impl AsRef<Path>, term_bytes_max: usize) -> Result<()> {
     let file = disk.open(path)?;
     let directories = match unseal(&file)?.0 {
         Root::Index { entries, .. } => vec![entries],
@@ -146,7 +146,7 @@ pub fn verify_file(disk: &Disk, path: impl AsRef<Path>) -> Result<()> {
     };
     for directory in directories {
         for chapter in 0..directory.len() {
-            directory.verify_chapter(&file, chapter)?;
+            directory.verify_chapter(&file, chapter, term_bytes_max)?;
         }
     }
     Ok(())

@@ -35,7 +35,6 @@ impl<W: Write> RunWriter<W> {
             entries: EntryWriter::default(),
             summary: Summary { first_commit: u64::MAX, ..Summary::default() },
             previous: None,
-
             first_entries: 0,
             graphs: BTreeMap::new(),
             heavy_floor: 1,

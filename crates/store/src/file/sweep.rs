@@ -77,6 +77,9 @@ impl<B: Block> Sweep<B> {
                 prefix_len.is_some_and(|len| share_prefix(&key_of(&keys[end - 1]), last, len));
             self.next_key = end - usize::from(self.is_continuing);
             located.push((chapter.clone(), index, start..end));
+            if chapter.has_long_block {
+                break;
+            }
         }
         located.iter().for_each(|(chapter, index, ..)| chapter.shelf.prefetch_page(*index));
         let mut blocks: SmallVec<[_; GROUP_BLOCKS]> =

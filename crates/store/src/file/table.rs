@@ -3,14 +3,14 @@
 use std::io::IoSliceMut;
 use std::sync::Arc;
 
-use hexad_model::Result;
+use hexad_model::{Error, Result};
 use hexad_runtime::{File, Reservation};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, Page, Shelf};
-use crate::codec::Block;
+use crate::codec::{Block, LONG_BYTES};
 use crate::entry::{Key, gallop, precedes};
 
 /// How much of a table comes before some point. Estimates are differences of these.
@@ -54,6 +54,10 @@ impl Directory {
         size_of_val(self.lasts.as_slice()) + size_of_val(self.pages.as_slice())
     }
 
+    fn longest_page_bytes(&self) -> usize {
+        self.pages.iter().map(|(extent, _)| extent.len as usize).max().unwrap_or(0)
+    }
+
     /// A chapter's blocks, and the bytes that they share.
     fn read_chapter(&self, file: &File, index: usize) -> Result<(Self, Vec<u8>)> {
         let chapter = postcard::from_bytes::<(Self, Vec<u8>)>(&self.pages[index].0.read(file)?).ok();
@@ -71,8 +75,14 @@ impl Directory {
     }
 
     /// Checks a chapter and its blocks on disk. Returns the bytes read.
-    pub fn verify_chapter(&self, file: &File, index: usize) -> Result<u64> {
+    pub fn verify_chapter(&self, file: &File, index: usize, term_bytes_max: usize) -> Result<u64> {
         let (blocks, _) = self.read_chapter(file, index)?;
+        let bytes = blocks.longest_page_bytes();
+        if bytes > term_bytes_max {
+            return Err(Error::Invalid(format!(
+                "a term has about {bytes} bytes, and this node's memory allows {term_bytes_max}"
+            )));
+        }
         blocks.read_ahead(file, 0);
         let sizes = blocks.pages.iter().map(|(extent, _)| Ok(extent.read(file)?.len() as u64));
         Ok(sizes.sum::<Result<u64>>()? + u64::from(self.pages[index].0.len))
@@ -83,6 +93,7 @@ impl Directory {
 pub(super) struct Chapter<B: Block> {
     blocks: Directory,
     pub shelf: Arc<Shelf<B>>,
+    pub has_long_block: bool,
     pub shared: B::Shared,
 }
 
@@ -131,7 +142,8 @@ impl<B: Block> Table<B> {
         }
         let (blocks, shared) = self.chapters.read_chapter(&self.file, index)?;
         let heap_bytes = blocks.size_bytes() + blocks.len() * Shelf::<B>::SLOT_BYTES;
-        let chapter = Chapter { shelf: Shelf::new(blocks.len()), blocks, shared: B::decode_shared(&shared)? };
+        let (shelf, has_long_block) = (Shelf::new(blocks.len()), blocks.longest_page_bytes() > LONG_BYTES);
+        let chapter = Chapter { blocks, shelf, has_long_block, shared: B::decode_shared(&shared)? };
         Ok(if uses_cache {
             self.cache.keep(&self.shelf, index, chapter, heap_bytes)
         } else {
@@ -280,19 +292,31 @@ impl<B: Block> Stream<B> {
         Self { position: Position::new(false), block: None }
     }
 
-    /// `None` before the first move and after the last block.
-    #[inline]
-    pub fn block(&self) -> Option<(&B, &B::Shared)> {
-        Some((self.block.as_ref()?, &self.position.chapter.as_ref()?.shared))
-    }
-
-    pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
+    /// Moves to the first block or the next, without reading it. False after the last.
+    pub fn advance(&mut self, table: &Table<B>) -> Result<bool> {
+        self.block = None;
         self.position.advance(table)?;
         if let Some((chapter, 0)) = self.position.get() {
             chapter.blocks.read_ahead(&table.file, 0);
         }
-        let read = |chapter: &Chapter<B>, index| B::decode(chapter.extent(index).read(&table.file)?);
-        self.block = self.position.get().map(|(chapter, index)| read(chapter, index)).transpose()?;
-        Ok(())
+        Ok(self.position.get().is_some())
+    }
+
+    /// The key of the block's only entry, if it has only one.
+    pub fn lone_key(&self) -> Option<&Key> {
+        let (chapter, index) = self.position.get()?;
+        let Directory { pages, end, .. } = &chapter.blocks;
+        let end = pages.get(index + 1).map_or(end, |(_, start)| start);
+        (end.entries - pages[index].1.entries == 1).then(|| chapter.last(index))
+    }
+
+    /// Reads the block, unless it has already. `None` before the first move and after the last block.
+    #[inline]
+    pub fn block(&mut self, table: &Table<B>) -> Result<Option<(&B, &B::Shared)>> {
+        let Some((chapter, index)) = self.position.get() else { return Ok(None) };
+        if self.block.is_none() {
+            self.block = Some(B::decode(chapter.extent(index).read(&table.file)?)?);
+        }
+        Ok(self.block.as_ref().map(|block| (block, &chapter.shared)))
     }
 }

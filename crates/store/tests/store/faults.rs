@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hexad_model::{Error, Id, Order, Result, ShardId, TermList};
 use hexad_runtime::{Env, sim};
-use hexad_store::{Cache, MANIFEST_FILE, RunWriter, ShardStore, verify_file};
+use hexad_store::{Cache, DictionaryWriter, MANIFEST_FILE, RunWriter, ShardStore, verify_file};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64;
@@ -60,7 +60,7 @@ fn a_bit_flipped_under_an_open_store_is_found_and_never_served() {
                 changes.term_ids.iter().copied().map(Some).collect(),
             );
             assert!(matches!(store.verify(), Err(Error::Corrupt(_))), "seed {seed}");
-            assert!(matches!(verify_file(&env.disk, path), Err(Error::Corrupt(_))));
+            assert!(matches!(verify_file(&env.disk, path, usize::MAX), Err(Error::Corrupt(_))));
         });
     }
 }
@@ -175,8 +175,14 @@ fn decoders_survive_mangled_blocks() {
     let mut quads = Quads::default();
     quads.apply(&numbered_commit(1, 40));
     quads.sorted(Order::Spo).into_iter().for_each(|row| writer.push(row).unwrap());
-    let (file, mut random) = (writer.finish().unwrap(), StdRng::seed_from_u64(0));
-    for _ in 0..20_000 {
+    let (mut dictionary, changes) = (DictionaryWriter::new(Vec::new()), numbered_commit(1, 40));
+    let mut terms: Vec<_> = changes.term_ids.iter().zip(changes.terms.iter()).collect();
+    terms.sort_by_key(|(id, _)| (id.bucket(), **id));
+    terms.into_iter().for_each(|(id, term)| dictionary.push(*id, term).unwrap());
+    // Each begins with a block of its own kind.
+    let (files, mut random) =
+        ([writer.finish().unwrap(), dictionary.finish().unwrap()], StdRng::seed_from_u64(0));
+    for file in files.iter().cycle().take(40_000) {
         let mut bytes = file.clone();
         (0..3).for_each(|_| bytes[random.random_range(0..200)] = random.random());
         hexad_store::exercise_decoders(&bytes);
