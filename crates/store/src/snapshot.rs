@@ -119,8 +119,9 @@ impl Snapshot {
         crate::dictionary::terms_of(&self.0, ids, max_bytes, out)
     }
 
-    /// The named graphs that have a visible quad with its subject here, sorted.
-    pub fn graphs(&self) -> Result<Vec<Id>> {
+    /// The named graphs that have a visible quad with its subject here, sorted. There may be millions, so
+    /// `reserve` is told how many bytes they take as they are found, and may refuse.
+    pub fn graphs(&self, mut reserve: impl FnMut(usize) -> Result<()>) -> Result<Vec<Id>> {
         // The layers know which graphs they mention, but not whether those quads are visible. So scan, and
         // stop as soon as every graph that is mentioned has been seen.
         let candidate_count = self.mentioned_graphs().map(|graphs| graphs.len());
@@ -130,6 +131,8 @@ impl Snapshot {
         while Some(graphs.len()) != candidate_count && scan.next(&mut matches, 4096)? {
             matches.columns[3].dedup();
             graphs.extend(matches.columns[3].iter().copied().filter(|graph| *graph != Id::DEFAULT_GRAPH));
+            // Once in a tree that is at least half full, and once in the list.
+            reserve(graphs.len() * 3 * size_of::<Id>())?;
         }
         Ok(graphs.into_iter().collect())
     }

@@ -81,8 +81,10 @@ fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
         Source::Rows(batch) => operator::once(context, batch),
         Source::Relation(relation) => operator::read_source(context, context.take_input(relation)?),
         Source::Graphs(var) => {
-            let graphs = context.snapshot().graphs()?;
-            operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]))
+            let mut grant = context.grant();
+            let graphs = context.snapshot().graphs(|bytes| grant.need(bytes, "listing the named graphs"))?;
+            let batches = operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]));
+            batches.inspect(move |_| _ = &grant).boxed()
         }
         Source::Seen(set) => {
             let seen = context.state.seen.lock().remove(&(set, context.shard));

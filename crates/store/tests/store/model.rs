@@ -89,7 +89,7 @@ pub fn check_page(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
 pub fn check_graphs(snapshot: &Snapshot, quads: &Quads) {
     let graphs = quads.0[Side::Subject as usize].iter().map(|quad| quad.graph);
     let graphs: BTreeSet<_> = graphs.filter(|graph| *graph != Id::DEFAULT_GRAPH).collect();
-    assert_eq!(snapshot.graphs().unwrap(), Vec::from_iter(graphs));
+    assert_eq!(snapshot.graphs(|_| Ok(())).unwrap(), Vec::from_iter(graphs));
 }
 
 pub fn check_terms(snapshot: &Snapshot, terms: &BTreeMap<Term, Id>) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hexad_model::{GraphTarget, Id, Order, Quad, ShardChanges, Side};
+use hexad_model::{Error, GraphTarget, Id, Order, Quad, ShardChanges, Side};
 use hexad_runtime::{Env, Pool, sim};
 use hexad_store::{Cache, ShardStore};
 use rand::SeedableRng;
@@ -104,7 +104,11 @@ fn clears_of_many_small_graphs_do_not_pile_up() {
         }
         settle(&store);
         assert!(manifest_bytes() < 2 * before);
-        assert_eq!(store.snapshot(store.applied()).unwrap().graphs().unwrap().len(), 7000);
+        let graphs_within = |bytes_max| {
+            let reserve = |bytes| (bytes <= bytes_max).then_some(()).ok_or(Error::OverBudget(String::new()));
+            store.snapshot(store.applied()).unwrap().graphs(reserve).ok().map(|graphs| graphs.len())
+        };
+        assert_eq!([1 << 20, 7000 * size_of::<Id>()].map(graphs_within), [Some(7000), None]);
     });
 }
 
