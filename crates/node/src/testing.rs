@@ -17,12 +17,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Id, Layout, Member, NodeId, Quad, Result, TermRef};
+use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Quad, Result, TermRef};
 use hexad_runtime::sim::World;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Node, NodeConfig, NodeState, Settings, WriteRequest, choose_voters};
+use crate::{
+    AnswerSink, Explain, Node, NodeConfig, NodeState, QueryRequest, Settings, WriteRequest, choose_voters,
+};
 
 /// In simulated time, which costs little.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -172,4 +174,28 @@ impl TestCluster {
         request.inserts = inserts.iter().map(&mut quad).collect();
         self.node(id).write(request).await
     }
+}
+
+/// The number of rows that match `pattern`, whose relative IRIs begin with `x:/`. The query must succeed.
+pub async fn count_rows(node: &Node, pattern: &str) -> usize {
+    struct Count(usize);
+    impl AnswerSink for Count {
+        async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
+            self.0 += batch.rows;
+            Ok(())
+        }
+    }
+    let query = hexad_sparql::parse_query(&format!("SELECT * {{ {pattern} }}"), Some("x:/"));
+    let request = QueryRequest {
+        id: 0,
+        query: Arc::new(query.expect("the pattern parses")),
+        union_default_graph: false,
+        deadline: Instant::now() + Duration::from_secs(30),
+        explain: Explain::No,
+        restartable: true,
+        client: "test".into(),
+        at: None,
+        overlay: None,
+    };
+    node.query(request, || Ok(Count(0))).await.expect("the query succeeds").sink.0
 }

@@ -1,11 +1,10 @@
 //! Wide queries in a zone that is large enough for cells, where most shards never hear from the entry node.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AnswerRows, NodeId, Result};
-use hexad_node::testing::TestCluster;
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest};
+use hexad_model::NodeId;
+use hexad_node::Node;
+use hexad_node::testing::{TestCluster, count_rows};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
 
@@ -33,26 +32,7 @@ fn members(cluster: &TestCluster) -> impl Iterator<Item = NodeId> {
 }
 
 async fn paths(node: &Node) -> usize {
-    struct Count(usize);
-    impl AnswerSink for Count {
-        async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
-            self.0 += batch.rows;
-            Ok(())
-        }
-    }
-    let text = "SELECT * { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d }";
-    let request = QueryRequest {
-        id: 0,
-        query: Arc::new(hexad_sparql::parse_query(text, None).unwrap()),
-        union_default_graph: false,
-        deadline: Instant::now() + Duration::from_secs(30),
-        explain: Explain::No,
-        restartable: true,
-        client: "test".into(),
-        at: None,
-        overlay: None,
-    };
-    node.query(request, || Ok(Count(0))).await.unwrap().sink.0
+    count_rows(node, "?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d").await
 }
 
 /// Suspects are probed only while they are asked about.

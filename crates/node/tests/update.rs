@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use hexad_model::{AnswerRows, Commit, Error, Result};
-use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{AnswerSink, Explain, Node, QueryRequest, UpdateRequest};
+use hexad_model::{Commit, Error, Result};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::{Node, UpdateRequest};
 use hexad_runtime::{Pool, sim};
 use tokio::time::Instant;
 
@@ -28,30 +28,6 @@ async fn update(node: Arc<Node>, text: &str) -> Result<Commit> {
     keyed_update(node, text, None).await
 }
 
-async fn count(node: Arc<Node>, pattern: &str) -> usize {
-    struct Count(usize);
-    impl AnswerSink for Count {
-        async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
-            self.0 += batch.rows;
-            Ok(())
-        }
-    }
-    let request = QueryRequest {
-        id: 0,
-        query: Arc::new(
-            hexad_sparql::parse_query(&format!("SELECT * {{ {pattern} }}"), Some("x:/")).unwrap(),
-        ),
-        union_default_graph: false,
-        deadline: Instant::now() + TIMEOUT,
-        explain: Explain::No,
-        restartable: true,
-        client: "test".into(),
-        at: None,
-        overlay: None,
-    };
-    node.query(request, || Ok(Count(0))).await.unwrap().sink.0
-}
-
 #[test]
 fn later_operations_see_earlier_ones_and_a_failure_undoes_all() {
     sim::run(1, async |world| {
@@ -61,12 +37,12 @@ fn later_operations_see_earlier_ones_and_a_failure_undoes_all() {
         let text = "DELETE DATA { <a> <p> <c> } ; INSERT DATA { <a> <p> <new> } ; COPY DEFAULT TO <g> ; CLEAR DEFAULT ;
                     INSERT { ?o <seen> [] } WHERE { GRAPH <g> { ?s <p> ?o } FILTER NOT EXISTS { ?s <p> ?o } }";
         update(node(), text).await.unwrap();
-        assert_eq!(count(node(), "VALUES ?s { <b> <new> } ?s <seen> ?o").await, 2);
-        assert_eq!(count(node(), "SELECT DISTINCT ?o { ?s ?p ?o }").await, 2);
-        assert_eq!(count(node(), "GRAPH ?g { ?s ?p ?o }").await, 2);
+        assert_eq!(count_rows(&node(), "VALUES ?s { <b> <new> } ?s <seen> ?o").await, 2);
+        assert_eq!(count_rows(&node(), "SELECT DISTINCT ?o { ?s ?p ?o }").await, 2);
+        assert_eq!(count_rows(&node(), "GRAPH ?g { ?s ?p ?o }").await, 2);
 
         assert!(matches!(update(node(), "CLEAR DEFAULT ; CREATE GRAPH <g>").await, Err(Error::Invalid(_))));
-        assert_eq!(count(node(), "?s ?p ?o").await, 2);
+        assert_eq!(count_rows(&node(), "?s ?p ?o").await, 2);
         update(node(), "DROP NAMED ; CREATE GRAPH <g>").await.unwrap();
     });
 }
@@ -81,7 +57,7 @@ fn an_update_that_its_own_commit_would_make_fail_can_be_sent_again() {
         let commit = keyed_update(cluster.node(1), text, Some("key")).await.unwrap();
         assert_eq!(keyed_update(cluster.node(2), text, Some("key")).await, Ok(commit));
         assert!(matches!(keyed_update(cluster.node(2), text, Some("other")).await, Err(Error::Invalid(_))));
-        assert_eq!(count(cluster.node(3), "GRAPH <g> { ?s ?p ?o }").await, 1);
+        assert_eq!(count_rows(&cluster.node(3), "GRAPH <g> { ?s ?p ?o }").await, 1);
     });
 }
 
@@ -100,8 +76,8 @@ fn rivals_lose_no_increment_and_only_one_claims_what_is_free() {
             update(cluster.node(1 + number % 3), text).await
         };
         try_join_all((0..32).map(rival)).await.unwrap();
-        assert_eq!(count(cluster.node(1), "<counter> <is> 32").await, 1);
-        assert_eq!(count(cluster.node(1), "?s ?p ?o").await, 2);
+        assert_eq!(count_rows(&cluster.node(1), "<counter> <is> 32").await, 1);
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, 2);
     });
 }
 
@@ -126,7 +102,7 @@ fn a_stream_of_writes_to_the_same_predicates_starves_only_what_reads_them() {
             outcome = updates => assert!(matches!(outcome, Err(Error::Conflict(_))), "{outcome:?}"),
             outcome = try_join_all((0..8).map(writer)) => panic!("{outcome:?}"),
         }
-        assert_eq!(count(cluster.node(3), "<a> <name> 'new'").await, 1);
+        assert_eq!(count_rows(&cluster.node(3), "<a> <name> 'new'").await, 1);
     });
 }
 
@@ -143,9 +119,9 @@ fn an_update_too_large_for_memory_is_refused_but_a_drop_is_never_too_large() {
         update(cluster.node(1), &format!("INSERT DATA {{ GRAPH <g> {{ {triples} }} }}")).await.unwrap();
         let square = "INSERT { ?a <q> ?b } WHERE { GRAPH <g> { ?a <p> ?x . ?b <p> ?y } }";
         assert!(matches!(update(cluster.node(1), square).await, Err(Error::OverBudget(_))));
-        assert_eq!(count(cluster.node(1), "?s ?p ?o").await, 0);
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, 0);
         update(cluster.node(1), "DROP GRAPH <g>").await.unwrap();
-        assert_eq!(count(cluster.node(1), "GRAPH ?g { ?s ?p ?o }").await, 0);
+        assert_eq!(count_rows(&cluster.node(1), "GRAPH ?g { ?s ?p ?o }").await, 0);
         cluster.wait_until("memory is given back", || used() == standing).await;
     });
 }
