@@ -158,6 +158,7 @@ impl Cluster {
     /// A metric's value, summed over its labels.
     pub fn metric(&self, id: NodeId, name: &str) -> f64 {
         let page = self.request(id, "GET", "/metrics").send().ok().text();
+        assert!(page.contains(&format!("# TYPE {name} ")), "there is no metric {name}");
         let samples = page.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
         samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     }

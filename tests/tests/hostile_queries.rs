@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use hexad_tests::{Builder, Cluster, NodeId};
+use hexad_tests::{Builder, Cluster};
 
 /// How a query starts, a piece in which `#` counts up and `@` is one more, how often, how it ends, and its status.
 const QUERIES: &[(&str, &str, usize, &str, u16)] = &[

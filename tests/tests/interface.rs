@@ -253,6 +253,7 @@ fn resident_memory_keeps_to_the_budget_when_many_clients_write_and_read_at_once(
         }
     };
     std::thread::scope(|threads| (0..24).for_each(|index| drop(threads.spawn(move || client(index)))));
+    assert!(!cluster.select(1, "SELECT ?s { ?s <urn:q> ?o } LIMIT 1").is_empty(), "every write was refused");
     let peak_mib = cluster.metric(1, "hexad_memory_peak_bytes") / f64::from(1 << 20);
     assert!((20.0..=128.0).contains(&peak_mib), "{peak_mib} MiB");
 }

@@ -102,11 +102,14 @@ impl<'a> Inspector<'a> {
         Ok((run, percent))
     }
 
-    /// A metric of each node, summed over its labels.
+    /// A metric of each node, summed over its labels. If it were missing, a zero in its place would meet most
+    /// targets.
     pub async fn metric(&self, name: &str) -> Result<Vec<f64>> {
         let client = &self.session.client;
         let read = async |(_, url): &(String, Uri)| {
-            Ok(sum_of(&client.get(&client.connect_to(url)?, "/metrics").await?, name).unwrap_or_default())
+            let page = client.get(&client.connect_to(url)?, "/metrics").await?;
+            ensure!(page.contains(&format!("# TYPE {name} ")), "{url} has no metric {name}");
+            Ok(sum_of(&page, name).unwrap_or_default())
         };
         try_join_all(self.nodes.iter().map(read)).await
     }
