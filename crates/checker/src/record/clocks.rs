@@ -23,7 +23,7 @@ impl User<'_> {
     /// The other clients hang up soon after their timeouts. This one waits, and meanwhile takes the node's pulse,
     /// since a node that is frozen or dead can keep to nothing.
     pub(super) fn time_timeouts(&mut self) {
-        let client = self.all.client().with_grace(OVERTIME_MAX);
+        let (client, pulse) = (self.all.client().with_grace(OVERTIME_MAX), self.all.client());
         while self.goes_on() {
             let (to, recorder) = (self.choose_node(), self.all.recorder);
             let timeout = Duration::from_millis(self.random.random_range(5..700));
@@ -35,6 +35,10 @@ impl User<'_> {
                 _ => (None, self.small_question()),
             };
             let keyed = self.random.random();
+            // This leaves a connection open. A node cannot count the time that it takes to make one.
+            if client.get(&to, "/health", OVERTIME_MAX).is_none() {
+                continue;
+            }
             let deadline = thread::scope(|scope| {
                 let request = scope.spawn(|| {
                     let start_us = recorder.now_us();
@@ -46,7 +50,7 @@ impl User<'_> {
                 });
                 let mut had_pulse = true;
                 while !request.is_finished() {
-                    had_pulse = had_pulse && client.get(&to, "/health", PULSE_TIMEOUT).is_some();
+                    had_pulse = had_pulse && pulse.get(&to, "/health", PULSE_TIMEOUT).is_some();
                     sleep(PULSE_EVERY);
                 }
                 let (call, failure) = request.join().expect("clients do not panic");
