@@ -38,7 +38,39 @@ Groups and cells look like one idea written twice, and we kept both. A group mus
 for a relay follows a range and a cache must stay warm. A cell must follow one attempt's replicas, which may be in several
 zones, and avoid a suspect at once. One type for both would have needed a switch for each difference.
 
+## The store, the loader, the runtime, the benchmark and the tests
+
+Another reader who had written none of it read every line of `model`, `runtime`, `store`, `load`, `bench` and `tests`. It looked hardest at
+the codecs' edge values, the order of syncs, and the rules by which a merge drops versions, and found no way to lose a write or give a
+wrong answer. What it found was memory, and always the same mistake: a bound in blocks, terms or connections, where one in bytes was needed.
+
+Peaks are `VmHWM` in MiB, which includes the program's code, of one node with a budget of 128 MiB: single runs of a
+development build on a shared machine. The literals were random, and were put in by `hexad load`, which had no limit on a term below 64 MiB.
+
+| found | why it was there | before | after |
+| --- | --- | --- | --- |
+| A dump of 200 literals of 1 MiB | A node looked at the size of its reply after every 64 terms. | 224 | 93 |
+| 16 queries at once over 80 literals of 2.5 MiB, on six nodes | A sweep reads 16 blocks ahead, whatever their size. And a term was decoded into room for eight times its codes. | 384 | 115 |
+| Merging two loads of 24 literals of 8 MiB | A merge held the next block of every input, and several copies of the term that it wrote. | 184 | refused |
+| 16 queries at once over two literals of 48 MiB, each of which got a 422 | The term was read before its size was compared with anything. | 3,020 | refused |
+| `GRAPH ?g {}` over six million graphs, which got a 422 | The entry node reserved for the list, but the shard that made it did not. | 159 | 58 |
+
+No test saw the first four because the longest term in any was one literal of 1.5 MB. Now a term above 32 KiB has a block to itself, which is
+read alone, and by a merge only when its turn has come. That cannot help with a term that is a good part of the budget, so a node refuses a staged
+file with one above 2% of it, which is about what a write could bring. Streaming long terms would lift that limit, but every function and
+writer takes a term whole. The test (`long_terms_are_merged_…` in `tests/load.rs`) peaked at 224 before, and at 78 to 84 in three runs after.
+
+The transport's queues had the same fault: see [its entry](transport.md#what-all-connections-hold-together).
+
+Some checks could not fail, or not in the way that they claimed:
+
+- The scenarios and the tests read a metric that was missing as zero, which meets "no tasks left", "no spill files" and "within the
+  budget". None was missing, but a change of name would have gone unseen.
+- The test of mangled blocks began from an index block only, so it reached the decoder of terms by chance.
+- The test of memory under many clients would have passed if every write had been refused.
+
 ## Still so
 
+- `hexad load` does not guard against RDF/XML entities made of entities, as the server does. Such a file can exhaust the loader's memory, but no node's.
 - Groups spill between batches, never within one. The first query above is refused, though it could have been answered.
 - `Health` learns the cluster's size as a side effect of `call` and `patience`, so every caller has to pass it along.

@@ -54,3 +54,41 @@ A cluster of 1,000 nodes showed that to be most of its idle work. Now rows and l
 Two details came from asking what a false alarm would look like. Silence is counted in ticks, because a node
 that wakes from a pause would otherwise drop every connection before reading any. And a receiver answers
 unasked while a large frame arrives, because the ping is stuck behind that frame.
+
+## What all connections hold together
+
+Each connection bounded its own queue, and nothing bounded the sum. By the constants, one peer could be owed 8 MiB of one-way
+messages and 2 MiB of replies on each of four lanes, so four peers could pass a budget of 128 MiB. Real senders do less, but enough:
+
+- a task's last batches go one way, and stay queued for three seconds if their shard is frozen;
+- after an outage every replica asks a voter for up to 256 KiB at once, which is 250 MiB for a thousand;
+- every shard may send its rows to one node at the same moment, and each frame was gathered in memory as it arrived.
+
+Reading also found a hang. A connection with replies queued was never taken for dead while one of its handlers could still be
+cancelled, since its pings might only be waiting to be read. So a peer that froze kept its replies and its tasks until it thawed.
+
+| option | why not alone |
+| --- | --- |
+| Everybody waits for room in one shared bound. | Frozen peers take all of it, and then nothing reaches the others. And a reply that waits is still in memory. |
+| Break the fullest connection whenever the sum is too high. | A query that sends one large message to twelve healthy shards would fail. |
+| Reserve from the query pool. | The log's messages would depend on queries' memory. |
+
+I built none of these, but a mix (`network/backlog.rs`). What can wait does: a call before it is encoded, and a large frame in the
+kernel. A connection that holds room and has not moved for 0.75 s is broken if room is short, and after 8 s anyway. Replies and one-way
+messages get twice the room, and beyond that are lost, as any message may be. Nothing that holds room waits for a handler, so
+there is no cycle to deadlock in.
+
+The most that a simulated node of 128 MiB held, in MiB, from `cargo test --workspace --test backlog` at d7d15b3 with the peaks printed.
+"Without" is the same code with its limits set out of reach.
+
+| | without | with |
+| --- | --- | --- |
+| 256 KiB for each of 1,000 frozen peers | 250 leaving | 16 |
+| 40 peers ask for 3 MiB each, and freeze | 120 leaving | 16 |
+| 40 peers send 3 MiB each, and ten freeze meanwhile | 90 arriving | 6 |
+| 12 nodes each send 3 MiB to all | 33 leaving, 30 arriving | 9 and 6 |
+
+A healthy cluster does not come near. On 30 local nodes of 128 MiB with 5M triples, a temporary counter saw at most 0.5 MiB under
+the main job at 20 queries a second, and 3.5 MiB under two sorts of the whole graph. No connection was broken. A call of the example above took
+16.0, 21.4 and 23.5 µs of CPU before, and 22.7, 20.5 and 20.9 after, in turn, on a machine with a load above 100: any cost is lost in that noise.
+We have not run the bound on a slow real network, where it would matter most.
