@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{Outcome, Record};
-use hexad_model::{Error, Id, Layout, Order, Quad, Result, Shard, ShardId};
+use hexad_model::{Commit, Error, Id, Layout, Order, Quad, Result, Shard, ShardId};
 use hexad_store::{Matches, Snapshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -91,7 +91,7 @@ async fn spread(node: &Node, layout: &Layout, shard: ShardId, mut objects: Vec<I
     // Every entry that will ever be with these objects is in this snapshot, since they began to spread before.
     let snapshot = node.replicas().latest_snapshot(shard, layout.version).await?;
     let keys: Vec<_> = objects.iter().map(|&object| [object, Id::UNBOUND, Id::UNBOUND]).collect();
-    let mut scan = snapshot.scan(Order::Osp, 1, keys);
+    let (scanned_at, mut scan) = (snapshot.at(), snapshot.scan(Order::Osp, 1, keys));
     let mut moved = 0;
     loop {
         let next = move || {
@@ -109,7 +109,7 @@ async fn spread(node: &Node, layout: &Layout, shard: ShardId, mut objects: Vec<I
         });
         // Even those whose subject is here too: the half of a split may be following, and must see them move.
         moved += key.len();
-        move_entries(node, shard, quads.collect()).await?;
+        move_entries(node, shard, scanned_at, quads.collect()).await?;
     }
     let hubs = objects.len();
     append(node, Record::FinishHubs { objects }).await?;
@@ -119,10 +119,11 @@ async fn spread(node: &Node, layout: &Layout, shard: ShardId, mut objects: Vec<I
 
 /// Moves those of `quads` that are still here. A move is an insert, so moving a quad that a writer has just
 /// deleted would bring it back. The log refuses a batch that might, and it is read again in halves.
-async fn move_entries(node: &Node, shard: ShardId, quads: Vec<Quad>) -> Result<()> {
+async fn move_entries(node: &Node, shard: ShardId, scanned_at: Commit, quads: Vec<Quad>) -> Result<()> {
     let mut batches = vec![quads];
     while let Some(batch) = batches.pop().filter(|batch| !batch.is_empty()) {
-        let snapshot = node.replicas().latest_snapshot(shard, 0).await?;
+        // The replica may have been rebuilt from a peer that has yet to get these quads.
+        let snapshot = node.replicas().latest_snapshot(shard, scanned_at).await?;
         let read_at = snapshot.at();
         let mut quads = node.env().tasks.blocking(move || still_visible(&snapshot, &batch)).await?;
         if !quads.is_empty()

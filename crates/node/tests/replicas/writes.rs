@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use hexad_log::{Outcome, Record};
 use hexad_model::{Error, HubState, Term, TermList, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
 use tokio::time::{Instant, sleep};
@@ -129,6 +130,54 @@ fn popular_objects_become_hubs_while_their_entries_are_written_and_deleted() {
         };
         cluster.wait_until("hubs are spread", || spread() >= 5).await;
         assert_eq!(traffic.check().await, Failures::default());
+    });
+}
+
+/// The replica that moves a hub's entries is rebuilt meanwhile, from a peer that has never seen them.
+#[test]
+fn a_replica_that_goes_back_in_time_leaves_no_entry_of_a_hub_behind() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.hub_entries_min = Some(u64::MAX);
+        let cluster = TestCluster::start_with(world, config).await;
+        let (voters, [behind, other, mover]) = (1..=3, [4, 5, 6]);
+        let shard = cluster.layout().placement.shards()[1].id;
+        let hub = (0..)
+            .map(|number| format!("<o{number}"))
+            .find(|it| shard.contains(TermRef::from_encoded(it).bucket()));
+        let hub = hub.unwrap();
+        voters.clone().for_each(|voter| world.cut(voter, behind));
+        let triples: Vec<_> =
+            (0..13_000).map(|number| [format!("<s{number}"), "<p".into(), hub.clone()]).collect();
+        for some in triples.chunks(1000) {
+            cluster.insert(mover, some).await.unwrap();
+        }
+        let terms = [TermRef::from_encoded(&hub)].into_iter().collect();
+        let objects = cluster.node(mover).intern(&terms, soon()).await.unwrap();
+        sleep(Duration::from_secs(10)).await; // For the log to be trimmed.
+        world.kill(other);
+
+        let node = cluster.node(mover);
+        let started = node.log().append(Record::StartHubs { objects }, soon()).await;
+        let Ok(Outcome::Committed { commit, .. }) = started else { panic!("{started:?}") };
+        cluster.wait_until("an entry has moved", || node.replicas().applied(shard) > Some(commit)).await;
+        voters.for_each(|voter| world.cut(mover, voter));
+        sleep(Duration::from_millis(200)).await;
+        node.replicas().report_corrupt(shard, &Error::Corrupt("by the test".into()));
+        let is_old = || node.replicas().applied(shard).is_some_and(|applied| applied < commit);
+        cluster.wait_until("it has copied the old replica", is_old).await;
+
+        world.heal();
+        sleep(Duration::from_secs(5)).await;
+        cluster.restart(other).await.unwrap();
+        cluster.wait_until("the hub has spread", || cluster.layout().allows_splits()).await;
+        cluster.wait_ready().await;
+        let (layout, at) = (cluster.layout(), node.log().read_commit().await.unwrap().commit);
+        let mut snapshots = Vec::new();
+        for (shard, holder) in layout.placement.shards().iter().zip([3, mover]) {
+            snapshots.push(cluster.node(holder).replicas().snapshot(shard.id, at).await.unwrap());
+        }
+        assert_eq!(crate::audit::read_graph(&layout, at, &snapshots).unwrap().len(), triples.len());
     });
 }
 
