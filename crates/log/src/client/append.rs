@@ -58,11 +58,10 @@ impl Delivery<'_> {
             if !self.is_astray {
                 sent_after = *shared.known_commit.borrow();
             }
-            let mut refusal = None;
-            if let Some((leader, term)) = shared.leader() {
+            let (tried, through, mut refusal) = (shared.leader(), shared.detour(), None);
+            if let Some((leader, term)) = tried {
                 self.is_in_flight = true;
-                let (append, through) =
-                    (Append { term, request, sent_after, record: record.clone() }, shared.detour());
+                let append = Append { term, request, sent_after, record: record.clone() };
                 let reply = tokio::select! {
                     biased;
                     reply = detour::send(shared, through, leader, append) => reply,
@@ -86,10 +85,13 @@ impl Delivery<'_> {
                 }
             }
 
-            let tried = shared.leader();
+            let has_other_way = || (shared.leader(), shared.detour()) != (tried, through);
+            if has_other_way() {
+                continue;
+            }
             match shared.read_commit().await {
                 Err(error) if !self.is_astray => return Err(error),
-                _ if shared.leader() != tried => continue,
+                _ if has_other_way() => continue,
                 _ => {}
             }
             if let Some(refusal) = refusal.filter(|_| !self.is_astray && started.elapsed() > PATIENCE) {
@@ -100,7 +102,8 @@ impl Delivery<'_> {
     }
 }
 
-/// Completes once a later leader is known, or another way to this one. One that is frozen or cut off would never say so itself.
+/// Completes once a later leader is known, or another way to this one. One that is frozen or cut off would never
+/// say so itself.
 async fn way_ends(shared: &Shared, term: u64, through: Option<NodeId>) {
     while shared.leader().is_some_and(|(_, newest)| newest <= term) && shared.detour() == through {
         sleep(LOOK_INTERVAL).await;

@@ -3,16 +3,19 @@
 //! Within one term a leader's log only grows, so the sequencer can run ahead of what is committed: it keeps
 //! a copy of the [`State`] with all its own proposals applied, and is thrown away when the term ends.
 //!
-//! What it remembers beyond that, recent terms and recent quads, is not replicated. A new leader remembers
-//! nothing, and so sends back every lookup and every read from before its term.
+//! What it remembers beyond that, recent terms and recent quads, is not replicated. A new leader reads
+//! back the last few entries, and sends back every lookup and every read from before those.
 
 mod layout;
+mod recall;
 mod terms;
 mod window;
 mod write;
 
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
+use raft::prelude::Entry;
 
+pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
 use self::window::Window;
 use crate::config::Limits;
@@ -68,15 +71,18 @@ struct Draft {
 type Verdict = std::result::Result<Outcome, Outcome>;
 
 impl Sequencer {
-    /// `state` holds every entry of the log, of which the last is `last`.
-    pub fn new(state: State, last: Commit, limits: Limits) -> Self {
-        Self {
+    /// `state` holds every entry of the log, of which the last is `last`. `latest` are entries that end with it.
+    pub fn new(state: State, last: Commit, latest: &[Entry], limits: Limits) -> Result<Self> {
+        let unknown_through = last - latest.len() as u64;
+        let mut sequencer = Self {
             state,
             last,
-            terms: RecentTerms::new(last, limits.terms_bytes),
-            window: Window::new(last, limits.window_bytes),
+            terms: RecentTerms::new(unknown_through, limits.terms_bytes),
+            window: Window::new(unknown_through, limits.window_bytes),
             filed_keys_max: limits.filed_keys,
-        }
+        };
+        latest.iter().try_for_each(|entry| sequencer.recall(entry))?;
+        Ok(sequencer)
     }
 
     pub fn state(&self) -> &State {

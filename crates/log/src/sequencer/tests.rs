@@ -9,7 +9,7 @@ use crate::record::Write;
 fn a_key_cannot_slip_between_the_files_and_the_sequencer() {
     let shard = Shard { id: ShardId { start: 0, end: BUCKETS as Bucket }, replicas: Vec::new() };
     let state = State::founding(&Placement::new(Vec::new(), vec![shard]));
-    let mut sequencer = Sequencer::new(state, 1, Limits::of(&Memory::new(256 << 20)));
+    let mut sequencer = Sequencer::new(state, 1, &[], Limits::of(&Memory::new(256 << 20))).unwrap();
     let keyed = |number: u128| Record::Write(Write { key: Some(number.to_string()), ..Write::default() });
     let (filed, mut times_known) = (Filed::NotThrough(1), 0);
     for number in 0..10_000 {

@@ -153,6 +153,16 @@ impl Store {
         Some(wanted.cloned().collect())
     }
 
+    /// The last entries that are in memory, as many as fit in `bytes_max`.
+    pub fn latest(&self, bytes_max: usize) -> Vec<Entry> {
+        let (tail, mut bytes) = (self.tail.lock(), 0);
+        let fitting = tail.cache.iter().rev().take_while(|entry| {
+            bytes += size_bytes(entry);
+            bytes <= bytes_max
+        });
+        tail.cache.range(tail.cache.len() - fitting.count()..).cloned().collect()
+    }
+
     /// As [`Store::cached`], from the disk. `None` if `first` has been trimmed.
     pub fn read(&self, first: Commit, last: Commit) -> Result<Option<Vec<Entry>>> {
         let span = {

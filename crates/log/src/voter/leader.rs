@@ -13,7 +13,7 @@ use super::messages::{Append, AppendReply};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
-use crate::sequencer::{Decision, Filed, Proposal, Sequencer, is_idempotent};
+use crate::sequencer::{Decision, Filed, Proposal, RECALLED_BYTES_MAX, Sequencer, is_idempotent};
 use crate::state::{is_one_sided, majority, voters_of};
 use crate::storage::raft_id;
 
@@ -96,7 +96,7 @@ impl Leader {
 
 impl Voter {
     /// Takes office once every entry of earlier terms is applied, and leaves it with the term.
-    pub(super) fn follow_role(&mut self) {
+    pub(super) fn follow_role(&mut self) -> Result<()> {
         let (term, is_leader) = (self.raw.raft.term, self.is_leader());
         if self.leader.take_if(|leader| !is_leader || leader.term != term).is_some() {
             tracing::info!(term, "no longer leading the commit log");
@@ -106,9 +106,10 @@ impl Voter {
             && self.applied == self.last().index
         {
             tracing::info!(term, commit = self.applied, "leading the commit log");
+            let latest = self.store.latest(RECALLED_BYTES_MAX);
             self.leader = Some(Leader {
                 term,
-                sequencer: Sequencer::new(state.clone(), self.applied, self.shared.limits),
+                sequencer: Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?,
                 since: Instant::now(),
                 since_ms: state.time_ms,
                 waiting: BTreeMap::new(),
@@ -119,6 +120,7 @@ impl Voter {
             });
         }
         self.finish_change_of_voters();
+        Ok(())
     }
 
     /// A voter that starts cold knows a change of voters to be committed only from a later entry. Without
@@ -271,24 +273,6 @@ impl Voter {
             self.hand_over(0);
         } else if self.syncs.busy_ticks() > STALLED_TICKS {
             self.hand_over(PROVEN_TICKS);
-        }
-    }
-
-    /// The most up-to-date of the followers that the leader has not heard from since it last counted them.
-    pub(super) fn silent_follower(&self) -> Option<u64> {
-        let raft = &self.raw.raft;
-        let silent = raft.prs().iter().filter(|&(&id, progress)| id != raft.id && !progress.recent_active);
-        silent
-            .max_by_key(|&(&id, progress)| (progress.matched, id))
-            .map(|(&id, _)| id)
-            .filter(|_| self.is_leader())
-    }
-
-    /// A leader that has just stepped down for want of answers may still be heard. Its followers would then
-    /// only now begin to wait for it, which doubles the outage, so one is told to stand at once.
-    pub(super) fn abdicate_to(&mut self, silent: Option<u64>) {
-        if let Some(follower) = silent.filter(|_| !self.is_leader()) {
-            self.raw.raft.send_timeout_now(follower);
         }
     }
 

@@ -3,6 +3,7 @@
 //!
 //! - `lifecycle` starts and stops it as the layout and its disk demand, and takes its messages.
 //! - `replication` carries out what Raft asks for: send, sync, apply.
+//! - `election` says when it stands.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
@@ -11,6 +12,7 @@
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
 mod abstention;
+mod election;
 mod keys;
 mod leader;
 mod lifecycle;
@@ -31,6 +33,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use self::abstention::Abstention;
+use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
 use self::messages::{News, SurveyReply};
@@ -47,11 +50,6 @@ const TICK: Duration = Duration::from_millis(50);
 const HEARTBEAT_TICKS: usize = 2;
 /// A follower backs its leader for this long after hearing from it, and a leader needs a majority this often.
 const LEASE_TICKS: usize = 10;
-/// The voters stand for election one after the other, this far apart, so they rarely split the vote.
-const STAGGER_TICKS: usize = 2;
-const STAGGERS_MAX: usize = 8;
-/// Each election that fails doubles the time allowed for the next: a vote must be synced, and disks can be slow.
-const DOUBLINGS_MAX: u32 = 4;
 /// A follower that has not heard from its leader for this long, or whose sync takes as long, may be behind.
 const FRESH_TICKS: usize = 6;
 const HOUSEKEEPING_TICKS: u64 = 20;
@@ -130,8 +128,7 @@ struct Voter {
     is_short_of_room: bool,
     /// Moves the base forward.
     trimming: Option<Task<()>>,
-    /// The term at the last tick, and how many terms have begun since there was a leader.
-    leaderless: (u64, u32),
+    elections: Elections,
     ticks: u64,
     inputs: mpsc::Sender<Input>,
     view: watch::Sender<View>,
@@ -145,7 +142,7 @@ impl Voter {
             id: raft_id(shared.env.node),
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: LEASE_TICKS,
-            max_election_tick: (LEASE_TICKS + (STAGGERS_MAX + 1) * STAGGER_TICKS) << DOUBLINGS_MAX,
+            max_election_tick: ELECTION_TICKS_MAX,
             applied,
             max_size_per_msg: READ_BYTES as u64,
             max_inflight_msgs: IN_FLIGHT_MAX,
@@ -179,7 +176,7 @@ impl Voter {
             leader: None,
             is_short_of_room: false,
             trimming: None,
-            leaderless: (0, 0),
+            elections: Elections::default(),
             ticks: 0,
             inputs,
             view: watch::Sender::default(),
@@ -248,28 +245,7 @@ impl Voter {
         if let Some(damage) = self.store.damage() {
             return Err(Stop::Failed(damage));
         }
-        let mut voters = self.shared.layouts.voters();
-        // An election is needed when the leader has gone, so nobody waits for its turn.
-        let last_leader = self.shared.leader().map(|(leader, _)| leader);
-        voters.sort_by_key(|&voter| Some(voter) == last_leader);
-        let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
-        let raft = &mut self.raw.raft;
-        let (term, terms) = self.leaderless;
-        let has_leader = raft.leader_id != raft::INVALID_ID || !self.abstention.has_surveyed();
-        self.leaderless = (raft.term, if has_leader { 0 } else { terms + u32::from(raft.term > term) });
-        let timeout_ticks = LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS;
-        raft.set_randomized_election_timeout(
-            timeout_ticks << self.leaderless.1.saturating_sub(1).min(DOUBLINGS_MAX),
-        );
-        if !self.may_stand() {
-            self.raw.raft.election_elapsed += 1;
-        } else if has_leader || !self.syncs.is_busy() {
-            // The time for an election runs only once this voter's part in it has left its disk.
-            let silent = self.silent_follower();
-            self.raw.tick();
-            self.abdicate_to(silent);
-            self.skip_fenced_term();
-        }
+        self.tick_raft()?;
         self.syncs.tick();
         self.hand_over_if_unfit();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
@@ -291,6 +267,7 @@ impl Voter {
         let is_discounted = self.removal.discounts(&message, &self.raw.raft);
         let is_dropped = is_discounted || (is_flooded && is_data);
         if !is_dropped && self.admit(&mut message) {
+            self.give_way_to(&message);
             // An error is a message from a node that is no longer a voter.
             let _ = self.raw.step(message);
         }
@@ -298,11 +275,6 @@ impl Voter {
 
     fn is_leader(&self) -> bool {
         self.raw.raft.state == StateRole::Leader
-    }
-
-    /// Before it stands, Raft reads the entries that it has not applied, which a new base has replaced.
-    fn may_stand(&self) -> bool {
-        self.abstention.is_over() && self.raw.raft.raft_log.applied >= self.store.base()
     }
 
     fn last(&self) -> Position {

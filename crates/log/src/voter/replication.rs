@@ -158,7 +158,7 @@ impl Voter {
     pub(super) fn advance(&mut self) -> Result<()> {
         loop {
             self.end_abstention_if_due();
-            self.follow_role();
+            self.follow_role()?;
             if self.raw.has_ready() {
                 self.take_ready()?;
             } else if self.syncs.running.is_none() && !self.syncs.next_job.is_empty() {

@@ -5,8 +5,9 @@ use hexad_model::{
     Commit, Error, GraphTarget, HubState, Id, Placement, Quad, Shard, Term, TermKind, TermList,
 };
 use hexad_runtime::sim;
+use tokio::time::sleep;
 
-use crate::cluster::{ALL_BUCKETS, Cluster, insert, quad};
+use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, insert, quad};
 
 fn terms(names: impl IntoIterator<Item = String>) -> TermList {
     let terms: Vec<Term> = names.into_iter().map(|name| Term::iri(&name)).collect();
@@ -63,6 +64,36 @@ fn a_lookup_older_than_the_leaders_memory_is_sent_back() {
         }
         let Outcome::StaleLookup { at_least } = number(&cluster, before, &["a"]).await else { panic!() };
         assert!(matches!(number(&cluster, at_least, &["a"]).await, Outcome::Committed { .. }));
+    });
+}
+
+#[test]
+fn a_new_leader_knows_the_last_terms_and_quads_of_the_old_one() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 6, 3).await;
+        let (before, other) = (cluster.now(3).await, Some(quad(3).subject));
+        let ids = |outcome| match outcome {
+            Outcome::Committed { ids, .. } => ids,
+            other => panic!("{other:?}"),
+        };
+        let first = ids(number(&cluster, before, &["a"]).await);
+        cluster
+            .write(3, Write { deletes: vec![quad(2)], clears: vec![GraphTarget::Named], ..insert(1) })
+            .await;
+        let (old, term) = (cluster.leader(), cluster.log(3).status().term);
+        cluster.log(old).resign();
+        sleep(2 * SECOND).await;
+        assert!(cluster.leader() != old && cluster.log(cluster.leader()).status().term > term);
+
+        assert_eq!(ids(number(&cluster, before, &["a"]).await), first);
+        for written in [quad(1), quad(2)] {
+            assert!(conflicts(&cluster, before, about(Some(written.subject), None)).await);
+        }
+        assert!(
+            conflicts(&cluster, before, ReadPattern { graph: GraphTarget::Named, ..about(other, None) })
+                .await
+        );
+        assert!(!conflicts(&cluster, before, about(other, None)).await);
     });
 }
 

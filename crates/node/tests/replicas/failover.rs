@@ -45,11 +45,13 @@ async fn lose_the_leaders_zone(world: World) -> [Duration; 2] {
 
 #[test]
 fn writes_go_on_soon_after_the_election() {
-    let runs: Vec<_> = sim::seeds(0..8).map(|seed| sim::run(seed, lose_the_leaders_zone)).collect();
-    for (column, what) in ["election", "longest write"].into_iter().enumerate() {
+    let runs: Vec<_> = sim::seeds(0..16).map(|seed| sim::run(seed, lose_the_leaders_zone)).collect();
+    let [_, (median, worst)] = [(0, "election"), (1, "longest write")].map(|(column, what)| {
         let mut times: Vec<_> = runs.iter().map(|run| run[column]).collect();
         times.sort();
         let at = |percent: usize| times[(times.len() - 1) * percent / 100];
         println!("{what}: median {:?}, 90% {:?}, worst {:?}", at(50), at(90), at(100));
-    }
+        (at(50), at(100))
+    });
+    assert!(median < 1700 * MILLISECOND && worst < 2000 * MILLISECOND);
 }

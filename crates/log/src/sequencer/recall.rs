@@ -1,0 +1,43 @@
+//! Reading the end of the log back into a new leader's memory.
+//!
+//! The writes that were under way when the last leader went looked their terms up before it did. Sending them
+//! back would have each wait for the shards to hear of the new term, and then look again.
+
+use hexad_model::{BUCKETS, Bucket, Result, ShardId, Side};
+use raft::prelude::Entry;
+
+use super::Sequencer;
+use crate::entry::slices_of;
+use crate::record::ShardEvent;
+
+/// About the most of the log that is read back: a second of heavy writing. No record is taken meanwhile.
+pub(crate) const RECALLED_BYTES_MAX: usize = 2 << 20;
+
+const ALL_BUCKETS: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
+
+impl Sequencer {
+    /// A hub's entries that only moved look like inserts, and a load's dictionary like its quads. Both can only
+    /// add conflicts.
+    pub(super) fn recall(&mut self, entry: &Entry) -> Result<()> {
+        let (mut clears, mut deletes, mut inserts) = (Vec::new(), Vec::new(), Vec::new());
+        for slice in slices_of(entry, ALL_BUCKETS) {
+            let ShardEvent::Changes(changes) = slice.decode()? else {
+                self.window.record_unknown(entry.index);
+                continue;
+            };
+            for (&id, term) in changes.term_ids.iter().zip(changes.terms.iter()) {
+                self.terms.insert(term, id, entry.index);
+            }
+            // Every slice has all of the clears, and each quad is in one slice for its subject.
+            clears = changes.clears;
+            for (quads, entries) in [(&mut deletes, changes.deletes), (&mut inserts, changes.inserts)] {
+                quads.extend(
+                    entries.into_iter().filter(|&(side, _)| side == Side::Subject).map(|(_, quad)| quad),
+                );
+            }
+        }
+        self.terms.forget_excess();
+        self.window.record(entry.index, clears, deletes, inserts);
+        Ok(())
+    }
+}

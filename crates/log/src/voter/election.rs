@@ -1,0 +1,92 @@
+//! When a voter stands for election. Raft draws that at random; here the voters take turns, which is quicker.
+//!
+//! Nothing in this file bears on safety. Who may *win* is for Raft and for [`abstention`](super::abstention).
+
+use raft::prelude::{Message, MessageType};
+use raft::{INVALID_ID, StateRole};
+
+use super::{LEASE_TICKS, Stop, Voter};
+use crate::storage::Position;
+
+/// The voters stand one after the other, this far apart, so they rarely split the vote.
+const STAGGER_TICKS: usize = 2;
+const STAGGERS_MAX: usize = 8;
+/// Each election that fails doubles the time allowed for the next: a vote must be synced, and disks can be slow.
+const DOUBLINGS_MAX: u32 = 4;
+pub(super) const ELECTION_TICKS_MAX: usize =
+    (LEASE_TICKS + (STAGGERS_MAX + 1) * STAGGER_TICKS) << DOUBLINGS_MAX;
+
+#[derive(Default)]
+pub(super) struct Elections {
+    term_at_last_tick: u64,
+    /// How many terms have begun since there was a leader.
+    leaderless_terms: u32,
+}
+
+impl Voter {
+    pub(super) fn tick_raft(&mut self) -> Result<(), Stop> {
+        let mut voters = self.shared.layouts.voters();
+        // An election is needed when the leader has gone, so nobody waits for its turn.
+        let last_leader = self.shared.leader().map(|(leader, _)| leader);
+        voters.sort_by_key(|&voter| Some(voter) == last_leader);
+        let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
+
+        let (raft, Elections { term_at_last_tick, leaderless_terms }) =
+            (&mut self.raw.raft, &mut self.elections);
+        let has_leader = raft.leader_id != INVALID_ID || !self.abstention.has_surveyed();
+        let is_new_term = std::mem::replace(term_at_last_tick, raft.term) < raft.term;
+        *leaderless_terms = if has_leader { 0 } else { *leaderless_terms + u32::from(is_new_term) };
+        let timeout_ticks = LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS;
+        raft.set_randomized_election_timeout(
+            timeout_ticks << leaderless_terms.saturating_sub(1).min(DOUBLINGS_MAX),
+        );
+
+        if !self.may_stand() {
+            self.raw.raft.election_elapsed += 1;
+        } else if has_leader || !self.syncs.is_busy() {
+            // The time for an election runs only once this voter's part in it has left its disk.
+            let silent = self.silent_follower();
+            self.raw.tick();
+            self.abdicate_to(silent);
+            self.skip_fenced_term();
+        }
+        Ok(())
+    }
+
+    /// Before it stands, Raft reads the entries that it has not applied, which a new base has replaced.
+    pub(super) fn may_stand(&self) -> bool {
+        self.abstention.is_over() && self.raw.raft.raft_log.applied >= self.store.base()
+    }
+
+    /// Among busy machines a round trip takes longer than a turn. Two voters then each get the other's pre-vote,
+    /// and split the vote itself. So of two that are asking at once, the one with less of a claim gives up.
+    pub(super) fn give_way_to(&mut self, message: &Message) {
+        let theirs = (Position { term: message.log_term, index: message.index }, message.from);
+        let (mine, raft) = (self.last(), &mut self.raw.raft);
+        let is_rival = message.get_msg_type() == MessageType::MsgRequestPreVote && message.term > raft.term;
+        if is_rival && raft.state == StateRole::PreCandidate && theirs > (mine, raft.id) {
+            // Its next turn stays when it was, or a rival that can never win might meet it every time.
+            let elapsed = raft.election_elapsed;
+            raft.become_follower(raft.term, INVALID_ID);
+            raft.election_elapsed = elapsed;
+        }
+    }
+
+    /// The most up-to-date of the followers that the leader has not heard from since it last counted them.
+    fn silent_follower(&self) -> Option<u64> {
+        let raft = &self.raw.raft;
+        let silent = raft.prs().iter().filter(|&(&id, progress)| id != raft.id && !progress.recent_active);
+        silent
+            .max_by_key(|&(&id, progress)| (progress.matched, id))
+            .map(|(&id, _)| id)
+            .filter(|_| self.is_leader())
+    }
+
+    /// A leader that has just stepped down for want of answers may still be heard. Its followers would then
+    /// only now begin to wait for it, which doubles the outage, so one is told to stand at once.
+    fn abdicate_to(&mut self, silent: Option<u64>) {
+        if let Some(follower) = silent.filter(|_| !self.is_leader()) {
+            self.raw.raft.send_timeout_now(follower);
+        }
+    }
+}
