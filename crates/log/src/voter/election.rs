@@ -11,6 +11,9 @@ use crate::storage::Position;
 /// The voters stand one after the other, this far apart, so they rarely split the vote.
 const STAGGER_TICKS: usize = 2;
 const STAGGERS_MAX: usize = 8;
+/// The most that a voter puts off its turn for a candidate. It is less than the time between two of that one's
+/// turns, so a candidate that can never win does not hold the others back for ever.
+const BACKING_TICKS: usize = 6;
 /// Each election that fails doubles the time allowed for the next: a vote must be synced, and disks can be slow.
 const DOUBLINGS_MAX: u32 = 4;
 pub(super) const ELECTION_TICKS_MAX: usize =
@@ -59,15 +62,25 @@ impl Voter {
     }
 
     /// Among busy machines a round trip takes longer than a turn. Two voters then each get the other's pre-vote,
-    /// and split the vote itself. So of two that are asking at once, the one with less of a claim gives up.
+    /// and split the vote itself. So one that backs a candidate leaves it some time, and of two that are asking
+    /// at once, the one with less of a claim gives up.
     pub(super) fn give_way_to(&mut self, message: &Message) {
-        let theirs = (Position { term: message.log_term, index: message.index }, message.from);
-        let (mine, raft) = (self.last(), &mut self.raw.raft);
-        let is_rival = message.get_msg_type() == MessageType::MsgRequestPreVote && message.term > raft.term;
-        if is_rival && raft.state == StateRole::PreCandidate && theirs > (mine, raft.id) {
-            // Its next turn stays when it was, or a rival that can never win might meet it every time.
-            let elapsed = raft.election_elapsed;
+        let (theirs, mine) = (Position { term: message.log_term, index: message.index }, self.last());
+        let raft = &mut self.raw.raft;
+        if message.get_msg_type() != MessageType::MsgRequestPreVote
+            || message.term <= raft.term
+            || theirs < mine
+        {
+            return;
+        }
+        let elapsed = raft.election_elapsed;
+        if raft.state == StateRole::Follower {
+            // Never back into the lease, in which it would ignore the candidate.
+            raft.election_elapsed =
+                elapsed.min((raft.randomized_election_timeout() - BACKING_TICKS).max(LEASE_TICKS));
+        } else if raft.state == StateRole::PreCandidate && (theirs, message.from) > (mine, raft.id) {
             raft.become_follower(raft.term, INVALID_ID);
+            // Its next turn stays when it was, or a rival that can never win might meet it every time.
             raft.election_elapsed = elapsed;
         }
     }
