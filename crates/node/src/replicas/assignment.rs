@@ -4,6 +4,9 @@
 //! it, a quorum has confirmed that it is no longer assigned, and its successors in two zones have *synced*
 //! everything that it was responsible for. The last matters because the log may have been trimmed on this
 //! replica's word.
+//!
+//! No query can be reading a replica that has been given up if it is damaged, or if that is the first that this
+//! process hears of it. So it is never repaired; it goes as soon as the other two conditions hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use hexad_model::{Commit, Layout, NodeId, Placement, Shard, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::{self, Folder};
-use super::{Role, Shared};
+use super::{Replica, Role, Shared};
 use crate::node::confirmed_layout;
 use crate::status::AskStatus;
 
@@ -34,8 +37,8 @@ pub(super) async fn follow_placement(shared: Arc<Shared>) {
             changed = layouts.changed() => if changed.is_err() { return },
             () = sleep(shared.settings.review_interval), if !retired.is_empty() => {}
         }
-        for (shard, at, since) in retired {
-            let is_due = since.elapsed() >= shared.settings.query_time_max;
+        for (replica, at, read_until) in retired {
+            let (shard, is_due) = (replica.shard, Instant::now() >= read_until || replica.store().is_none());
             if is_due && timeout(CALL_TIMEOUT, is_superseded(&shared, shard, at)).await == Ok(true) {
                 delete(&shared, shard).await;
             }
@@ -55,10 +58,12 @@ fn roles(placement: &Placement, node: NodeId) -> BTreeMap<ShardId, Role> {
 
 fn assign(shared: &Arc<Shared>, layout: &Layout) {
     let mut wanted = roles(&layout.placement, shared.env.node);
+    let retire = |read_for| Role::Retired { at: layout.version, read_until: Instant::now() + read_for };
     for (shard, held) in shared.held.read().iter() {
         let role = match (wanted.remove(shard), held.replica.role()) {
             (Some(role), _) | (None, role @ Role::Retired { .. }) => role,
-            (None, _) => Role::Retired { at: layout.version, since: Instant::now() },
+            (None, Role::Unconfirmed) => retire(Duration::ZERO),
+            (None, _) => retire(shared.settings.query_time_max),
         };
         if held.replica.role() != role {
             held.replica.role.send_replace(role);
@@ -71,10 +76,10 @@ fn assign(shared: &Arc<Shared>, layout: &Layout) {
     }
 }
 
-fn retired(shared: &Shared) -> Vec<(ShardId, Commit, Instant)> {
+fn retired(shared: &Shared) -> Vec<(Arc<Replica>, Commit, Instant)> {
     let held = shared.held.read();
-    let retired = held.iter().filter_map(|(&shard, held)| match held.replica.role() {
-        Role::Retired { at, since } => Some((shard, at, since)),
+    let retired = held.values().filter_map(|held| match held.replica.role() {
+        Role::Retired { at, read_until } => Some((held.replica.clone(), at, read_until)),
         _ => None,
     });
     retired.collect()

@@ -57,22 +57,26 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut folder:
 
 /// Ends when the store can go no further, with the least commit that its replacement must hold.
 async fn serve(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
+    let stranded = async {
+        let at_least = follow::follow(shared, replica, store).await;
+        // What it has is still right, and may be the last copy. Flushing also frees its memory.
+        replica.note_stranded();
+        upkeep::flush(shared, replica, store).await;
+        // One that will not be replaced is scrubbed until it is deleted.
+        replica.role_becomes(Role::is_wanted).await;
+        at_least
+    };
     tokio::select! {
         biased;
         () = replica.condemned() => 0,
-        at_least = follow::follow(shared, replica, store) => {
-            // What it has is still right, and may be the last copy. Flushing also frees its memory.
-            replica.note_stranded();
-            upkeep::flush(shared, replica, store).await;
-            at_least
-        }
+        at_least = stranded => at_least,
         never = upkeep::keep_up(shared, replica, store) => match never {},
     }
 }
 
 /// Makes a new folder that holds `at_least`. The old one stays until the new one is whole.
 async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result<Folder> {
-    let role = replica.role_becomes(|role| matches!(role, Role::Assigned | Role::HalfOf(_))).await;
+    let role = replica.role_becomes(Role::is_wanted).await;
     let fresh = shared.new_folder(replica.shard);
     let built = match role {
         Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,

@@ -25,7 +25,14 @@ pub(super) enum Role {
     /// It is one half of this splitting shard.
     HalfOf(ShardId),
     /// The placement at this commit no longer does. It is kept for the queries that began before.
-    Retired { at: Commit, since: Instant },
+    Retired { at: Commit, read_until: Instant },
+}
+
+impl Role {
+    /// Whether the placement has this node hold the replica, and so rebuild it if need be.
+    pub fn is_wanted(self) -> bool {
+        matches!(self, Self::Assigned | Self::HalfOf(_))
+    }
 }
 
 #[derive(Clone, Default)]

@@ -8,6 +8,7 @@
 
 mod audit;
 mod failover;
+mod leftovers;
 mod moves;
 mod repair;
 mod traffic;

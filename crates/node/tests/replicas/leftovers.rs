@@ -1,0 +1,70 @@
+//! Replicas that a node has given up. They are kept for old queries, but not when no query can read them.
+
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use hexad_node::PlacementOrder;
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::traffic::{Failures, Traffic};
+
+fn leftover_files(world: &World, node: NodeId) -> Vec<String> {
+    world.disk(node).files().into_iter().filter(|file| file.starts_with("shards/0000-4096")).collect()
+}
+
+#[test]
+fn a_replica_that_was_split_away_goes_early_if_it_is_damaged_or_its_node_restarts() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.query_time_max = Duration::from_secs(600);
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(100).await;
+        let split = PlacementOrder::Split(cluster.layout().placement.shards()[0].id);
+        cluster.node(1).order(&split, Instant::now() + Duration::from_secs(30)).await.unwrap();
+        cluster.wait_until("it has split", || cluster.layout().placement.shards().len() == 2).await;
+        traffic.writes(50).await;
+        assert_eq!(traffic.check().await, Failures::default());
+
+        sleep(Duration::from_secs(10)).await;
+        assert!(world.disk(1).corrupt(world.random().choose(&leftover_files(world, 1)).unwrap()));
+        cluster.wait_until("the damaged one has gone", || leftover_files(world, 1).is_empty()).await;
+        cluster.restart(2).await.unwrap();
+        cluster.wait_until("the restarted one has gone", || leftover_files(world, 2).is_empty()).await;
+        assert!(!leftover_files(world, 3).is_empty(), "a query may still be reading it");
+    });
+}
+
+/// It cannot be rebuilt, and it cannot follow the log to where it was given up.
+#[test]
+fn a_replica_that_moved_away_while_it_was_too_far_behind_is_scrubbed_too() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { shards: Some(1), ..TestConfig::new(6) };
+        config.settings.query_time_max = Duration::from_secs(600);
+        config.settings.dead_after = Duration::from_secs(10);
+        let cluster = TestCluster::start_with(world, config).await;
+        let write = async |round: u32| {
+            let triples: Vec<_> =
+                (0..200).map(|it| [format!("<s{round}/{it}"), "<p".into(), "<o".into()]).collect();
+            cluster.insert(2, &triples).await.unwrap();
+        };
+        write(0).await;
+        sleep(Duration::from_secs(5)).await;
+        world.isolate(1);
+        for round in 1..30 {
+            sleep(Duration::from_secs(1)).await;
+            write(round).await;
+        }
+        assert_eq!(cluster.layout().placement.shards_of(1).count(), 0);
+        // Without room, it cannot copy a peer in the moment before it hears of the move.
+        world.disk(1).set_capacity(Some(world.disk(1).used_bytes()));
+        world.heal();
+        sleep(Duration::from_secs(20)).await;
+        world.disk(1).set_capacity(None);
+        assert!(world.disk(1).corrupt(world.random().choose(&leftover_files(world, 1)).unwrap()));
+        cluster.wait_until("the damaged one has gone", || leftover_files(world, 1).is_empty()).await;
+    });
+}
