@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Op, Parts, Rows, once, pipeline, read, truth};
 use crate::protocol::RelationId;
-use crate::rows::{Batch, Buffer, Table, multiply};
+use crate::rows::{Batch, Buffer, SievedTable, Table, multiply};
 use crate::worker::Context;
 
 const SPLITS_MAX: u64 = 2;
@@ -101,7 +101,7 @@ fn marked(batch: Batch, var: Var, matched: &[bool]) -> Batch {
 struct Index {
     /// Without the keys, and sorted by their numbers.
     rows: Batch,
-    table: Table,
+    table: SievedTable,
     starts: Vec<u32>,
 }
 
@@ -125,7 +125,7 @@ impl Index {
             order[next[number as usize] as usize] = row as u32;
             next[number as usize] += 1;
         }
-        Self { rows: rows.take_without(&order, keys), table, starts }
+        Self { rows: rows.take_without(&order, keys), table: SievedTable::new(table), starts }
     }
 
     /// Sets `matched` for the rows that have a partner, and yields the joined rows if the kind has any.

@@ -9,4 +9,4 @@ mod table;
 pub(crate) use batch::{Batch, Notes, add, multiply};
 pub(crate) use buffer::Buffer;
 pub(crate) use order::sorted_rows;
-pub(crate) use table::{Table, hash_rows};
+pub(crate) use table::{SievedTable, Table, hash_rows};

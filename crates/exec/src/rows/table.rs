@@ -12,8 +12,10 @@ use super::Batch;
 
 const EMPTY: u32 = u32::MAX;
 const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
-/// Small tables are kept very sparse: they are mostly filters, and a miss on an empty slot is cheapest.
+/// Small tables are kept sparser, since a collision then costs more than the memory that avoids it.
 const SPARSE_KEYS_MAX: usize = 16 << 10;
+/// At least. So at most one absent key in this many is looked for in the slots.
+const SIEVE_BITS_PER_KEY: usize = 16;
 
 #[inline]
 fn mix(hash: u64, id: Id) -> u64 {
@@ -60,6 +62,7 @@ impl Table {
         self.make_room(batch.len);
         let columns = batch.columns_of(&self.vars);
         let mut numbers = Vec::with_capacity(batch.len);
+        self.keys.reserve(batch.len * columns.len());
         for row in 0..batch.len {
             let slot = self.slot(&columns, row);
             if self.slots[slot] == EMPTY {
@@ -70,20 +73,6 @@ impl Table {
             numbers.push(self.slots[slot]);
         }
         numbers
-    }
-
-    /// The rows whose key it has, each with the key's number.
-    pub fn find(&self, batch: &Batch) -> Vec<(u32, u32)> {
-        let columns = batch.columns_of(&self.vars);
-        // Most rows of a filter fall on an empty slot. Dropping those without a branch lets their misses overlap.
-        let (mut rows, mut kept) = (vec![0; batch.len], 0);
-        for row in 0..batch.len {
-            rows[kept] = row as u32;
-            kept +=
-                usize::from(self.slots[hash_row(&columns, row) as usize & (self.slots.len() - 1)] != EMPTY);
-        }
-        let numbers = rows[..kept].iter().map(|&row| (row, self.slots[self.slot(&columns, row as usize)]));
-        numbers.filter(|(_, number)| *number != EMPTY).collect()
     }
 
     pub fn keys(&self, numbers: std::ops::Range<usize>) -> Batch {
@@ -116,17 +105,68 @@ impl Table {
     }
 
     fn make_room(&mut self, rows: usize) {
-        let (width, slots) = (self.vars.len(), slots_for(self.len + rows));
+        let slots = slots_for(self.len + rows);
         if slots <= self.slots.len() {
             return;
         }
         self.slots = vec![EMPTY; slots];
         for number in 0..self.len {
-            let hash = self.keys[number * width..][..width].iter().fold(0, |hash, &id| mix(hash, id));
-            let slot = self.probe(hash, |_| false);
+            let slot = self.probe(self.hash_of(number), |_| false);
             self.slots[slot] = number as u32;
         }
     }
+
+    #[inline]
+    fn hash_of(&self, number: usize) -> u64 {
+        let width = self.vars.len();
+        self.keys[number * width..][..width].iter().fold(0, |hash, &id| mix(hash, id))
+    }
+}
+
+/// A finished table, behind a sieve with one bit set for each key. A join is often a filter that most rows fail,
+/// and the sieve stays in the processor's cache where the table would not.
+pub(crate) struct SievedTable {
+    table: Table,
+    sieve: Vec<u64>,
+}
+
+impl SievedTable {
+    pub fn new(table: Table) -> Self {
+        let mut sieve = vec![0; (table.len * SIEVE_BITS_PER_KEY).div_ceil(64).next_power_of_two()];
+        for number in 0..table.len {
+            let (word, bit) = place_in(&sieve, table.hash_of(number));
+            sieve[word] |= 1 << bit;
+        }
+        Self { table, sieve }
+    }
+
+    /// The rows whose key it has, each with the key's number.
+    pub fn find(&self, batch: &Batch) -> Vec<(u32, u32)> {
+        let (table, columns) = (&self.table, batch.columns_of(&self.table.vars));
+        let rows = match &columns[..] {
+            [column] => self.sift(column.iter().map(|&id| mix(0, id))),
+            _ => self.sift((0..batch.len).map(|row| hash_row(&columns, row))),
+        };
+        let numbers = rows.into_iter().map(|row| (row, table.slots[table.slot(&columns, row as usize)]));
+        numbers.filter(|(_, number)| *number != EMPTY).collect()
+    }
+
+    /// The positions of the hashes that pass. It has no branch, which could not be predicted.
+    fn sift(&self, hashes: impl ExactSizeIterator<Item = u64>) -> Vec<u32> {
+        let (mut rows, mut kept) = (vec![0; hashes.len()], 0);
+        for (row, hash) in hashes.enumerate() {
+            let (word, bit) = place_in(&self.sieve, hash);
+            rows[kept] = row as u32;
+            kept += (self.sieve[word] >> bit & 1) as usize;
+        }
+        rows.truncate(kept);
+        rows
+    }
+}
+
+#[inline(always)]
+fn place_in(sieve: &[u64], hash: u64) -> (usize, u64) {
+    ((hash / 64) as usize & (sieve.len() - 1), hash % 64)
 }
 
 #[inline(always)]
@@ -135,5 +175,5 @@ fn hash_row(columns: &[Cow<'_, [Id]>], row: usize) -> u64 {
 }
 
 fn slots_for(keys: usize) -> usize {
-    (8 * keys.min(SPARSE_KEYS_MAX)).max(2 * keys + 1).next_power_of_two()
+    (4 * keys.min(SPARSE_KEYS_MAX)).max(2 * keys + 1).next_power_of_two()
 }
