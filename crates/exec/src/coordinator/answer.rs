@@ -25,7 +25,12 @@ impl Coordinator<'_> {
         let select = &self.program.select;
         let flow = self.select_at(select, ENTRY).await?;
         let (context, ops) = (&self.context, final_ops(select));
-        let batches = operator::pipeline(context, &ops, operator::read(context, self.received(flow).await?));
+        let batches = operator::pipeline(
+            context,
+            &ops,
+            operator::read(context, self.received(flow).await?),
+            usize::MAX,
+        );
         let mut pieces = pin!(with_text(context, &select.columns, batches));
         let mut next = pieces.try_next().await?;
         while let Some((rows, _terms)) = next {

@@ -194,7 +194,7 @@ pub(super) fn nested<'a>(
         while let Some(batch) = input.try_next().await? {
             let mut matched = vec![false; batch.len];
             let numbered = batch.clone().bind([(row, (0..batch.len as u64).map(Id).collect())]);
-            for await found in pipeline(context, ops, once(context, numbered)) {
+            for await found in pipeline(context, ops, once(context, numbered), usize::MAX) {
                 let mut found = found?;
                 found.remove(row).into_iter().flatten().for_each(|number| matched[number.0 as usize] = true);
                 if outcome.is_none() {

@@ -76,7 +76,13 @@ impl Match {
     }
 }
 
-pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input: Rows<'a>) -> Rows<'a> {
+/// It reads at most `rows_wanted` entries for each batch that it gives.
+pub(super) fn join_index<'a>(
+    context: &'a Context,
+    pattern: &'a Match,
+    rows_wanted: usize,
+    mut input: Rows<'a>,
+) -> Rows<'a> {
     Box::pin(try_stream! {
         let mut matches = Matches::default();
         let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
@@ -94,7 +100,7 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
             let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
             let mut range = Range::of(&batch, &keys);
             let mut scan = context.snapshot().scan(pattern.order, pattern.prefix_len(), keys);
-            let (mut rows_max, mut previous) = (context.batch_rows(batch.len), None);
+            let (mut rows_max, mut previous) = (context.batch_rows(batch.len).min(rows_wanted), None);
             while scan.next(&mut matches, rows_max)? {
                 context.pace(matches.len()).await?;
                 // A scan that fills a batch is likely to go on for many more.
@@ -118,7 +124,7 @@ pub(super) fn join_index<'a>(context: &'a Context, pattern: &'a Match, mut input
                     }
                 }
                 if was_full {
-                    rows_max = context.batch_rows(rows_max * 8);
+                    rows_max = context.batch_rows(rows_max * 8).min(rows_wanted);
                 }
             }
             if only_counts {

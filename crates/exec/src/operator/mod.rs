@@ -117,9 +117,27 @@ impl Op {
             _ => false,
         }
     }
+
+    /// Whether it seeks, or may send a message, for each batch.
+    fn likes_large_batches(&self) -> bool {
+        !matches!(
+            self,
+            Self::Join(_)
+                | Self::Project { .. }
+                | Self::Assign { .. }
+                | Self::KeepIf { .. }
+                | Self::Reduce(Reduce { fold: Fold::Nothing | Fold::Weights, .. })
+        )
+    }
 }
 
-pub(crate) fn pipeline<'a>(context: &'a Context, ops: &'a [Op], input: Rows<'a>) -> Rows<'a> {
+/// `last_rows` is the size of batch that suits whoever reads the output.
+pub(crate) fn pipeline<'a>(
+    context: &'a Context,
+    ops: &'a [Op],
+    input: Rows<'a>,
+    last_rows: usize,
+) -> Rows<'a> {
     // These stop or dwindle by themselves, so what is left of the input says nothing of what is to come.
     if ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_) | Op::Unseen { .. })) {
         context.note_progress(1, 1);
@@ -127,8 +145,11 @@ pub(crate) fn pipeline<'a>(context: &'a Context, ops: &'a [Op], input: Rows<'a>)
     if ops.iter().any(Op::is_uneven) {
         context.note_uneven();
     }
-    ops.iter().fold(input, |input, op| match op {
-        Op::Match(pattern) => matching::join_index(context, pattern, input),
+    let rows_wanted = |position: usize| {
+        if ops[position + 1..].iter().any(Op::likes_large_batches) { usize::MAX } else { last_rows }
+    };
+    ops.iter().enumerate().fold(input, |input, (position, op)| match op {
+        Op::Match(pattern) => matching::join_index(context, pattern, rows_wanted(position), input),
         Op::Join(join) => join::join(context, join, input),
         Op::Nested { ops, row, outcome } => join::nested(context, ops, *row, *outcome, input),
         Op::Filter(expr) => formula::filter(context, expr, input),

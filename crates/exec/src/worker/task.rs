@@ -16,6 +16,8 @@ use crate::rows::Batch;
 
 /// Longer tasks are logged, so that a slow query's id leads to the shards where its time went.
 const SLOW_TASK: Duration = Duration::from_secs(1);
+/// A batch of this many rows stays in the processor's cache from one operator to the next.
+const CACHED_BATCH_ROWS: usize = 4 << 10;
 
 pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     let Some(&(shard, _)) = task.header.routes.get(usize::from(task.task.shard)) else {
@@ -65,7 +67,7 @@ async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
         context.await_input(input).await?;
     }
 
-    let mut rows = operator::pipeline(&context, &pipeline.ops, open(&context, source)?);
+    let mut rows = operator::pipeline(&context, &pipeline.ops, open(&context, source)?, CACHED_BATCH_ROWS);
     let (mut exchange, mut count) = (Exchange::new(&context, &output, &hubs, Report::default()), 0);
     while let Some(batch) = rows.try_next().await? {
         count += batch.len as u64;
