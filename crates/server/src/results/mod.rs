@@ -23,6 +23,8 @@ use punctuation::Punctuation;
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
 const LOOK_AHEAD_CELLS: usize = 16;
 const PREFETCH_TERM_BYTES: usize = 96;
+/// What a format adds to a term, as a rule.
+const MARKUP_BYTES_EXPECTED: usize = 32;
 
 /// What kind of answer a query has.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -81,6 +83,8 @@ impl ResultWriter {
         let EscapedTerms { text, starts } = &mut self.escaped;
         text.clear();
         starts.clear();
+        text.reserve(batch.terms.size_bytes() + batch.terms.len() * MARKUP_BYTES_EXPECTED);
+        starts.reserve(batch.terms.len() + 1);
         starts.push(0);
         for term in batch.terms.iter() {
             (punctuation.escape)(term.parts(), text);

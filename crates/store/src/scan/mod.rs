@@ -18,6 +18,7 @@ use layer::{Join, Layer, Row};
 
 /// Rows that a layer finds ahead of the merge. It stops at the end of a block, so it may find a block more.
 const LAYER_BATCH_ROWS: usize = 512;
+const RESERVED_ROWS_MAX: usize = 64 << 10;
 const UNCHARGED_BYTES_MAX: usize = 16 << 10;
 
 /// Visible quads in index order, as columns.
@@ -36,6 +37,20 @@ impl Matches {
 
     pub fn is_empty(&self) -> bool {
         self.key.is_empty()
+    }
+
+    /// Empties it. Growing step by step would copy every row about once more.
+    fn clear_for(&mut self, rows: usize, prefix_len: usize) {
+        fn clear<T>(column: &mut Vec<T>, rows: usize) {
+            column.clear();
+            if column.capacity() < rows {
+                *column = Vec::with_capacity(rows);
+            }
+        }
+        clear(&mut self.key, rows);
+        for (index, column) in self.columns.iter_mut().enumerate() {
+            clear(column, if index < prefix_len { 0 } else { rows });
+        }
     }
 
     /// `rows` holds no tombstones.
@@ -84,9 +99,8 @@ impl Scan {
 
     /// Replaces `matches` with the next rows, at most `max_rows` of them. False when none were left.
     pub fn next(&mut self, matches: &mut Matches, max_rows: usize) -> Result<bool> {
-        matches.key.clear();
-        matches.columns.iter_mut().for_each(Vec::clear);
         let max_rows = max_rows.max(1);
+        matches.clear_for(max_rows.min(RESERVED_ROWS_MAX), self.prefix_len);
         while matches.len() < max_rows {
             if self.taken == self.merged.len() {
                 self.refill(max_rows.min(LAYER_BATCH_ROWS))?;
