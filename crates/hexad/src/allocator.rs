@@ -5,6 +5,11 @@
 //! thread's worst moment: we measured eight times what was in use (journal/allocator.md). So all threads
 //! share a few of jemalloc's arenas, and a thread of its own has freed pages returned at once whenever the
 //! process nears its budget. Further from it they are kept, which saves a third of the processor time.
+//!
+//! A query mostly waits for memory, and half of that wait can be the translation of addresses. So a node with a
+//! large budget begins with huge pages, and returns nothing, since that would break them up. The first time
+//! that it nears its budget it stops asking for them, for good: the kernel would fill the holes that returned
+//! pages leave in them, and the allocator could not return those again.
 
 use std::ffi::CStr;
 use std::ptr::null_mut;
@@ -14,32 +19,91 @@ use std::time::Duration;
 const PURGE_ABOVE_PERCENT: u64 = 70;
 /// About the fastest that a node touches new pages. It tells how long the guard may look away.
 const GROWTH_BYTES_PER_SECOND: f64 = 1e9;
+/// Huge pages are touched about this many times as fast.
+const HUGE_PAGE_SPEED: f64 = 8.0;
+/// Huge pages need a budget of this much, and some more for each thread, whose stack may take one too.
+const HUGE_PAGES_BUDGET_BYTES_MIN: usize = 1 << 30;
+const HUGE_PAGES_BUDGET_BYTES_PER_THREAD: usize = 64 << 20;
 const IDLE_BELOW_PARTS: u64 = 8;
 const LOOK_INTERVAL_SECONDS: (f64, f64) = (0.005, 1.0);
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// jemalloc reads this string, by this name, before `main`.
+/// jemalloc reads this string, by this name, before `main`. It always asks for huge pages, so that
+/// [`allow_huge_pages`] alone decides.
+#[cfg(target_os = "linux")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &[u8; 61] = b"narenas:4,dirty_decay_ms:5000,thp:always,metadata_thp:always\0";
+#[cfg(not(target_os = "linux"))]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: &[u8; 30] = b"narenas:4,dirty_decay_ms:5000\0";
 
-/// Not a task: it is needed most when the node is too busy to run one.
-pub fn guard(budget_bytes: usize) -> std::io::Result<()> {
+/// This runs before jemalloc has touched a page. Two huge ones would double the size of an idle node.
+#[cfg(target_os = "linux")]
+#[used]
+#[unsafe(link_section = ".init_array.00099")]
+static AT_START: extern "C" fn() = {
+    extern "C" fn refuse_huge_pages() {
+        allow_huge_pages(false);
+    }
+    refuse_huge_pages
+};
+
+/// To be called before any other thread starts. The guard is not a task: it is needed most when the node is too
+/// busy to run one.
+pub fn guard(budget_bytes: usize, threads: usize) -> std::io::Result<()> {
     let mark_bytes = budget_bytes as u64 / 100 * PURGE_ABOVE_PERCENT;
+    let mut has_huge_pages = cfg!(target_os = "linux")
+        && budget_bytes >= HUGE_PAGES_BUDGET_BYTES_MIN + threads * HUGE_PAGES_BUDGET_BYTES_PER_THREAD;
+    if has_huge_pages {
+        keep_freed_pages();
+        allow_huge_pages(true);
+    }
     let watch = move || {
         while let Some(resident_bytes) = hexad_server::resident_bytes() {
+            let is_near = resident_bytes > mark_bytes;
+            if is_near && std::mem::take(&mut has_huge_pages) {
+                allow_huge_pages(false);
+            }
             // 4096 means all arenas. Left alone, they age their freed pages only while they are being used.
-            command(if resident_bytes > mark_bytes { c"arena.4096.purge" } else { c"arena.4096.decay" });
-            let safe_seconds = mark_bytes.saturating_sub(resident_bytes) as f64 / GROWTH_BYTES_PER_SECOND;
-            let (shortest, longest) = LOOK_INTERVAL_SECONDS;
-            // A thousand idle nodes may share a machine, and one that holds so little has freed little.
-            let is_idle = resident_bytes < mark_bytes / IDLE_BELOW_PARTS;
-            let seconds = if is_idle { longest } else { safe_seconds.clamp(shortest, longest) };
-            std::thread::sleep(Duration::from_secs_f64(seconds));
+            command(if is_near { c"arena.4096.purge" } else { c"arena.4096.decay" });
+            std::thread::sleep(time_to_look_away(resident_bytes, mark_bytes, has_huge_pages));
         }
     };
     std::thread::Builder::new().name("hexad-memory".into()).spawn(watch).map(drop)
+}
+
+fn time_to_look_away(resident_bytes: u64, mark_bytes: u64, has_huge_pages: bool) -> Duration {
+    let (shortest, longest) = LOOK_INTERVAL_SECONDS;
+    let safe_seconds = mark_bytes.saturating_sub(resident_bytes) as f64 / GROWTH_BYTES_PER_SECOND;
+    let seconds = if has_huge_pages {
+        safe_seconds / HUGE_PAGE_SPEED
+    } else if resident_bytes < mark_bytes / IDLE_BELOW_PARTS {
+        // A thousand idle nodes may share a machine, and one that holds so little has freed little.
+        longest
+    } else {
+        safe_seconds
+    };
+    Duration::from_secs_f64(seconds.clamp(shortest, longest))
+}
+
+fn allow_huge_pages(_is_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!_is_allowed);
+}
+
+/// In the first arena, and in those that later threads will make.
+fn keep_freed_pages() {
+    for name in [c"arena.0.dirty_decay_ms", c"arenas.dirty_decay_ms"] {
+        let mut never = -1isize;
+        // SAFETY: the name is a C string, and its setting is an `ssize_t`, as the length says.
+        let status = unsafe {
+            let value = (&raw mut never).cast();
+            tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<isize>())
+        };
+        assert_eq!(status, 0, "jemalloc knows {name:?}");
+    }
 }
 
 fn command(name: &CStr) {
@@ -64,4 +128,11 @@ fn jemalloc_has_read_our_options_and_knows_our_commands() {
     assert_eq!(arenas, 4);
     command(c"arena.4096.purge");
     command(c"arena.4096.decay");
+    keep_freed_pages();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_process_begins_without_huge_pages() {
+    assert_eq!(rustix::thread::transparent_huge_pages_are_disabled(), Ok(true));
 }

@@ -108,13 +108,12 @@ fn parse_peer(text: &str) -> Result<Machine> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    process::refuse_huge_pages();
     let plan = Plan::new(&args)?;
     if plan.gives_way {
         process::give_way_to_voters();
     }
     process::start_logging();
-    allocator::guard(plan.env.memory_bytes)?;
+    allocator::guard(plan.env.memory_bytes, plan.threads)?;
     let runtime =
         process::node_runtime(plan.threads).context("cannot start threads; is `ulimit -u` too low?")?;
     let outcome = runtime.block_on(async {

@@ -1,4 +1,4 @@
-//! What a node asks of the operating system: threads, files, pages, and somewhere to log.
+//! What a node asks of the operating system: threads, files, and somewhere to log.
 
 use std::io::IsTerminal;
 use std::time::Duration;
@@ -42,12 +42,6 @@ pub fn give_way_to_voters() {
 pub fn raise_open_files_limit() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-}
-
-/// A huge page makes 2 MiB resident for the first byte touched, in every thread's stack and heap.
-pub fn refuse_huge_pages() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// To standard error: plain on a terminal, and otherwise one JSON object on each line. `HEXAD_LOG` filters.
