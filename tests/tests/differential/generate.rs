@@ -168,6 +168,8 @@ impl<'a> Generator<'a> {
             }
             if self.chance(20) {
                 modifiers += &format!("HAVING ( {} > {} ) ", self.expand(AGGREGATES, 0), self.below(4));
+            } else if self.chance(8) {
+                modifiers += &format!("HAVING ( {} ) ", self.exists(0));
             }
             for _ in 0..=self.below(2) {
                 let (aggregate, alias) = (self.expand(AGGREGATES, 0), self.alias(&scope, &columns));
@@ -187,6 +189,10 @@ impl<'a> Generator<'a> {
                 if is_grouped || self.chance(80) { columns.clone() } else { [&scope, &columns[..]].concat() };
             let count = if self.chance(70) { sortable.len() } else { 1 };
             modifiers += "ORDER BY ";
+            if self.chance(12) {
+                let first = if is_grouped { self.expand(AGGREGATES, 0) } else { self.exists(0) };
+                modifiers += &format!("DESC( {first} ) ");
+            }
             for key in sortable.choose_multiple(&mut self.random, count).cloned().collect::<Vec<_>>() {
                 modifiers += &self
                     .pick(&["@ ", "@ ", "DESC( @ ) ", "STR( @ ) ", "DESC( STR( @ ) ) "])
@@ -202,6 +208,9 @@ impl<'a> Generator<'a> {
         }) {
             modifiers +=
                 &self.pick(&["LIMIT 1", "LIMIT 3", "LIMIT 10", "LIMIT 5 OFFSET 2", "OFFSET 3", "LIMIT 0"]);
+        }
+        if !is_grouped && projection == "*" && self.chance(8) {
+            modifiers += &format!(" {}", self.values(&mut columns));
         }
         columns.iter().for_each(|column| add(outer, column));
         let distinct = if self.chance(25) { "DISTINCT" } else { "" };
@@ -248,6 +257,7 @@ impl<'a> Generator<'a> {
     fn element(&mut self, depth: u32, scope: &mut Vec<String>) -> String {
         let inner = self.below(depth.max(1) as usize) as u32;
         match self.below(if depth == 0 { 5 } else { 20 }) {
+            0 if self.chance(50) => self.equality(scope),
             0..3 => format!("FILTER ( {} )", self.expression('B', 2)),
             3 => {
                 let (value, alias) = (self.expression('T', 2), self.alias(scope, &[]));
@@ -286,6 +296,26 @@ impl<'a> Generator<'a> {
         }
     }
 
+    /// The uses of `=` that the planner turns into joins: with some IRIs, or with a pattern that shares no variable.
+    fn equality(&mut self, scope: &mut Vec<String>) -> String {
+        let known = self.variable();
+        if self.chance(25) {
+            return format!("FILTER ( {known} = {} || {known} IN ( {} , :g ) )", self.node(), self.node());
+        }
+        let (subject, object) = (self.fresh(), self.fresh());
+        let test =
+            self.pick(&["@ = #", "# = @", "sameTerm( @ , # )"]).replace('@', &known).replace('#', &object);
+        let pattern = format!(
+            "{subject} {} {object} . FILTER ( {test} )",
+            self.pick(&[":any", ":number", ":p", ":q*"])
+        );
+        let template = self.pick(&["@", "@", "OPTIONAL { @ }", "FILTER NOT EXISTS { @ }"]);
+        if !template.contains("EXISTS") {
+            [&subject, &object].into_iter().for_each(|variable| add(scope, variable));
+        }
+        template.replace('@', &pattern)
+    }
+
     fn exists(&mut self, depth: u32) -> String {
         let was_in_exists = std::mem::replace(&mut self.is_in_exists, true);
         let pattern = self.group(depth, &mut Vec::new());
@@ -315,6 +345,7 @@ impl<'a> Generator<'a> {
             0..3 => (":number".into(), self.pick(NUMBERS)),
             3 | 4 => (":string".into(), "?s".into()),
             5 => (":any".into(), "?u".into()),
+            6 if self.chance(30) => (self.variable_of(NODES), other),
             6 | 7 => ("?p".into(), if self.chance(50) { other } else { "?u".into() }),
             8..11 => (self.path(2), other),
             _ => (self.pick(LINKS), other),

@@ -27,7 +27,7 @@ const PARTIAL_KEYS_MAX: usize = 256 << 10;
 /// Merging equal rows costs more than shipping a few twice, so it is skipped if a sample has few. A sample
 /// cannot see repeats that are far apart, so only this many rows of a task are let through.
 const PASS_ROWS_MAX: usize = 128 << 10;
-const SAMPLE_ROWS: usize = 1_024;
+const SAMPLE_ROWS: f64 = 1_024.0;
 /// Accumulators may outgrow their reservation by this much before it is raised.
 const UNRESERVED_BYTES_MAX: usize = 64 << 10;
 /// Groups leave in batches with about this much in their notes, at most.
@@ -84,10 +84,10 @@ pub(super) fn reduce<'a>(
         if spec.complete && spec.keys.is_empty() && matches!(spec.fold, Fold::Aggregates(_)) {
             groups.number(&Batch::blank(1));
         }
-        let mut rows_to_pass = None;
+        let (mut rows_to_pass, sample_rows) = (None, context.engine.tuned(SAMPLE_ROWS).ceil() as usize);
         while let Some(batch) = input.try_next().await? {
-            if batch.len >= 2 * SAMPLE_ROWS && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
-                let left = rows_to_pass.get_or_insert_with(|| if seldom_repeats(&batch, &spec.keys) { PASS_ROWS_MAX } else { 0 });
+            if batch.len >= 2 * sample_rows && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
+                let left = rows_to_pass.get_or_insert_with(|| if seldom_repeats(&batch.slice(0..sample_rows), &spec.keys) { PASS_ROWS_MAX } else { 0 });
                 if let Some(fewer) = left.checked_sub(batch.len) {
                     *left = fewer;
                     yield project(batch, &spec.keys, matches!(spec.fold, Fold::Weights));
@@ -132,10 +132,10 @@ pub(super) fn reduce<'a>(
     })
 }
 
-fn seldom_repeats(batch: &Batch, keys: &[Var]) -> bool {
+fn seldom_repeats(sample: &Batch, keys: &[Var]) -> bool {
     let mut table = Table::new(keys);
-    table.insert(&batch.slice(0..SAMPLE_ROWS));
-    table.len() > SAMPLE_ROWS - SAMPLE_ROWS / 32
+    table.insert(sample);
+    table.len() >= sample.len - sample.len / 32
 }
 
 struct Groups<'a> {

@@ -10,7 +10,7 @@ use super::matching::{Graphs, Match, Place};
 use crate::rows::Batch;
 use crate::worker::Context;
 
-const ROWS_MIN: usize = 1_024;
+const ROWS_MIN: f64 = 1_024.0;
 /// Reading an entry in passing costs about this many times less than sorting and seeking a row.
 const ENTRIES_PER_ROW_MAX: u64 = 8;
 const BITMAP_BYTES_PER_ROW_MAX: u64 = 128;
@@ -24,15 +24,15 @@ pub(super) async fn sift(context: &Context, pattern: &Match, batch: &Batch) -> R
         return Ok(None);
     };
     let is_one_graph = matches!(&pattern.graphs, Graphs::Among(graphs) if graphs.len() == 1);
-    if batch.len < ROWS_MIN || !(is_one_graph || pattern.merged) {
+    if (batch.len as f64) < context.engine.tuned(ROWS_MIN) || !(is_one_graph || pattern.merged) {
         return Ok(None);
     }
     let ids = batch.column(var);
     let (least, most) = ids.iter().fold((u64::MAX, 0), |(least, most), id| (least.min(id.0), most.max(id.0)));
     let (words, mut grant) = ((most - least) / 64 + 1, context.grant());
-    if words * 8 > batch.len as u64 * BITMAP_BYTES_PER_ROW_MAX
-        || context.snapshot().estimate(pattern.order, &[first, second])?.entries
-            > batch.len as u64 * ENTRIES_PER_ROW_MAX
+    let rows = context.engine.tuned(batch.len as f64) as u64;
+    if words * 8 > rows * BITMAP_BYTES_PER_ROW_MAX
+        || context.snapshot().estimate(pattern.order, &[first, second])?.entries > rows * ENTRIES_PER_ROW_MAX
         || !grant.would_like(words as usize * 8)
     {
         return Ok(None);

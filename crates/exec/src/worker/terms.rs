@@ -17,7 +17,7 @@ const TERM_BYTES_EXPECTED: usize = 96;
 const FETCH_BYTES_MIN: usize = 32 << 10;
 /// A shard is asked for about this many terms in one request. Its threads then share a large batch, and the
 /// text that each sorts stays in the processor's cache.
-const REQUEST_TERMS: usize = 8 << 10;
+const REQUEST_TERMS: f64 = 8_192.0;
 const REQUESTS_PER_SHARD_MAX: usize = 8;
 /// Requests take turns by this many buckets, so that few blocks of the dictionary are read for two of them.
 const REQUEST_BUCKETS: usize = 64;
@@ -58,7 +58,8 @@ impl Context {
         }
         // Each term is held twice for a moment: in a shard's reply, and in the list.
         let term_bytes = TERM_BYTES_EXPECTED.max(*self.last_term_bytes.lock() * 3 / 2);
-        let mut max_bytes = (rows * vars.len() * term_bytes).max(FETCH_BYTES_MIN);
+        let expected_bytes = (rows * vars.len() * term_bytes).max(FETCH_BYTES_MIN);
+        let mut max_bytes = self.engine.tuned(expected_bytes as f64).ceil() as usize;
         while max_bytes > FETCH_BYTES_MIN && !grant.would_like(2 * max_bytes) {
             (rows, max_bytes) = (rows.div_ceil(2), max_bytes / 2);
         }
@@ -106,7 +107,8 @@ impl Context {
         rows: Range<usize>,
         max_bytes: usize,
     ) -> Result<Option<(TermList, Vec<(Var, Vec<u32>)>)>> {
-        let turns = (rows.len() * vars.len()).div_ceil(self.shards() * REQUEST_TERMS);
+        let request_terms = self.engine.tuned(REQUEST_TERMS).ceil() as usize;
+        let turns = (rows.len() * vars.len()).div_ceil(self.shards() * request_terms);
         let (shards, turns) = (self.shards(), turns.next_power_of_two().min(REQUESTS_PER_SHARD_MAX));
         let request_of = |id: Id| {
             let turn = (usize::from(id.bucket()) / REQUEST_BUCKETS) & (turns - 1);
