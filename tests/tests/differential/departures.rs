@@ -20,6 +20,8 @@ pub enum Departure {
     PathWithSeveralRoutes,
     /// §18.4: a term reaches itself in no steps, even if it is not in the graph.
     ZeroStepsFromAbsentTerm,
+    /// §18.4: but a path between two variables does not, even if a join gives one of them that term.
+    ZeroStepsFromAbsentValue,
     /// §17.4: `STR`, `sameTerm`, `IF` and `MAX` work on terms, not values.
     SpellingThroughExpression,
     /// §17.2.2: a string with a language is true unless empty, a misspelt number false, any other term an error.
@@ -76,6 +78,7 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Spareval, CountOfDistinctSolutions, "SELECT (COUNT(DISTINCT *) AS ?n) { ?s :p [] } ON :a :p 1, 2"),
         (Spareval, OperatorsOnDates, "ASK { FILTER('2019-03-01'^^xsd:date < '2020-02-29'^^xsd:date) } ON "),
         (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
+        (Jena, ZeroStepsFromAbsentValue, "SELECT * { :b :p* ?x . ?x :p* ?y } ON :a :p 1"),
         (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
         (Jena, TruthOfUnusualTerm, "SELECT (IF(?s, 1, 2) AS ?n) { ?s :p ?o } ON [] :p 1"),
         (Jena, BooleanOrderOrNaN, "ASK { ?s :p ?o FILTER(?o = ?o) } ON :a :p 'NaN'^^xsd:double"),

@@ -166,13 +166,16 @@ impl<'a> Generator<'a> {
             if !keys.is_empty() {
                 modifiers += &format!("GROUP BY {keys} ");
             }
+            let mut taken = scope.clone();
             if self.chance(20) {
                 modifiers += &format!("HAVING ( {} > {} ) ", self.expand(AGGREGATES, 0), self.below(4));
             } else if self.chance(8) {
                 modifiers += &format!("HAVING ( {} ) ", self.exists(0));
+                // Jena would let the pattern see an aggregate's alias.
+                taken.clone_from(&self.used);
             }
             for _ in 0..=self.below(2) {
-                let (aggregate, alias) = (self.expand(AGGREGATES, 0), self.alias(&scope, &columns));
+                let (aggregate, alias) = (self.expand(AGGREGATES, 0), self.alias(&taken, &columns));
                 projection += &format!(" ( {aggregate} AS {alias} )");
                 columns.push(alias);
             }

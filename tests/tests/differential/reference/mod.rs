@@ -41,6 +41,7 @@ struct Reference<'a> {
     base: Option<NamedNode>,
     steps: Cell<usize>,
     departures: RefCell<BTreeSet<Departure>>,
+    has_zero_steps_between_variables: Cell<bool>,
 }
 
 /// Where a pattern is evaluated: its active graph, and the values that `EXISTS` has substituted.
@@ -60,6 +61,7 @@ impl<'a> Reference<'a> {
             base,
             steps: Cell::new(0),
             departures: RefCell::default(),
+            has_zero_steps_between_variables: Cell::new(false),
         };
         for quad in store {
             let name: Option<Term> = match quad.graph_name {

@@ -20,6 +20,11 @@ impl Reference<'_> {
         graph: &Graph,
     ) -> Result<Pairs> {
         let pairs = self.pairs(path, start, end, graph)?;
+        if self.has_zero_steps_between_variables.get()
+            && self.departures.borrow().contains(&Departure::ZeroStepsFromAbsentTerm)
+        {
+            self.note(Departure::ZeroStepsFromAbsentValue);
+        }
         if pairs.iter().collect::<HashSet<_>>().len() < pairs.len() {
             self.note(Departure::PathWithSeveralRoutes);
         }
@@ -61,6 +66,9 @@ impl Reference<'_> {
                 if let (None, Some(end)) = (start, end) {
                     let reached = self.reach(path, &Path::Reverse(step.clone()), end, graph)?;
                     return Ok(reached.into_iter().map(|start| (start, end.clone())).collect());
+                }
+                if start.is_none() && !matches!(path, Path::OneOrMore(_)) {
+                    self.has_zero_steps_between_variables.set(true);
                 }
                 let mut pairs = Vec::new();
                 for start in start.map_or_else(|| nodes(graph), |start| [start.clone()].into()) {
