@@ -1,11 +1,10 @@
 //! Solves a group: takes the planner's steps, and asks it again when the rows are not what it expected.
 
 use hexad_model::{Result, Side};
-use hexad_plan::order::{self, Access, Action, Atom, Column, Site, Step};
+use hexad_plan::order::{self, Access, Action, Atom, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, VarSet};
 use hexad_sparql::Expr;
 
-use super::statistics::UNKNOWN_DOMAIN;
 use super::triple::side_of;
 use super::{Coordinator, Flow, Want};
 use crate::operator::Op;
@@ -149,12 +148,7 @@ impl Coordinator<'_> {
             group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
         let mut progress = Progress { parts, atoms, filters };
         if !input.is_unit() || progress.parts.is_empty() {
-            let column = |var| Column { var, distinct: input.rows, domain: UNKNOWN_DOMAIN, filtered: false };
-            progress.atoms.push(Atom {
-                rows: input.rows,
-                columns: input.vars.iter().map(column).collect(),
-                access: Access::Values,
-            });
+            progress.atoms.push(Atom::given(input.rows, &input.vars.to_vec()));
             progress.parts.push(Part::Gone);
             progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Id, Order, Result};
-use hexad_plan::order::{Access, Atom, Column, Site};
+use hexad_plan::order::{self, Access, Atom, Column, Site};
 use hexad_plan::{Kind, Plan, Slot, Triple, VarSet};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -22,8 +22,8 @@ const KEEP: Duration = Duration::from_secs(10);
 const KEPT_MAX: usize = 4_096;
 /// A smaller count could be out by a large factor after one write, and is not kept.
 const KEPT_ENTRIES_MIN: f64 = 256.0;
-/// The population of a variable about which nothing is known.
-pub(super) const UNKNOWN_DOMAIN: f64 = 1e12;
+/// For a plan that had better not be evaluated without keys.
+const UNKNOWN_ROWS: f64 = 1e12;
 /// What a closure is expected to reach from one node.
 const CLOSURE_REACH: f64 = 10.0;
 
@@ -183,58 +183,74 @@ impl Coordinator<'_> {
     }
 
     pub(super) async fn member_atom(&self, member: &Plan, filtered: &VarSet) -> Result<Atom> {
-        let rows = self.size(member).await?.max(1.0);
-        let column =
-            |var| Column { var, distinct: rows, domain: UNKNOWN_DOMAIN, filtered: filtered.contains(var) };
-        let access = match member.kind {
-            Kind::Values { .. } => Access::Values,
-            // Seeking a computed key may evaluate the plan twice.
-            _ if member.keyed().is_some() && member.may_vary() => Access::Values,
-            _ => Access::Nested,
-        };
-        Ok(Atom { rows, columns: member.vars.iter().map(column).collect(), access })
+        let mut atom = self.estimate(member).await?;
+        atom.columns.iter_mut().for_each(|column| column.filtered = filtered.contains(column.var));
+        Ok(atom)
     }
 
-    /// A rough count of a plan's rows: enough to tell one that is worth starting from.
-    fn size<'s>(&'s self, plan: &'s Plan) -> BoxFuture<'s, Result<f64>> {
+    /// A plan's solutions. A variable keeps the counts of the patterns inside that bind it.
+    fn estimate<'s>(&'s self, plan: &'s Plan) -> BoxFuture<'s, Result<Atom>> {
         Box::pin(async move {
-            Ok(match &plan.kind {
-                Kind::Group(group) => {
-                    let atoms = self.triple_atoms(&group.triples, &VarSet::default(), true).await?;
-                    let mut sizes: Vec<f64> = atoms.into_iter().map(|atom| atom.rows).collect();
-                    for member in &group.members {
-                        sizes.push(self.size(member).await?);
-                    }
-                    sizes.into_iter().reduce(f64::min).unwrap_or(1.0)
+            let inner = self.estimate_inside(plan).await?;
+            let rows = inner.rows.max(1.0);
+            let column = |var| match inner.column(var) {
+                Some(column) => Column { distinct: column.distinct.min(rows), ..column },
+                None => Column::of_unknown_domain(var, rows),
+            };
+            let access = match plan.kind {
+                Kind::Values { .. } => Access::Values,
+                // Seeking a computed key may evaluate the plan twice.
+                _ if plan.keyed().is_some() && plan.may_vary() => Access::Values,
+                _ => Access::Nested,
+            };
+            Ok(Atom { rows, columns: plan.vars.iter().map(column).collect(), access })
+        })
+    }
+
+    /// The rows of a plan, and whichever columns something is known of.
+    async fn estimate_inside(&self, plan: &Plan) -> Result<Atom> {
+        let only_rows = |rows| Atom::given(rows, &[]);
+        Ok(match &plan.kind {
+            Kind::Group(group) => {
+                let mut atoms = self.triple_atoms(&group.triples, &VarSet::default(), true).await?;
+                for member in &group.members {
+                    atoms.push(self.estimate(member).await?);
                 }
-                Kind::Union(branches) => {
-                    let mut sum = 0.0;
-                    for branch in branches {
-                        sum += self.size(branch).await?;
-                    }
-                    sum
+                let mut all =
+                    only_rows(order::steps(&atoms, self.shards()).last().map_or(1.0, |step| step.rows));
+                atoms.iter().for_each(|atom| all.absorb(atom));
+                all
+            }
+            Kind::Union(branches) => {
+                let mut all = only_rows(0.0);
+                for branch in branches {
+                    all.unite(&self.estimate(branch).await?);
                 }
-                Kind::Values { rows, .. } => rows.len() as f64,
-                Kind::Closure(closure)
-                    if plan.vars.iter().count() < 2 && closure.subject != closure.object =>
-                {
-                    CLOSURE_REACH
-                }
-                Kind::Closure(closure) if closure.zero_steps => UNKNOWN_DOMAIN,
-                Kind::Closure(closure) => CLOSURE_REACH * self.size(&closure.step).await?,
-                Kind::Service(_) => UNKNOWN_DOMAIN,
-                Kind::Aggregate { keys, .. } if keys.is_empty() => 1.0,
-                Kind::Select(select) => {
-                    self.size(&select.input).await?.min(select.limit.unwrap_or(u64::MAX) as f64)
-                }
-                Kind::Optional { left: input, .. }
-                | Kind::Minus { left: input, .. }
-                | Kind::Filter { input, .. }
-                | Kind::Extend { input, .. }
-                | Kind::Aggregate { input, .. }
-                | Kind::EachGraph { inner: input, .. }
-                | Kind::Construct { input, .. } => self.size(input).await?,
-            })
+                all
+            }
+            Kind::Values { vars, rows } => Atom::given(rows.len() as f64, vars),
+            Kind::Closure(closure) if plan.vars.iter().count() < 2 && closure.subject != closure.object => {
+                only_rows(CLOSURE_REACH)
+            }
+            Kind::Closure(closure) if closure.zero_steps => only_rows(UNKNOWN_ROWS),
+            Kind::Closure(closure) => only_rows(CLOSURE_REACH * self.estimate(&closure.step).await?.rows),
+            Kind::Service(_) => only_rows(UNKNOWN_ROWS),
+            Kind::Aggregate { keys, .. } if keys.is_empty() => only_rows(1.0),
+            Kind::Aggregate { input, keys, .. } => {
+                let all = self.estimate(input).await?;
+                let groups = keys.iter().filter_map(|&key| all.column(key)).map(|key| key.distinct).product();
+                Atom { rows: all.rows.min(groups), ..all }
+            }
+            Kind::Select(select) => {
+                let all = self.estimate(&select.input).await?;
+                Atom { rows: all.rows.min(select.limit.unwrap_or(u64::MAX) as f64), ..all }
+            }
+            Kind::Optional { left: input, .. }
+            | Kind::Minus { left: input, .. }
+            | Kind::Filter { input, .. }
+            | Kind::Extend { input, .. }
+            | Kind::EachGraph { inner: input, .. }
+            | Kind::Construct { input, .. } => self.estimate(input).await?,
         })
     }
 }

@@ -115,7 +115,7 @@ impl<'a> Model<'a> {
 
     pub fn extend(&self, from: &Outcome, index: usize) -> Option<Outcome> {
         let atom = self.atoms[index];
-        let matches = (from.rows * self.fan_out(from.atoms, atom)).min(ROWS_MAX);
+        let matches = self.matches(from, atom);
         let (atoms, rows) = (from.atoms | 1 << index, matches * self.passing(from.atoms, atom));
         let is_connected = self.neighbours[index] & from.atoms != 0;
         let (subject, object) = match atom.access {
@@ -158,7 +158,7 @@ impl<'a> Model<'a> {
                 combinations *= values(ours, theirs);
             }
         }
-        let rows = (a.rows * b.rows / combinations).min(ROWS_MAX);
+        let rows = pairs(a.rows, b.rows, combinations);
         let (small, large) = if a.rows <= b.rows { (a, b) } else { (b, a) };
         let (broadcast_rows, exchange_rows) = (small.rows * self.shards, small.rows + large.rows);
         let (site, built_rows) = if broadcast_rows <= exchange_rows {
@@ -175,12 +175,20 @@ impl<'a> Model<'a> {
         Outcome { atoms: a.atoms | b.atoms, rows, site, cost_ns, side: Side::Subject }
     }
 
-    /// The matches that one row of `from` is expected to find in `atom`.
-    fn fan_out(&self, from: Atoms, atom: &Atom) -> f64 {
-        let shared =
-            atom.columns.iter().filter_map(|column| Some(values(self.column(from, column.var)?, *column)));
-        atom.rows / shared.product::<f64>()
+    /// The matches that the rows of `from` are expected to find in `atom`.
+    fn matches(&self, from: &Outcome, atom: &Atom) -> f64 {
+        let shared = atom
+            .columns
+            .iter()
+            .filter_map(|column| Some(values(self.column(from.atoms, column.var)?, *column)));
+        pairs(from.rows, atom.rows, shared.product())
     }
+}
+
+/// The size of a join in which two rows agree once in `combinations` times. If neither side knows where its
+/// values come from, each row of the smaller is taken to have one partner.
+fn pairs(a_rows: f64, b_rows: f64, combinations: f64) -> f64 {
+    if combinations.is_finite() { (a_rows * b_rows / combinations).min(ROWS_MAX) } else { a_rows.min(b_rows) }
 }
 
 /// A row of one side and a row of the other agree on a variable once in this many times.

@@ -29,7 +29,8 @@ pub struct Column {
     pub var: Var,
     /// The different values among the atom's rows.
     pub distinct: f64,
-    /// The different values that there would be without the constant at the pattern's other end.
+    /// The different values that there would be without the constant at the pattern's other end. Infinite if
+    /// the values do not come from a pattern.
     pub domain: f64,
     /// Whether a filter reads it.
     pub filtered: bool,
@@ -84,6 +85,11 @@ pub struct Step {
 }
 
 impl Column {
+    /// For values that the query lists or computes.
+    pub fn of_unknown_domain(var: Var, distinct: f64) -> Self {
+        Self { var, distinct, domain: f64::INFINITY, filtered: false }
+    }
+
     /// The same variable, once two atoms that have it are joined.
     fn meet(self, other: Self) -> Self {
         Self { distinct: self.distinct.min(other.distinct), domain: self.domain.min(other.domain), ..self }
@@ -91,11 +97,36 @@ impl Column {
 }
 
 impl Atom {
+    /// Rows of which only the number is known, such as the keys that are passed into a subquery. One column alone
+    /// has that many values. Of several, any may have just a few, each of which then finds all its matches.
+    pub fn given(rows: f64, vars: &[Var]) -> Self {
+        let distinct = if vars.len() == 1 { rows } else { 1.0 };
+        let columns = vars.iter().map(|&var| Column::of_unknown_domain(var, distinct)).collect();
+        Self { rows, columns, access: Access::Values }
+    }
+
+    pub fn column(&self, var: Var) -> Option<Column> {
+        self.columns.iter().find(|column| column.var == var).copied()
+    }
+
+    /// Adds the rows of another arm of a union.
+    pub fn unite(&mut self, other: &Self) {
+        self.rows += other.rows;
+        self.merge_columns(other, |a, b| {
+            let distinct = a.distinct + b.distinct;
+            Column { distinct, domain: a.domain.max(b.domain).max(distinct), ..a }
+        });
+    }
+
     /// Adds the variables of an atom that has been joined with this one.
     pub fn absorb(&mut self, other: &Self) {
+        self.merge_columns(other, Column::meet);
+    }
+
+    fn merge_columns(&mut self, other: &Self, merge: fn(Column, Column) -> Column) {
         for column in &other.columns {
             match self.columns.iter_mut().find(|own| own.var == column.var) {
-                Some(own) => *own = own.meet(*column),
+                Some(own) => *own = merge(*own, *column),
                 None => self.columns.push(*column),
             }
         }
@@ -155,6 +186,34 @@ mod tests {
         atoms.extend((0..3).map(|var| edge(var, var + 1)));
         let steps = steps(&atoms, 2);
         assert_eq!(steps[steps.len() - 1].action, Action::Extend { atom: 0 }, "{steps:?}");
+    }
+
+    /// 30,000 pairs of a product and one of ten countries, and `?review :for ?product; :by [ :from ?country ]`.
+    #[test]
+    fn given_rows_are_not_walked_from_a_column_that_may_have_few_values() {
+        let [product, review, person, country] = [0, 1, 2, 3];
+        let edge = |rows, subject, object, objects| Atom {
+            rows,
+            columns: [(subject, rows), (object, objects)]
+                .map(|(var, distinct)| Column { domain: distinct, ..column(var, distinct) })[..]
+                .into(),
+            ..edge(subject, object)
+        };
+        let atoms = [
+            Atom { access: Access::Fragment(Site::Scattered), ..Atom::given(30_000.0, &[product, country]) },
+            edge(15_000.0, person, country, 10.0),
+            edge(280_000.0, review, product, 28_000.0),
+            edge(280_000.0, review, person, 15_000.0),
+        ];
+        let steps = steps(&atoms, 6);
+        let first = steps.iter().find(|step| step.fragment == 0);
+        assert_ne!(first.map(|step| step.action), Some(Action::Extend { atom: 1 }), "{steps:?}");
+    }
+
+    #[test]
+    fn two_lists_of_values_are_expected_to_have_something_in_common() {
+        let steps = steps(&[Atom::given(1_000.0, &[0, 1]), Atom::given(50.0, &[0, 1])], 6);
+        assert_eq!(steps[steps.len() - 1].rows, 50.0);
     }
 
     #[test]
