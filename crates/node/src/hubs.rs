@@ -100,7 +100,7 @@ async fn spread(node: &Node, layout: &Layout, shard: ShardId, mut objects: Vec<I
         };
         let matches;
         (scan, matches) = node.env().tasks.blocking(next).await?;
-        let Some(Matches { key, columns: [_, subjects, predicates, graphs] }) = matches else { break };
+        let Some(Matches { key, columns: [_, subjects, predicates, graphs], .. }) = matches else { break };
         let quads = key.iter().enumerate().map(|(row, &key)| Quad {
             subject: subjects[row],
             predicate: predicates[row],

@@ -70,6 +70,12 @@ impl Coordinator<'_> {
             return Ok(flow);
         }
         let mut pattern = self.pattern(triple, side, &flow.certain);
+        // A scan of everything for its predicates reads them in order.
+        if let (Order::Spo, [subject @ Place::Free(var), predicate, object]) = (pattern.order, pattern.places)
+            && !want.vars.contains(var)
+        {
+            (pattern.order, pattern.places) = (Order::Pso, [predicate, subject, object]);
+        }
         let is_spreading = |(id, _)| self.hub_state(id) == HubState::Spreading;
         if !(pattern.merged && side == Side::Object && self.layout.hubs.iter().any(is_spreading)) {
             return Ok(self.apply(flow, triple, pattern, want));

@@ -16,6 +16,9 @@ use super::sift::sift;
 use crate::rows::{Batch, add, multiply, sorted_rows};
 use crate::worker::Context;
 
+/// So many quads that a scan only counts take about as long as one that it reads.
+const SUMMED_QUADS_PER_ROW: usize = 64;
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Match {
     pub order: Order,
@@ -74,6 +77,21 @@ impl Match {
             |(column, place)| if let Place::Free(var) = place { Some((column, var)) } else { None },
         )
     }
+
+    /// The pairs of columns that must be equal, because they bind one variable.
+    fn repeats(&self) -> Vec<(usize, usize)> {
+        let first = |var| self.free().find(|(_, other)| *other == var).map(|(column, _)| column);
+        self.free()
+            .filter_map(|(column, var)| Some((first(var).filter(|first| *first < column)?, column)))
+            .collect()
+    }
+
+    /// How many of the first columns it reads, if the entries that agree in those need only be counted.
+    fn columns_before_sums(&self) -> Option<usize> {
+        let is_dropped = |place: &&Place| matches!(place, Place::Free(var) if self.dropped.contains(var));
+        let columns = 3 - self.places.iter().rev().take_while(is_dropped).count();
+        (columns < 3 && !self.merged && self.repeats().is_empty()).then_some(columns)
+    }
 }
 
 /// It reads at most `rows_wanted` entries for each batch that it gives.
@@ -100,27 +118,30 @@ pub(super) fn join_index<'a>(
             let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
             let mut range = Range::of(&batch, &keys);
             let mut scan = context.snapshot().scan(pattern.order, pattern.prefix_len(), keys);
+            if let Some(columns) = pattern.columns_before_sums().filter(|_| range.is_some()) {
+                scan.sum_after(columns);
+            }
             let (mut rows_max, mut previous) = (context.batch_rows(batch.len).min(rows_wanted), None);
             while scan.next(&mut matches, rows_max)? {
-                context.pace(matches.len()).await?;
+                let (read, quads) = (matches.len(), matches.quads());
+                context.pace(read.max(quads / SUMMED_QUADS_PER_ROW)).await?;
                 // A scan that fills a batch is likely to go on for many more.
-                let was_full = matches.len() * 2 > rows_max;
+                let was_full = quads * 2 > rows_max;
                 if let Some(range) = range.as_mut().filter(|_| was_full) {
-                    range.note_read(context, pattern, matches.len())?;
+                    range.note_read(context, pattern, quads)?;
                 }
-                let read = matches.len();
                 discard_misfits(&mut matches, pattern, &mut previous);
-                if matches.len() < read {
+                if matches.len() < quads {
                     context.note_uneven();
                 }
                 if only_counts {
-                    matches.key.iter().for_each(|&key| counts[key as usize] += 1);
+                    matches.key.iter().enumerate().for_each(|(row, &key)| counts[key as usize] += matches.times(row));
                 } else {
-                    let times = merge_runs(&mut matches, pattern);
+                    merge_runs(&mut matches, pattern);
                     let mut pairs = Pairs { groups: &groups, keys: &matches.key, next: 0, skip: 0 };
                     while let Some((rows, entries)) = pairs.next(context.batch_rows(matches.len())) {
                         context.pace(rows.len()).await?;
-                        yield weighted(extended(&batch, pattern, &matches, &rows, &entries), &times, &entries)?;
+                        yield extended(&batch, pattern, &matches, &rows, &entries)?;
                     }
                 }
                 if was_full {
@@ -284,7 +305,13 @@ impl Pairs<'_> {
     }
 }
 
-fn extended(batch: &Batch, pattern: &Match, matches: &Matches, rows: &[u32], entries: &[u32]) -> Batch {
+fn extended(
+    batch: &Batch,
+    pattern: &Match,
+    matches: &Matches,
+    rows: &[u32],
+    entries: &[u32],
+) -> Result<Batch> {
     let gather = |column: usize| {
         entries.iter().map(|&entry| matches.columns[column][entry as usize]).collect::<Vec<_>>()
     };
@@ -294,17 +321,21 @@ fn extended(batch: &Batch, pattern: &Match, matches: &Matches, rows: &[u32], ent
             output.columns.push((var, gather(column)));
         }
     }
-    let Some(Place::Bound(var)) = pattern.graph else { return output };
+    if pattern.counted && !matches.times.is_empty() {
+        let weight = |(row, &entry)| multiply(output.weight(row), matches.times[entry as usize]);
+        output.weights = Some(entries.iter().enumerate().map(weight).collect::<Result<_>>()?);
+    }
+    let Some(Place::Bound(var)) = pattern.graph else { return Ok(output) };
     let (wanted, found) = (batch.column(var), gather(3));
-    output.filter(|row| wanted[rows[row] as usize] == found[row])
+    Ok(output.filter(|row| wanted[rows[row] as usize] == found[row]))
 }
 
 /// If nothing reads the last column of the ordering, entries that differ only there lie side by side, and one can
-/// stand for all. Gives how many each stands for, or nothing if that is one or does not matter.
-fn merge_runs(matches: &mut Matches, pattern: &Match) -> Vec<u64> {
+/// stand for all.
+fn merge_runs(matches: &mut Matches, pattern: &Match) {
     let is_dropped = |place| matches!(place, Place::Free(var) if pattern.dropped.contains(&var));
     if !is_dropped(pattern.places[2]) || pattern.graph.is_some() || matches.is_empty() {
-        return Vec::new();
+        return;
     }
     let mut starts_run: Vec<bool> = matches.key.windows(2).map(|pair| pair[0] != pair[1]).collect();
     for (column, _) in pattern.free().filter(|(_, var)| !pattern.dropped.contains(var)) {
@@ -312,36 +343,26 @@ fn merge_runs(matches: &mut Matches, pattern: &Match) -> Vec<u64> {
         starts_run.iter_mut().zip(pairs).for_each(|(starts, pair)| *starts |= pair[0] != pair[1]);
     }
     if !starts_run.contains(&false) {
-        return Vec::new();
+        return;
     }
     let mut starts = vec![0];
     starts.extend((1..matches.len()).filter(|entry| starts_run[entry - 1]));
     let ends = starts[1..].iter().copied().chain([matches.len()]);
-    let times = starts.iter().zip(ends).map(|(start, end)| (end - start) as u64);
-    let times = if pattern.counted { times.collect() } else { Vec::new() };
+    let times = starts.iter().zip(ends).map(|(&start, end)| match matches.times.get(start..end) {
+        Some(sums) => sums.iter().sum(),
+        None => (end - start) as u64,
+    });
+    matches.times = if pattern.counted { times.collect() } else { Vec::new() };
     matches.key = starts.iter().map(|&entry| matches.key[entry]).collect();
     for column in &mut matches.columns[pattern.prefix_len()..] {
         *column = starts.iter().map(|&entry| column[entry]).collect();
     }
-    times
-}
-
-/// Each row as many more times as its entry stands for.
-fn weighted(mut batch: Batch, times: &[u64], entries: &[u32]) -> Result<Batch> {
-    if !times.is_empty() {
-        let weights = (0..batch.len).map(|row| multiply(batch.weight(row), times[entries[row] as usize]));
-        batch.weights = Some(weights.collect::<Result<_>>()?);
-    }
-    Ok(batch)
 }
 
 /// Removes entries of other graphs, repeats of a triple in a merged graph, and entries in which a variable
 /// that occurs twice has two values. `previous` carries the last triple from one call to the next.
 fn discard_misfits(matches: &mut Matches, pattern: &Match, previous: &mut Option<(u32, [Id; 3])>) {
-    let same =
-        |(column, var): (usize, Var)| pattern.free().find(|(first, other)| *first < column && *other == var);
-    let repeats: Vec<(usize, usize)> =
-        pattern.free().filter_map(|free| Some((same(free)?.0, free.0))).collect();
+    let repeats = pattern.repeats();
     if repeats.is_empty() && !pattern.merged && pattern.graphs.contains_all(&matches.columns[3]) {
         return;
     }
@@ -359,8 +380,12 @@ fn discard_misfits(matches: &mut Matches, pattern: &Match, previous: &mut Option
         }
         matches.key[kept] = matches.key[entry];
         matches.columns[filled.clone()].iter_mut().for_each(|column| column[kept] = column[entry]);
+        if !matches.times.is_empty() {
+            matches.times[kept] = matches.times[entry];
+        }
         kept += 1;
     }
+    matches.times.truncate(kept);
     matches.key.truncate(kept);
     matches.columns.iter_mut().for_each(|column| column.truncate(kept));
 }

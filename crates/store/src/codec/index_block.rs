@@ -280,6 +280,42 @@ impl IndexBlock {
         }
     }
 
+    /// Its first and last quad, if it holds only inserts of different quads into one graph.
+    pub fn ends_if_plain(&self) -> Option<[[u64; 4]; 2]> {
+        let graph = self.graphs.constant().filter(|_| self.flags == DISTINCT_QUADS | ONLY_INSERTS)?;
+        let last = |count: u16| usize::from(count).checked_sub(1);
+        let quad = |first, second, third| {
+            let bytes = &*self.bytes;
+            [
+                self.firsts.get(bytes, first),
+                self.seconds.get(bytes, second),
+                self.thirds.get(bytes, third),
+                graph,
+            ]
+        };
+        let last = quad(last(self.first_count)?, last(self.second_count)?, last(self.entry_count)?);
+        Some([quad(0, 0, 0), last])
+    }
+
+    /// Calls `found` for each stretch of `span` that agrees in its first `columns`, with the first two columns and
+    /// the length. Only the columns after the prefix and among those are filled in.
+    pub fn sum(&self, prefix_len: usize, columns: usize, span: Span, mut found: impl FnMut([u64; 2], usize)) {
+        if columns == prefix_len {
+            return found([0, 0], span.entries().len());
+        }
+        let first = usize::from(span.first);
+        for first in if prefix_len == 0 { 0..self.first_count.into() } else { first..first + 1 } {
+            let (value, seconds) = (self.firsts.get(&self.bytes, first), self.seconds_of(first));
+            if columns == 1 {
+                found([value, 0], (self.second_start(seconds.start)..self.second_start(seconds.end)).len());
+                continue;
+            }
+            for second in seconds {
+                found([value, self.seconds.get(&self.bytes, second)], self.entries_of(second).len());
+            }
+        }
+    }
+
     /// How many distinct pairs of first and second column, and how many entries, sort before `key`.
     pub fn rank(&self, key: &Key) -> (usize, usize) {
         let (first, is_there) = self.firsts.lower_bound(&self.bytes, 0..self.first_count.into(), key[0]);

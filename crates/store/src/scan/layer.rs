@@ -2,6 +2,7 @@
 
 use hexad_model::{Commit, Id, Order, Result};
 
+use super::Matches;
 use super::seeker::Seeker;
 use crate::clears::Clears;
 use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
@@ -27,6 +28,20 @@ pub(super) struct Join<'a> {
     pub order: Order,
     pub prefix_len: usize,
     pub keys: &'a [[Id; 3]],
+}
+
+impl Join<'_> {
+    #[inline]
+    fn sees_all(&self, run: &IndexRun) -> bool {
+        run.summary.last_commit <= self.view.at && self.view.clears.latest() <= run.summary.first_commit
+    }
+
+    /// Whether the snapshot sees the run's entries that have this graph and stamp.
+    #[inline]
+    fn sees(&self, run: &IndexRun, (graph, stamp): (u64, u64)) -> bool {
+        let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
+        sample.commit() <= self.view.at && !self.view.clears.hide(&sample)
+    }
 }
 
 enum Source {
@@ -100,6 +115,35 @@ impl Layer {
         self.batch.rows.capacity() * size_of::<Row>() + hits
     }
 
+    /// Adds up a run's next block, if each of its entries is a visible quad that comes before `limit`. Gives the
+    /// number that matched.
+    pub fn sum_block(
+        &mut self,
+        join: &Join<'_>,
+        columns: usize,
+        limit: Option<(u128, u128)>,
+        matches: &mut Matches,
+    ) -> Result<Option<usize>> {
+        let Source::Run { index, seeker } = &mut self.source else { return Ok(None) };
+        let run = &join.view.runs().index(join.order)[*index];
+        let Some((block, hits)) = seeker.peek(join, run)? else { return Ok(None) };
+        let Some([first, last]) = block.ends_if_plain() else { return Ok(None) };
+        let is_visible = block.uniform().map_or(join.sees_all(run), |all| join.sees(run, all));
+        let is_alone = limit.is_none_or(|limit| Row { columns: last, stamp: 0 }.quad() < limit);
+        if !is_visible || !is_alone || self.batch.previous == Some(first) {
+            return Ok(None);
+        }
+        for &(position, span) in hits {
+            block.sum(join.prefix_len, columns, span, |[a, b], times| {
+                matches.push_sum(position, [a, b, 0, first[3]], times, join.prefix_len);
+            });
+        }
+        let entries = hits.iter().map(|(_, span)| span.entries().len()).sum();
+        self.batch.previous = Some(last);
+        seeker.next(join, run)?;
+        Ok(Some(entries))
+    }
+
     /// Replaces the rows with at least `min_rows` more, or with all that are left.
     pub fn fill(&mut self, join: &Join<'_>, min_rows: usize) -> Result<()> {
         self.batch.rows.clear();
@@ -129,18 +173,14 @@ impl Batch {
         min_rows: usize,
     ) -> Result<()> {
         let (at, clears) = (join.view.at, &join.view.clears);
-        let is_all_visible = run.summary.last_commit <= at && clears.latest() <= run.summary.first_commit;
+        let is_all_visible = join.sees_all(run);
         while self.rows.len() < min_rows {
             let Some((block, hits)) = seeker.next(join, run)? else {
                 self.key = join.keys.len();
                 break;
             };
             let key = |position: u32| key_of(&join.keys[position as usize]);
-            let is_visible = |(graph, stamp)| {
-                let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
-                sample.commit() <= at && !clears.hide(&sample)
-            };
-            if hits.is_empty() || block.uniform().is_some_and(|all| !is_visible(all)) {
+            if hits.is_empty() || block.uniform().is_some_and(|all| !join.sees(run, all)) {
                 continue;
             }
             if block.uniform().is_none() && !is_all_visible {

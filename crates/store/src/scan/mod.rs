@@ -4,6 +4,9 @@
 //! a batch at a time, and each side of that join gallops to the other's next value. So a young layer with
 //! nothing for these keys costs a few seeks in all, not one for each key. Only the *matches* are merged, two
 //! layers at a time from the youngest up, so that the many rows of the oldest are compared only once.
+//!
+//! A caller that reads only the first columns, as a count does, can ask for [sums](Scan::sum_after). A block that no
+//! other layer overlaps then gives one row for each branch of its trie, and its entries are never decoded.
 
 mod layer;
 mod seeker;
@@ -19,6 +22,8 @@ use layer::{Join, Layer, Row};
 /// Rows that a layer finds ahead of the merge. It stops at the end of a block, so it may find a block more.
 const LAYER_BATCH_ROWS: usize = 512;
 const RESERVED_ROWS_MAX: usize = 64 << 10;
+/// A batch of sums ends after this many entries for each row that it may have, so that it takes no longer.
+const SUMMED_ENTRIES_PER_ROW: usize = 64;
 const UNCHARGED_BYTES_MAX: usize = 16 << 10;
 
 /// Visible quads in index order, as columns.
@@ -28,6 +33,8 @@ pub struct Matches {
     pub key: Vec<u32>,
     /// In the scan's order, with the graph last. The columns of the prefix stay empty.
     pub columns: [Vec<Id>; 4],
+    /// How many quads each row stands for. Empty if that is one for all.
+    pub times: Vec<u64>,
 }
 
 impl Matches {
@@ -48,9 +55,26 @@ impl Matches {
             }
         }
         clear(&mut self.key, rows);
+        self.times.clear();
         for (index, column) in self.columns.iter_mut().enumerate() {
             clear(column, if index < prefix_len { 0 } else { rows });
         }
+    }
+
+    pub fn times(&self, row: usize) -> u64 {
+        self.times.get(row).copied().unwrap_or(1)
+    }
+
+    /// How many quads all rows stand for.
+    pub fn quads(&self) -> usize {
+        if self.times.is_empty() { self.len() } else { self.times.iter().sum::<u64>() as usize }
+    }
+
+    fn push_sum(&mut self, key: u32, columns: [u64; 4], times: usize, prefix_len: usize) {
+        self.times.resize(self.len(), 1);
+        self.times.push(times as u64);
+        self.key.push(key);
+        (prefix_len..4).for_each(|index| self.columns[index].push(Id(columns[index])));
     }
 
     /// `rows` holds no tombstones.
@@ -58,6 +82,9 @@ impl Matches {
         self.key.extend(rows.iter().map(layer::key_position));
         for (index, column) in self.columns.iter_mut().enumerate().skip(prefix_len) {
             column.extend(rows.iter().map(|row| Id(row.columns[index])));
+        }
+        if !self.times.is_empty() {
+            self.times.resize(self.len(), 1);
         }
     }
 }
@@ -68,6 +95,8 @@ pub struct Scan {
     order: Order,
     prefix_len: usize,
     keys: Arc<Vec<[Id; 3]>>,
+    /// How many of the first columns the caller reads, if it takes sums.
+    read_columns: Option<usize>,
     /// Those that may have rows left, oldest first.
     layers: Vec<Layer>,
     /// Visible rows, of which `taken` have been handed out.
@@ -89,6 +118,7 @@ impl Scan {
             order,
             prefix_len,
             keys,
+            read_columns: None,
             layers,
             merged: Vec::new(),
             taken: 0,
@@ -97,12 +127,24 @@ impl Scan {
         }
     }
 
+    /// Lets one row stand for many quads of one graph that agree in their first `columns`, which include the
+    /// prefix. Its other columns mean nothing. A batch may then have up to a block more rows than were asked for.
+    pub fn sum_after(&mut self, columns: usize) {
+        assert!((self.prefix_len..3).contains(&columns));
+        self.read_columns = Some(columns);
+    }
+
     /// Replaces `matches` with the next rows, at most `max_rows` of them. False when none were left.
     pub fn next(&mut self, matches: &mut Matches, max_rows: usize) -> Result<bool> {
         let max_rows = max_rows.max(1);
         matches.clear_for(max_rows.min(RESERVED_ROWS_MAX), self.prefix_len);
-        while matches.len() < max_rows {
+        let mut summed_entries = 0;
+        while matches.len() < max_rows && summed_entries / SUMMED_ENTRIES_PER_ROW < max_rows {
             if self.taken == self.merged.len() {
+                if let Some(entries) = self.sum_block(matches)? {
+                    summed_entries += entries;
+                    continue;
+                }
                 self.refill(max_rows.min(LAYER_BATCH_ROWS))?;
                 if !self.merge_layers() {
                     break;
@@ -127,6 +169,18 @@ impl Scan {
             charge.shrink(charge.bytes().saturating_sub(bytes));
             charge.force_grow(bytes - charge.bytes());
         }
+    }
+
+    /// Adds up the next block of the one layer that has no row in hand, if it ends before the rows of all others.
+    /// Gives the number of its entries that matched.
+    fn sum_block(&mut self, matches: &mut Matches) -> Result<Option<usize>> {
+        let Some(columns) = self.read_columns else { return Ok(None) };
+        let limit = self.layers.iter().filter_map(|layer| layer.rows().first()).map(Row::quad).min();
+        let mut spent = self.layers.iter_mut().filter(|layer| layer.rows().is_empty());
+        let (Some(layer), None) = (spent.next(), spent.next()) else { return Ok(None) };
+        let join =
+            Join { view: &self.view, order: self.order, prefix_len: self.prefix_len, keys: &self.keys };
+        layer.sum_block(&join, columns, limit, matches)
     }
 
     /// Leaves only layers that have a row in hand.

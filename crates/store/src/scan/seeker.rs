@@ -33,13 +33,24 @@ impl Seeker {
     /// The next block that keys fall in, and their hits in it, if any.
     #[inline]
     pub fn next(&mut self, join: &Join<'_>, run: &IndexRun) -> Result<Option<(&IndexBlock, &[Hit])>> {
-        if self.visits_taken == self.visits.len() && !self.seek_group(join, run)? {
+        if self.peek(join, run)?.is_none() {
             return Ok(None);
         }
-        let visit = self.visits_taken;
         self.visits_taken += 1;
+        Ok(Some(self.visit(self.visits_taken - 1)))
+    }
+
+    /// What [`Seeker::next`] will give.
+    #[inline]
+    pub fn peek(&mut self, join: &Join<'_>, run: &IndexRun) -> Result<Option<(&IndexBlock, &[Hit])>> {
+        let has_more = self.visits_taken < self.visits.len() || self.seek_group(join, run)?;
+        Ok(has_more.then(|| self.visit(self.visits_taken)))
+    }
+
+    #[inline]
+    fn visit(&self, visit: usize) -> (&IndexBlock, &[Hit]) {
         let start = visit.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-        Ok(Some((&self.visits[visit].block, &self.hits[start.into()..self.ends[visit].into()])))
+        (&self.visits[visit].block, &self.hits[start.into()..self.ends[visit].into()])
     }
 
     fn seek_group(&mut self, join: &Join<'_>, run: &IndexRun) -> Result<bool> {

@@ -35,6 +35,12 @@ impl Quads {
 }
 
 /// Whole rows, put together from the keys and the matches.
+fn whole_rows(matches: &Matches, prefix_len: usize, keys: &[[Id; 3]]) -> impl Iterator<Item = [Id; 4]> {
+    matches.key.iter().enumerate().map(move |(row, key)| {
+        std::array::from_fn(|c| if c < prefix_len { keys[*key as usize][c] } else { matches.columns[c][row] })
+    })
+}
+
 pub fn scan(
     snapshot: &Snapshot,
     order: Order,
@@ -46,11 +52,7 @@ pub fn scan(
     let mut rows = Vec::new();
     while scan.next(&mut matches, max_rows)? {
         assert!((1..=max_rows).contains(&matches.len()));
-        rows.extend(matches.key.iter().enumerate().map(|(row, key)| {
-            std::array::from_fn(
-                |c| if c < prefix_len { keys[*key as usize][c] } else { matches.columns[c][row] },
-            )
-        }));
+        rows.extend(whole_rows(&matches, prefix_len, keys));
     }
     Ok(rows)
 }
@@ -72,6 +74,22 @@ pub fn check_order(snapshot: &Snapshot, quads: &Quads, order: Order, random: &mu
         let max_rows = [1, 7, 600, 100_000][random.random_range(0..4)];
         let found = scan(snapshot, order, prefix_len, &keys, max_rows).unwrap();
         assert!(found == expected, "{order:?}/{prefix_len}: {} rows for {}", found.len(), expected.len());
+
+        if prefix_len < 3 {
+            let columns = random.random_range(prefix_len..3);
+            let mut scan = snapshot.scan(order, prefix_len, keys.clone());
+            scan.sum_after(columns);
+            let blanked = |row: &[Id; 4]| -> [Id; 4] {
+                std::array::from_fn(|c| if (columns..3).contains(&c) { Id(0) } else { row[c] })
+            };
+            let (mut matches, mut found) = (Matches::default(), Vec::new());
+            while scan.next(&mut matches, max_rows).unwrap() {
+                for (row, quad) in whole_rows(&matches, prefix_len, &keys).enumerate() {
+                    found.extend(std::iter::repeat_n(blanked(&quad), matches.times(row) as usize));
+                }
+            }
+            assert!(found.into_iter().eq(expected.iter().map(blanked)), "{order:?}/{prefix_len}/{columns}");
+        }
 
         let key = keys[random.random_range(0..keys.len())];
         let count = expected.iter().filter(|row| prefix(row) == key).count() as u64;

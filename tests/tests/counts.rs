@@ -1,0 +1,61 @@
+//! A count takes whole blocks from the index without reading their entries, unless writes have touched them. The
+//! graphs of the differential tests are too small and too mixed to have such blocks.
+
+use std::collections::BTreeMap;
+
+use hexad_tests::Cluster;
+
+/// Each pattern with the columns to group by, which lead one ordering or another.
+const GROUPINGS: &[(&str, &[&str])] = &[
+    ("?s ?p ?o", &["", "?s", "?p", "?o", "?s ?p", "?p ?o"]),
+    ("?s <urn:p1> ?o", &["", "?s", "?o"]),
+    ("?s ?p <urn:n3>", &["", "?p"]),
+    ("?s <urn:kind> <urn:thing>", &[""]),
+    ("?s ?p ?s", &["", "?p"]),
+    ("GRAPH ?g { ?s ?p ?o }", &["", "?g", "?g ?p"]),
+];
+
+/// Against the pattern's solutions, which are read one by one.
+fn check_counts(cluster: &Cluster) {
+    for (pattern, groupings) in GROUPINGS {
+        let names = ["?s", "?p", "?o", "?g"];
+        let solutions = cluster.select(1, &format!("SELECT {} {{ {pattern} }}", names.join(" ")));
+        for keys in *groupings {
+            let position = |key| names.iter().position(|name| *name == key).unwrap();
+            let mut counts = BTreeMap::<Vec<String>, usize>::new();
+            for row in &solutions {
+                let key = keys.split_whitespace().map(|key| row[position(key)].clone()).collect();
+                *counts.entry(key).or_default() += 1;
+            }
+            let expected: Vec<_> =
+                counts.into_iter().map(|(key, n)| [key, vec![n.to_string()]].concat()).collect();
+            let grouping = if keys.is_empty() { String::new() } else { format!("GROUP BY {keys}") };
+            let query = format!("SELECT {keys} (COUNT(*) AS ?n) {{ {pattern} }} {grouping}");
+            let mut found = cluster.select(1, &query);
+            found.sort();
+            assert!(found == expected, "{query}: {} groups for {}", found.len(), expected.len());
+        }
+    }
+}
+
+#[test]
+fn counts_are_exact_after_a_load_and_after_writes_among_its_triples() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=2").start();
+    let quads = |n: usize| {
+        let graph = if n < 5_000 { "" } else { "<urn:g>" };
+        let link = |p: usize| format!("<urn:n{n}> <urn:p{p}> <urn:n{}> {graph} .\n", n * p % 50);
+        (0..3).map(link).collect::<String>() + &format!("<urn:n{n}> <urn:kind> <urn:thing> .\n")
+    };
+    let file = cluster.dir().join("graph.nq");
+    std::fs::write(&file, (0..6_000).map(quads).collect::<String>()).unwrap();
+    let mut load = hexad_tests::hexad();
+    assert!(load.args(["load", "--endpoint", cluster.url(1)]).arg(&file).output().unwrap().status.success());
+    check_counts(&cluster);
+
+    // A triple that is there already, new ones, and one that goes.
+    let triples = "<urn:n7> <urn:p1> <urn:n7>, <urn:n3> . <urn:new> <urn:kind> <urn:thing>";
+    cluster
+        .update(1, &format!("INSERT DATA {{ {triples} }}; DELETE DATA {{ <urn:n53> <urn:p1> <urn:n3> }}"))
+        .ok();
+    check_counts(&cluster);
+}
