@@ -218,6 +218,18 @@ pub struct Select {
     pub limit: Option<u64>,
 }
 
+impl Select {
+    /// Whether it has an `OFFSET` or a `LIMIT`.
+    pub fn is_sliced(&self) -> bool {
+        self.offset > 0 || self.limit.is_some()
+    }
+
+    /// How many solutions there must be to fill its slice.
+    pub fn rows_needed(&self) -> Option<u64> {
+        self.limit.map(|limit| limit.saturating_add(self.offset))
+    }
+}
+
 #[derive(Debug)]
 pub struct SortKey {
     pub formula: Formula,
@@ -367,7 +379,7 @@ impl Plan {
             Kind::Filter { input, formula } | Kind::Extend { input, formula, .. } => {
                 varies(formula) || input.may_vary()
             }
-            Kind::Select(select) => select.offset > 0 || select.limit.is_some() || select.input.may_vary(),
+            Kind::Select(select) => select.is_sliced() || select.input.may_vary(),
             Kind::EachGraph { inner: input, .. } | Kind::Construct { input, .. } => input.may_vary(),
         }
     }

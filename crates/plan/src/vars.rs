@@ -11,6 +11,10 @@ pub type Var = usize;
 pub struct VarSet(SmallVec<[u64; 2]>);
 
 impl VarSet {
+    pub fn of(var: Var) -> Self {
+        Self::default().with([var])
+    }
+
     fn word(&self, index: usize) -> u64 {
         self.0.get(index).copied().unwrap_or(0)
     }
@@ -56,6 +60,10 @@ impl VarSet {
 
     pub fn is_subset(&self, other: &Self) -> bool {
         self.0.iter().enumerate().all(|(i, word)| word & !other.word(i) == 0)
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(a, b)| a & b != 0)
     }
 
     pub fn is_empty(&self) -> bool {

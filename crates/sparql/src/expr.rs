@@ -174,18 +174,6 @@ impl Expr {
         }
     }
 
-    /// The same expression over other column numbers.
-    #[must_use]
-    pub fn map_columns(&self, mut renumber: impl FnMut(usize) -> usize) -> Self {
-        let mut mapped = self.clone();
-        mapped.edit(|expr| {
-            if let Self::Column(column) | Self::Bound(column) | Self::Exists(column) = expr {
-                *column = renumber(*column);
-            }
-        });
-        mapped
-    }
-
     /// Calls `change` on itself and then on each operand that it has afterwards, at any depth.
     pub fn edit(&mut self, mut change: impl FnMut(&mut Self)) {
         let mut pending = vec![self];

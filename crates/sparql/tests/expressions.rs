@@ -207,10 +207,7 @@ fn a_compiled_pattern_is_reported_once() {
 fn only_some_columns_need_their_terms() {
     let ids_only = compile("BOUND(?iri) && isIRI(?iri) && sameTerm(?iri, 1) && EXISTS {}").unwrap();
     assert_eq!((ids_only.columns(), ids_only.columns_needing_terms()), (vec![0, 1], vec![]));
-    assert_eq!(
-        compile("isIRI(STR(?iri))").unwrap().map_columns(|column| column + 5).columns_needing_terms(),
-        [5]
-    );
+    assert_eq!(compile("isIRI(STR(?iri))").unwrap().columns_needing_terms(), [0]);
 }
 
 #[test]

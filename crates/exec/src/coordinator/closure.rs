@@ -81,7 +81,7 @@ impl Coordinator<'_> {
 
     /// The values of `var` that are a subject or an object in the graph: of the seed's, or else all.
     async fn graph_nodes(&mut self, seed: Flow, var: Var, closure: &Closure) -> Result<Flow> {
-        let (node, want) = (Slot::Var(var), Want::set_of([var].into_iter().collect()));
+        let (node, want) = (Slot::Var(var), Want::set_of(VarSet::of(var)));
         let (predicate, other) = (Slot::Var(self.fresh_var()), Slot::Var(self.fresh_var()));
         let (seed, mut flows) = (self.share(seed, &want).await?, Vec::new());
         for (subject, object) in [(node, other), (other, node)] {

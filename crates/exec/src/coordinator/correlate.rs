@@ -3,6 +3,7 @@
 //! A star around one of the row's own values is tried in place, on that value's shard. For anything else the
 //! rows stay where they are while their distinct keys go through the pattern, and what comes back is joined
 //! with them. So the pattern is only ever evaluated for keys that occur, and never filters its left side.
+//! `SERVICE` is here because it sends its keys out in the same way.
 
 use futures::future::BoxFuture;
 use hexad_model::{Result, Side};
@@ -66,10 +67,8 @@ impl Coordinator<'_> {
         }
         if let Some(star) = local_star(&flow, pattern) {
             let (flow, ops) = self.visit_star(flow, star, want, &Want::default()).await?;
-            let (nested, bound) = (
-                Op::Nested { ops, row: self.fresh_var(), outcome: Some(outcome) },
-                [outcome].into_iter().collect(),
-            );
+            let (nested, bound) =
+                (Op::Nested { ops, row: self.fresh_var(), outcome: Some(outcome) }, VarSet::of(outcome));
             return Ok(flow.binds(&bound, &bound).then(nested));
         }
         let (flow, seed, keys) = self.seed(flow, &pattern.mentions, want).await?;

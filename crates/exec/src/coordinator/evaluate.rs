@@ -91,7 +91,7 @@ impl Coordinator<'_> {
 
             // These look at many rows at once, so they can take a set of keys, but not rows. A slice cannot even that.
             let (keys, outer) = match &plan.kind {
-                _ if is_slice(plan) => Default::default(),
+                Kind::Select(select) if select.is_sliced() => Default::default(),
                 Kind::Construct { .. } => Default::default(),
                 Kind::Select(_) | Kind::Aggregate { .. } => (keys, VarSet::default()),
                 _ if shared.is_subset(&keys.union(&want.outer)) && !draws_at_random(plan) => {
@@ -158,13 +158,13 @@ impl Coordinator<'_> {
                 self.filter(flow, formula, want).await
             }),
             Kind::Extend { input: inner, var, formula } => Box::pin(async move {
-                let before = want.feeding(formula).and(&[*var].into_iter().collect());
+                let before = want.feeding(formula).and(&VarSet::of(*var));
                 let flow = self.join(input, inner, &before).await?;
                 if let Expr::Column(from) = formula.expr {
                     return Ok(flow.assign(*var, Operand::Var(from)));
                 }
                 let flow = self.run_tests(flow, formula, &before).await?;
-                let bound: VarSet = [*var].into_iter().collect();
+                let bound = VarSet::of(*var);
                 let flow = flow.binds(&bound, &bound.intersection(&plan.certain));
                 Ok(flow.then(Op::Extend { var: *var, expr: formula.expr.clone() }))
             }),
@@ -225,7 +225,7 @@ impl Coordinator<'_> {
             return Ok(graphs.clone());
         }
         let var = self.fresh_var();
-        let vars: VarSet = [var].into_iter().collect();
+        let vars = VarSet::of(var);
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();
         let listed = self
             .distinct(Flow::new(Start::Given(sources), vars.clone(), Location::Scattered, 1.0), &vars)
@@ -238,10 +238,6 @@ impl Coordinator<'_> {
         }
         Ok(graphs)
     }
-}
-
-fn is_slice(plan: &Plan) -> bool {
-    matches!(&plan.kind, Kind::Select(select) if select.offset > 0 || select.limit.is_some())
 }
 
 /// Such a plan draws once for each of its own solutions, and so must not see the rows that they will join.

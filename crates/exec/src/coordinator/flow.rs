@@ -215,7 +215,7 @@ impl Flow {
     pub fn assign(self, var: Var, value: Operand) -> Self {
         let is_certain = !matches!(value, Operand::Var(from) if !self.certain.contains(from));
         let certain = is_certain.then_some(var).into_iter().collect();
-        self.binds(&[var].into_iter().collect(), &certain).then(Op::Assign { var, value })
+        self.binds(&VarSet::of(var), &certain).then(Op::Assign { var, value })
     }
 
     /// As [`Flow::assign`], and `from` goes.
@@ -227,7 +227,7 @@ impl Flow {
         {
             flow.location = Location::Home { var: to, hub_free };
         }
-        let vars = flow.vars.difference(&[from].into_iter().collect());
+        let vars = flow.vars.difference(&VarSet::of(from));
         Self { may_repeat, ..flow.project(&Want { vars, counted: true, ..Want::default() }) }
     }
 

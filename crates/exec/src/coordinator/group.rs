@@ -89,10 +89,10 @@ fn turn_of(member: &Plan, outer: &VarSet) -> Turn {
         Kind::Service(service) if service.leads => Turn::First,
         Kind::Service(_) => Turn::Last,
         _ if outer.is_empty() => Turn::Any,
-        // A path that leaves from one of them must start there.
-        _ if !member.zero_step_ends().intersection(outer).is_empty() => Turn::First,
-        // A member that reads one must see it.
-        _ if !member.mentions.difference(&member.certain).intersection(outer).is_empty() => Turn::Last,
+        // A member that mentions one must see the row, for some part of it may read what only another part binds.
+        // If it binds one, or a path leaves from one, it is the place to start.
+        _ if member.certain.union(&member.zero_step_ends()).overlaps(outer) => Turn::First,
+        _ if member.mentions.overlaps(outer) => Turn::Last,
         _ => Turn::Any,
     }
 }

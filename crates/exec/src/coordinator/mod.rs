@@ -5,8 +5,9 @@
 //! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
 //!
 //! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
-//! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `closure` the paths, and `summary`
-//! grouping and the solution modifiers. `moves` decides how rows travel, and `stage` makes it happen.
+//! places each one. `correlate` has `OPTIONAL`, `EXISTS`, `MINUS` and `SERVICE`, `equality` the joins on `=`,
+//! `closure` the paths, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
+//! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
 
 mod answer;
 mod closure;

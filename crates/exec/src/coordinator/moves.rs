@@ -32,7 +32,7 @@ impl Coordinator<'_> {
         let mut bound = flow.clone().then(Op::KeepIf { var, bound: true });
         bound.vars.insert(var);
         bound.certain.insert(var);
-        let others = flow.vars.difference(&[var].into_iter().collect());
+        let others = flow.vars.difference(&VarSet::of(var));
         let unbound = flow.then(Op::KeepIf { var, bound: false }).narrowed(&others);
         // Often one of them is empty, and saves all the work that would follow.
         Ok([self.share(bound, want).await?, self.share(unbound, want).await?])
@@ -233,7 +233,7 @@ impl Coordinator<'_> {
         let mut joined = match kind {
             JoinKind::Inner => left.binds(&added, &right.certain),
             JoinKind::Left => left.binds(&added, &none),
-            JoinKind::Mark(var) => left.binds(&none.with([var]), &none.with([var])),
+            JoinKind::Mark(var) => left.binds(&VarSet::of(var), &VarSet::of(var)),
             JoinKind::Minus { .. } => left,
         };
         joined.branches.iter_mut().for_each(|branch| branch.builds.push(build.clone()));

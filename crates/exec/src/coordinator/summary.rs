@@ -79,7 +79,7 @@ impl Coordinator<'_> {
     }
 
     pub(super) async fn subquery(&mut self, seed: Flow, select: &Select) -> Result<Flow> {
-        if select.offset == 0 && select.limit.is_none() {
+        if !select.is_sliced() {
             return self.solutions(seed, select, None).await;
         }
         let flow = self.select_at(select, self.receivers(1.0)[0]).await?;
@@ -89,7 +89,7 @@ impl Coordinator<'_> {
 
     /// Sends the solutions to one place, where [`final_ops`] are still to be applied.
     pub(super) async fn select_at(&mut self, select: &Select, place: ShardIndex) -> Result<Flow> {
-        let needed = select.limit.map(|limit| limit.saturating_add(select.offset));
+        let needed = select.rows_needed();
         let mut cap = needed
             .filter(|_| select.order.is_empty())
             .map(|needed| needed.saturating_mul(2).max(self.tuned(FIRST_CAP_ROWS) as u64).max(1));
@@ -119,7 +119,7 @@ impl Coordinator<'_> {
             outer: VarSet::default(),
         };
         let mut flow = self.join(seed, &select.input, &want).await?;
-        let needed = select.limit.map(|limit| limit.saturating_add(select.offset));
+        let needed = select.rows_needed();
 
         let distinct_first = select.distinct && sorted_by.is_subset(&columns);
         if distinct_first {

@@ -31,10 +31,7 @@ impl Lowering {
                 .triples
                 .extract_if(.., |triple| triple.vars().any(|var| side.contains(var)))
                 .collect(),
-            members: rest
-                .members
-                .extract_if(.., |member| !member.vars.intersection(&side).is_empty())
-                .collect(),
+            members: rest.members.extract_if(.., |member| member.vars.overlaps(&side)).collect(),
             filters: Vec::new(),
         };
         let (filters, key) = (std::mem::take(&mut rest.filters), self.fresh());
@@ -76,8 +73,8 @@ fn connected(group: &Group, var: Var) -> VarSet {
     let triples = group.triples.iter().map(|triple| triple.vars().collect());
     let mut parts: Vec<VarSet> =
         triples.chain(group.members.iter().map(|member| member.vars.clone())).collect();
-    let mut reached = VarSet::default().with([var]);
-    while let Some(position) = parts.iter().position(|part| !part.intersection(&reached).is_empty()) {
+    let mut reached = VarSet::of(var);
+    while let Some(position) = parts.iter().position(|part| part.overlaps(&reached)) {
         reached = reached.union(&parts.swap_remove(position));
     }
     reached

@@ -93,7 +93,7 @@ fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
 
 /// Renaming has already hidden what a subquery does not project, and its order matters only to a slice.
 fn subquery(mut select: Select) -> Plan {
-    if select.offset == 0 && select.limit.is_none() {
+    if !select.is_sliced() {
         if !select.distinct {
             return select.input;
         }
