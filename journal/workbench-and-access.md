@@ -34,10 +34,12 @@ predicates can be missed. `/.well-known/void` counts exactly, as an ordinary que
 | triples in a reserved graph | an update | every query would have to hide that graph |
 | the layout, by a record in the log | one commit | reaches every node by a way that exists already |
 
-We took the third. A node's layout may be old just after it starts, so until it is ready it asks the log before it
-believes a token; and it asks before it refuses one, so a new token works everywhere at once. Revoking tells every node
-before it returns. A node that is cut off can believe a revoked token until it notices, but it cannot get a snapshot or
-commit anything in that time.
+We took the third. At first a node that was ready believed its own layout, and revoking told every node that it could reach. We reasoned
+that one which missed the news could get no snapshot either. The [independent check](independent-check.md) paused a node through a revocation:
+it woke, believed the token, and *then* got its snapshot.
+
+Now every request with such a token has the layout confirmed, as a query has its snapshot. That costs one more shared round trip to the voters, and
+the telling is gone. A lease would save the round trip, but would make a revocation depend on clocks. Neither was timed.
 
 ## Pages from other origins
 

@@ -99,6 +99,23 @@ fn a_revoked_token_is_refused_everywhere_even_by_a_node_that_was_down() {
 }
 
 #[test]
+fn a_node_that_slept_through_a_revocation_does_not_trust_what_it_remembers() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(4).start();
+    let token = create(&cluster, &admin, "revoked", "read");
+    let status = || with(&token, cluster.request(4, "GET", "/metrics")).send().status;
+    assert_eq!(status(), 200);
+
+    cluster.pause(4);
+    assert!(cluster.hexad(&["token", "revoke", "revoked", "--token", &admin]).status.success());
+    (1..4).for_each(|id| cluster.pause(id));
+    cluster.resume(4);
+    assert_eq!(status(), 503);
+    (1..4).for_each(|id| cluster.resume(id));
+    wait_until("the token is refused", || status() == 401);
+}
+
+#[test]
 fn a_page_from_another_origin_may_read_but_not_write() {
     let cluster = Cluster::start(1);
     let from = |origin, request: Request| request.header("Origin", origin).send();

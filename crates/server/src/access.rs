@@ -9,30 +9,34 @@
 
 use std::net::IpAddr;
 
+use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hexad_model::Role;
+use hexad_model::{Error, Role};
+use tokio::time::{Instant, timeout_at};
 
 use crate::admin::tokens;
-use crate::parameters::header_text;
+use crate::parameters::{Parameters, header_text};
 use crate::{Problem, Server};
 
 #[derive(Debug, Clone)]
 pub struct Client {
     /// Its token's name, or else its address.
     pub name: String,
+    /// Of its request.
+    pub arrived: Instant,
     role: Option<Role>,
     has_token: bool,
     is_foreign_page: bool,
 }
 
 impl Client {
-    pub async fn identify(server: &Server, headers: &HeaderMap, address: IpAddr) -> Result<Self, Problem> {
-        let settings = &server.settings;
+    pub async fn identify(server: &Server, head: &Parts, address: IpAddr) -> Result<Self, Problem> {
+        let (settings, headers, arrived) = (&server.settings, &head.headers, Instant::now());
         let anonymous = |role| {
             let is_foreign_page = is_foreign(headers) || is_rebound(headers);
-            Ok(Self { name: address.to_string(), role, has_token: false, is_foreign_page })
+            Ok(Self { name: address.to_string(), arrived, role, has_token: false, is_foreign_page })
         };
         let Some(admin_hash) = &settings.admin_token_sha256 else {
             return anonymous(settings.anonymous_role.or(Some(Role::Admin)));
@@ -45,10 +49,21 @@ impl Client {
         let hash = tokens::token_hash(&token);
         let (name, role) = match hash.eq_ignore_ascii_case(admin_hash) {
             true => (tokens::FIRST_ADMIN.into(), Role::Admin),
-            false => tokens::find(server, &hash).await?.ok_or_else(unknown)?,
+            false => {
+                let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
+                let found = timeout_at(deadline, tokens::find(server, &hash)).await;
+                let late = |_| Error::Timeout("the commit log did not confirm the token in time".into());
+                found.map_err(late)??.ok_or_else(unknown)?
+            }
         };
         let is_foreign_page = !is_bearer && is_foreign(headers);
-        Ok(Self { name, role: Some(role).max(settings.anonymous_role), has_token: true, is_foreign_page })
+        Ok(Self {
+            name,
+            arrived,
+            role: Some(role).max(settings.anonymous_role),
+            has_token: true,
+            is_foreign_page,
+        })
     }
 
     pub fn require(&self, role: Role) -> Result<(), Problem> {

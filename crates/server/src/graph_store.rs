@@ -18,7 +18,6 @@ use hexad_node::{AnswerSink, Explain, QueryRequest};
 use oxrdf::NamedNode;
 use spargebra::term::GraphName;
 use spargebra::{GraphUpdateOperation, Update};
-use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
@@ -45,7 +44,7 @@ async fn handle(
     Extension(client): Extension<Client>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let arrived = Instant::now();
+    let arrived = client.arrived;
     let (head, body) = request.into_parts();
     let kind = match head.method {
         Method::GET | Method::HEAD => Kind::Query,

@@ -18,20 +18,20 @@ use crate::{Problem, Role, Server, body};
 pub async fn admit(
     State((server, role)): State<(Arc<Server>, Role)>,
     Extension(address): Extension<SocketAddr>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Response {
-    let admitted = Client::identify(&server, request.headers(), address.ip()).await.and_then(|client| {
+    let (mut head, unread) = request.into_parts();
+    let admitted = Client::identify(&server, &head, address.ip()).await.and_then(|client| {
         client.require(role)?;
         Ok((server.limits.admit(&client.name, &server.settings)?, client))
     });
     match admitted {
         Ok((_under_way, client)) => {
-            request.extensions_mut().insert(client);
-            next.run(request).await
+            head.extensions.insert(client);
+            next.run(Request::from_parts(head, unread)).await
         }
         Err(problem) => {
-            let (head, unread) = request.into_parts();
             body::discard(&head.headers, unread).await;
             problem.into_response()
         }

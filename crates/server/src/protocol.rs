@@ -30,7 +30,7 @@ async fn handle(
     Extension(client): Extension<Client>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let arrived = Instant::now();
+    let arrived = client.arrived;
     let (head, body) = request.into_parts();
     let mut parameters = Parameters::of_url(&head)?;
     let timeout = parameters.take_timeout()?;

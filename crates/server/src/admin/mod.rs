@@ -9,14 +9,9 @@ use std::sync::Arc;
 
 use axum::Router;
 
+pub use self::nodes::answer_peers;
 use crate::Server;
 
 pub fn routes() -> Router<Arc<Server>> {
     nodes::routes().merge(shards::routes()).merge(tokens::routes()).merge(bulk::routes())
-}
-
-/// Any node takes these requests, and asks the others.
-pub fn answer_peers(server: &Arc<Server>) {
-    nodes::answer_peers(server);
-    tokens::answer_peers(server);
 }

@@ -1,8 +1,7 @@
 //! `/admin/tokens`: making, listing and revoking tokens. Each change is a commit, so it is as durable as the
-//! data, and a node that was down learns of it before it serves.
+//! data, and every request that begins after it sees it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -10,14 +9,11 @@ use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use futures::future::join_all;
 use hexad_log::{Outcome, Record};
-use hexad_model::{Commit, Error, Layout, Result, Role, Token};
-use hexad_runtime::{Lane, Message};
+use hexad_model::{Error, Result, Role, Token};
 use ring::rand::{SecureRandom, SystemRandom};
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::parameters::Parameters;
 use crate::{Problem, Server};
@@ -25,7 +21,6 @@ use crate::{Problem, Server};
 /// The name of the token whose hash is in the cluster's file.
 pub const FIRST_ADMIN: &str = "admin";
 const NAME_BYTES_MAX: usize = 64;
-const TELL_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub fn new_token() -> String {
     let mut secret = [0; 32];
@@ -38,35 +33,12 @@ pub fn token_hash(token: &str) -> String {
     digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-/// The name and role of the token with this hash. A node that is not ready may have an old layout, and any
-/// node may be a moment behind a token that is new; in both cases it asks the log.
+/// The name and role of the token with this hash. The log is asked every time: a node that was paused or cut off
+/// cannot know what has been revoked meanwhile.
 pub async fn find(server: &Server, sha256: &str) -> Result<Option<(String, Role)>> {
-    let find_in = |layout: &Layout| {
-        let found = layout.tokens.iter().find(|(_, token)| token.sha256 == sha256);
-        found.map(|(name, token)| (name.clone(), token.role))
-    };
-    match server.node.is_ready().then(|| find_in(&server.node.log().layout())).flatten() {
-        Some(found) => Ok(Some(found)),
-        None => Ok(find_in(&*server.confirmed_layout().await?)),
-    }
-}
-
-/// Asks a node to fetch the layout of this version now, rather than when it next hears from the log.
-#[derive(Serialize, Deserialize)]
-struct Learn(Commit);
-
-impl Message for Learn {
-    const NAME: &'static str = "server.learn";
-    const LANE: Lane = Lane::Control;
-    type Reply = ();
-}
-
-pub fn answer_peers(server: &Server) {
-    let log = server.node.log().clone();
-    server.node.env().net.handle(move |_, Learn(version)| {
-        let log = log.clone();
-        async move { log.layout_at_least(version).await.map(drop) }
-    });
+    let layout = server.confirmed_layout().await?;
+    let found = layout.tokens.iter().find(|(_, token)| token.sha256 == sha256);
+    Ok(found.map(|(name, token)| (name.clone(), token.role)))
 }
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -99,19 +71,16 @@ async fn create(
     Ok((StatusCode::CREATED, Json(json!({ "token": token }))))
 }
 
-/// Once it returns, every node that could be reached refuses the token.
+/// Once it returns, no node accepts the token for a new request.
 async fn revoke(State(server): State<Arc<Server>>, Path(name): Path<String>) -> Result<StatusCode, Problem> {
-    let version = commit(&server, name, None).await?;
-    let (net, layout) = (&server.node.env().net, server.node.log().layout());
-    let tell = |id| timeout(TELL_TIME_MAX, net.call(id, Learn(version)));
-    join_all(layout.placement.members().iter().map(|member| tell(member.id))).await;
+    commit(&server, name, None).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-async fn commit(server: &Server, name: String, token: Option<Token>) -> Result<Commit> {
+async fn commit(server: &Server, name: String, token: Option<Token>) -> Result<()> {
     let deadline = server.deadline(Instant::now(), None);
     match server.node.log().append(Record::SetToken { name, token }, deadline).await? {
-        Outcome::Committed { commit, .. } | Outcome::Repeated { commit } => Ok(commit),
+        Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
         Outcome::Refused(reason) => Err(Error::Invalid(reason)),
         other => Err(Error::Internal(format!("the log answered a token with {other:?}"))),
     }
