@@ -227,6 +227,23 @@ fn an_idle_connection_closes_and_reopens() {
 }
 
 #[test]
+fn a_connection_whose_caller_gave_up_is_kept_only_if_the_peer_still_answers() {
+    sim::run(6, async |world| {
+        let (one, _two) = (world.start(1), echoing(world.start(2)));
+        for is_cut in [false, true] {
+            one.net.call(2, echo("")).await.unwrap();
+            if is_cut {
+                world.isolate(2);
+            }
+            let slow = one.net.call(2, Echo { text: String::new(), after: 600 * SECOND });
+            assert!(timeout(SECOND / 10, slow).await.is_err());
+            sleep(2 * SECOND).await;
+            assert_eq!(one.tasks.running(), usize::from(!is_cut));
+        }
+    });
+}
+
+#[test]
 fn a_seed_replays_and_another_does_not() {
     let record = |seed| {
         sim::run(seed, async |world| {

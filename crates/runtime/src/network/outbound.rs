@@ -49,7 +49,15 @@ pub(super) struct Outbound {
 struct Calls {
     waiting: FxHashMap<u64, oneshot::Sender<Result<Frame>>>,
     last_number: u64,
+    /// A caller has given up, and nothing has been heard since.
+    is_doubted: bool,
     ending: Option<Ending>,
+}
+
+impl Calls {
+    fn is_settled(&self) -> bool {
+        self.waiting.is_empty() && !self.is_doubted
+    }
 }
 
 enum Ending {
@@ -108,10 +116,13 @@ impl Outbound {
             let frame = reader.next(MESSAGE_BYTES_MAX, || self.heard.store(true, Relaxed)).await?;
             self.heard.store(true, Relaxed);
             match frame.kind {
-                Kind::Pong => {}
+                Kind::Pong => self.calls.lock().is_doubted = false,
                 Kind::Reply => {
                     network.received.count(frame.size_bytes());
-                    let caller = self.calls.lock().waiting.remove(&frame.call);
+                    let mut calls = self.calls.lock();
+                    calls.is_doubted = false;
+                    let caller = calls.waiting.remove(&frame.call);
+                    drop(calls);
                     if let Some(caller) = caller {
                         let _ = caller.send(Ok(frame));
                     }
@@ -121,11 +132,11 @@ impl Outbound {
         }
     }
 
-    /// Ends well when the connection has long been idle, and badly when the peer is silent.
+    /// Ends well when nobody needs the connection, and badly when the peer leaves somebody waiting in silence.
     async fn watch(&self) -> io::Result<()> {
         let (mut silent_ticks, mut unanswered_at) = (0, None);
         while silent_ticks < SILENT_TICKS_MAX {
-            let is_idle = silent_ticks == 0 && self.calls.lock().waiting.is_empty();
+            let is_idle = silent_ticks == 0 && self.calls.lock().is_settled();
             if is_idle && timeout(IDLE_TIMEOUT, self.used.notified()).await.is_err() {
                 let mut calls = self.calls.lock();
                 if calls.waiting.is_empty() {
@@ -135,17 +146,23 @@ impl Outbound {
             }
             sleep(TICK).await;
             silent_ticks = if self.heard.swap(false, Relaxed) { 0 } else { silent_ticks + 1 };
-            // A large cluster has many such connections, each used now and then. Pings would be most of its messages.
-            if self.lane == Lane::Query
-                && self.calls.lock().waiting.is_empty()
-                && self.outbox.queued_bytes() == 0
-            {
-                silent_ticks = 0;
+            let mut calls = self.calls.lock();
+            if self.lane == Lane::Query && calls.waiting.is_empty() && self.outbox.queued_bytes() == 0 {
+                if !calls.is_doubted {
+                    // A large cluster has many such connections, each used now and then. Pings would be most of
+                    // its messages.
+                    silent_ticks = 0;
+                } else if silent_ticks > 1 {
+                    // After a cut, the next query would wait for the kernel's back-off, and yet get its pings
+                    // answered on another lane.
+                    calls.ending = Some(Ending::Idle);
+                    return Ok(());
+                }
             }
             if silent_ticks == 1 {
                 let is_lone =
                     unanswered_at.replace(Instant::now()).is_none_or(|at| at.elapsed() > LONE_AFTER);
-                if is_lone && self.calls.lock().waiting.is_empty() {
+                if is_lone && calls.is_settled() {
                     silent_ticks = 0;
                 } else {
                     self.outbox.push(signal(Kind::Ping, 0));
@@ -229,7 +246,10 @@ impl Drop for Call<'_> {
         if self.reply.is_terminated() {
             return;
         }
-        let was_waiting = self.connection.calls.lock().waiting.remove(&self.number).is_some();
+        let mut calls = self.connection.calls.lock();
+        let was_waiting = calls.waiting.remove(&self.number).is_some();
+        calls.is_doubted |= was_waiting && self.connection.lane == Lane::Query;
+        drop(calls);
         if was_waiting && self.cancellable {
             self.connection.outbox.push(signal(Kind::Cancel, self.number));
         }
