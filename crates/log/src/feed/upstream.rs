@@ -26,6 +26,8 @@ const LATE_AFTER: Duration = Duration::from_millis(150);
 const RELAY_LATE_AFTER: Duration = Duration::from_millis(50);
 /// Each fetch that is late doubles the patience, until none has been for [`CALM_AFTER`].
 const DOUBLINGS_MAX: u32 = 3;
+/// Going from one voter to another adds little to their load, and an outage makes fetches late too.
+const VOTER_DOUBLINGS_MAX: u32 = 1;
 const CALM_AFTER: Duration = Duration::from_secs(5);
 /// The pauses between the questions to a source that was left.
 const RECHECK_GAP_MIN: Duration = Duration::from_millis(50);
@@ -90,6 +92,8 @@ impl Upstream {
         let mut untried = sources.iter().copied().enumerate();
         let mut calls: FuturesUnordered<_> = untried.next().map(ask).into_iter().collect();
         let doublings = self.late.filter(|(at, _)| at.elapsed() < CALM_AFTER).map_or(0, |(_, count)| count);
+        let asks_relay = sources.first().is_some_and(|source| source.group.is_some());
+        let doublings = doublings.min(if asks_relay { DOUBLINGS_MAX } else { VOTER_DOUBLINGS_MAX });
         let patience = if self.is_relay { RELAY_LATE_AFTER } else { LATE_AFTER } * (1 << doublings);
         let mut is_gone = false;
         while !calls.is_empty() {
@@ -112,7 +116,7 @@ impl Upstream {
                 }
                 Some((rank, Ok(FetchReply::Gone))) => is_gone |= sources[rank].group.is_none(),
                 Some((_, Err(_))) => {}
-                None => self.late = Some((Instant::now(), (doublings + 1).min(DOUBLINGS_MAX))),
+                None => self.late = Some((Instant::now(), doublings + 1)),
             }
             calls.extend(untried.next().map(ask));
         }
