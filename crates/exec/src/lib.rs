@@ -31,6 +31,6 @@ mod rows;
 mod worker;
 
 pub use budget::Limits;
-pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
+pub use coordinator::{AnswerSink, Attempt, Explain, Overlay, Patience};
 pub use operator::Federation;
 pub use worker::{Engine, Host};

@@ -42,6 +42,8 @@ pub(crate) struct Header {
     pub cells: Cells,
     /// How long a peer may stay silent before the attempt gives up on it.
     pub patience_ms: u32,
+    /// The same for a replica that has yet to reach the snapshot.
+    pub lag_ms: u32,
     pub context: hexad_sparql::Context,
     /// Whether to measure every message, for `explain=analyze`.
     pub analyze: bool,
@@ -49,8 +51,8 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn target(&self, shard: ShardIndex) -> Target {
-        let Self { id: attempt, commit, patience_ms, .. } = *self;
-        Target { attempt, shard: self.routes[usize::from(shard)].0, commit, patience_ms }
+        let Self { id: attempt, commit, lag_ms, .. } = *self;
+        Target { attempt, shard: self.routes[usize::from(shard)].0, commit, lag_ms }
     }
 
     pub fn node(&self, shard: ShardIndex) -> NodeId {
@@ -249,7 +251,7 @@ pub(crate) struct Target {
     pub attempt: AttemptId,
     pub shard: ShardId,
     pub commit: Commit,
-    pub patience_ms: u32,
+    pub lag_ms: u32,
 }
 
 /// Answered with `None` if the terms take more than `max_bytes`.
@@ -287,8 +289,6 @@ pub(crate) struct Estimate {
 pub(crate) struct Bundle<M> {
     pub calls: Vec<(NodeId, M)>,
     pub patience_ms: u32,
-    /// In the whole attempt.
-    pub shards: usize,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -50,7 +50,7 @@ impl Node {
         let log = Log::start(env.clone(), LogConfig { retained_bytes, segment_bytes, ..log_config }).await?;
 
         let zone = &config.me.zone;
-        let health = Health::start(&env);
+        let health = Health::start(&env, shard_count(&log));
         let replicas = Replicas::start(&env, zone, &config.settings, &log, &health).await?;
         let queries = Queries::start(&env, &config.settings, &log, &health, &replicas)?;
         let dictionary = Dictionary::start(&env, zone, &log, &health, &replicas);
@@ -121,6 +121,12 @@ impl Node {
             }
         }
     }
+}
+
+/// Follows the splits.
+pub(crate) fn shard_count(log: &Log) -> impl Fn() -> usize + Send + Sync + use<> {
+    let layouts = log.watch_layout();
+    move || layouts.borrow().placement.shards().len()
 }
 
 /// A commit that a quorum confirms from now on, and a layout that is no older. It waits for as long as it takes.

@@ -82,3 +82,16 @@ fn a_member_that_restarts_in_mid_query_loses_no_rows() {
         assert!(entry.failed_attempts() > 0, "no restart met a query");
     });
 }
+
+#[test]
+fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
+    sim::run(3, async |world| {
+        let cluster = loaded(&world).await;
+        let leader = cluster.leader().unwrap();
+        let zone = |id| cluster.config.member(id).zone;
+        let entry = cluster.node((1..=NODES).rfind(|&id| zone(id) == zone(leader)).unwrap());
+        assert_eq!(paths(&entry).await, PATHS);
+        world.pause(leader);
+        assert_eq!((paths(&entry).await, entry.failed_attempts()), (PATHS, 0));
+    });
+}

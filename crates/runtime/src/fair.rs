@@ -45,6 +45,14 @@ struct Line {
     waiters: BTreeMap<(u64, u64), oneshot::Sender<()>>,
 }
 
+/// What a newcomer can expect.
+pub struct Outlook {
+    /// All of its own client's waiters, and those of others who would be served before it.
+    pub in_line: usize,
+    pub wait: Duration,
+    pub usual_hold: Duration,
+}
+
 /// Goes to the next in line when it is dropped.
 #[must_use]
 pub struct Place {
@@ -83,12 +91,25 @@ impl FairQueue {
         place
     }
 
-    /// How many would be served before a newcomer at the end of this client's line, and how long that takes.
-    pub fn ahead_of(&self, client: ClientKey) -> (usize, Duration) {
+    pub fn outlook(&self, client: ClientKey, rank: u64) -> Outlook {
         let state = self.0.lock();
-        let own = state.lines.iter().find(|line| line.client == client).map_or(0, |line| line.waiters.len());
-        let ahead: usize = state.lines.iter().map(|line| line.waiters.len().min(own + 1)).sum();
-        (ahead, state.usual_hold.get() * ahead as u32 / state.places as u32)
+        let (own, others): (Vec<_>, Vec<_>) = state.lines.iter().partition(|line| line.client == client);
+        let before = own.first().map_or(0, |line| line.waiters.range(..=(rank, u64::MAX)).count());
+        let turns: usize = others.iter().map(|line| line.waiters.len().min(before + 1)).sum();
+        Outlook {
+            in_line: own.first().map_or(0, |line| line.waiters.len()) + turns,
+            wait: state.usual_hold.get() * (before + turns) as u32 / state.places as u32,
+            usual_hold: state.usual_hold.get(),
+        }
+    }
+
+    /// Places are never taken away.
+    pub fn grow_to(&self, places: usize) {
+        let mut state = self.0.lock();
+        while state.places < places {
+            (state.places, state.taken) = (state.places + 1, state.taken + 1);
+            state.pass_on();
+        }
     }
 }
 
@@ -149,7 +170,7 @@ mod tests {
         let holder = queue.enter(client, 0).await;
         let [mut served, mut unserved] = [(); 2].map(|()| Box::pin(queue.enter(client, 0)));
         assert!((&mut served).now_or_never().is_none() && (&mut unserved).now_or_never().is_none());
-        assert_eq!((queue.ahead_of(client).0, queue.ahead_of(ClientKey::of("other")).0), (2, 1));
+        assert_eq!([client, ClientKey::of("other")].map(|client| queue.outlook(client, 0).in_line), [2, 1]);
         drop(holder);
         drop(unserved);
         drop(served);

@@ -16,16 +16,22 @@ use hexad_model::{Error, NodeId, Placement, Result, Shard};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Env, Lane, Message, MovingAverage};
 
 /// How long a call may be outstanding before its peer is pinged, and the time between pings.
 const QUIET: Duration = Duration::from_millis(25);
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
+const WAITS_PER_PATIENCE: u32 = 4;
+/// On busy machines the patience is twice the slowest recent ping, up to this.
+const LEARNT_PATIENCE_MAX: Duration = Duration::from_millis(600);
 const SLOW_MIN: Duration = Duration::from_millis(20);
 /// A ping is slow at this multiple of the usual time. When all peers are overloaded, none stands out.
 const SLOW_FACTOR: u32 = 8;
+/// A calm node sends hardly any pings, so what it learnt in a busy spell has to fade by itself.
+const PING_HALF_LIFE: Duration = Duration::from_secs(1);
 const PROBE_GAP_MIN: Duration = Duration::from_millis(500);
 const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
 /// A suspect must answer this many in a row, since one that runs only now and then is sometimes prompt.
@@ -60,6 +66,7 @@ impl Message for Probe {
 #[derive(Clone)]
 pub struct Health {
     env: Env,
+    shards: Arc<dyn Fn() -> usize + Send + Sync>,
     state: Arc<Mutex<State>>,
 }
 
@@ -71,8 +78,8 @@ struct State {
     stragglers: VecDeque<NodeId>,
     /// Of all peers that are not suspect.
     usual_ping: MovingAverage<16>,
-    /// As of the last attempt that this node took part in.
-    shards: usize,
+    /// Of any peer, and when that was.
+    slowest_ping: Option<(Duration, Instant)>,
 }
 
 struct Suspect {
@@ -82,22 +89,29 @@ struct Suspect {
 }
 
 impl State {
-    fn steps(&self) -> u32 {
-        (self.shards / SHARDS_PER_STEP).clamp(1, STEPS_MAX) as u32
+    fn slowest_ping(&self) -> Duration {
+        let faded = |(took, at): (Duration, Instant)| {
+            took.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(PING_HALF_LIFE)))
+        };
+        self.slowest_ping.map_or(Duration::ZERO, faded)
     }
 }
 
 impl Health {
-    pub fn start(env: &Env) -> Self {
+    /// `shards` gives the number that the cluster has now.
+    pub fn start(env: &Env, shards: impl Fn() -> usize + Send + Sync + 'static) -> Self {
         env.net.handle(|_, Ping| async { Ok(()) });
-        Self { env: env.clone(), state: Arc::default() }
+        Self { env: env.clone(), shards: Arc::new(shards), state: Arc::default() }
     }
 
     /// How long to wait for a ping, if there is another replica to go to.
-    pub fn patience(&self, shards: usize) -> Duration {
-        let mut state = self.state.lock();
-        state.shards = shards;
-        (PATIENCE_MIN * state.steps()).max(state.usual_ping.get() * 2 * SLOW_FACTOR)
+    pub fn patience(&self) -> Duration {
+        self.patience_min().max((self.state.lock().slowest_ping() * 2).min(LEARNT_PATIENCE_MAX))
+    }
+
+    /// As on idle machines.
+    pub fn patience_min(&self) -> Duration {
+        PATIENCE_MIN * self.steps()
     }
 
     /// Notes that `node` failed a call, or was outrun by another replica.
@@ -145,56 +159,75 @@ impl Health {
     }
 
     /// As [`crate::Network::call`], but it fails once `node` has left a ping unanswered for `patience`.
-    pub async fn call<M: Message>(
-        &self,
-        node: NodeId,
-        message: M,
-        patience: Duration,
-        shards: usize,
-    ) -> Result<M::Reply> {
+    pub async fn call<M: Message>(&self, node: NodeId, message: M, patience: Duration) -> Result<M::Reply> {
         if node == self.env.node {
             return self.env.net.call(node, message).await;
         }
         tokio::select! {
             biased;
             reply = self.env.net.call(node, message) => reply,
-            error = self.fall_silent(node, patience, shards) => Err(error),
+            error = self.fall_silent(node, patience) => Err(error),
         }
     }
 
-    async fn fall_silent(&self, node: NodeId, patience: Duration, shards: usize) -> Error {
-        let steps = {
-            let mut state = self.state.lock();
-            state.shards = shards;
-            state.steps()
-        };
-        let quiet = QUIET * steps;
+    async fn fall_silent(&self, node: NodeId, patience: Duration) -> Error {
+        let quiet = QUIET * self.steps();
         loop {
             sleep(quiet).await;
             if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
                 continue;
             }
+            let patience = patience.max(self.patience());
             // A task of its own, since the caller may be one that has to wait for a core.
-            let net = self.env.net.clone();
-            let ping = self.env.tasks.spawn(async move {
-                let sent_at = Instant::now();
-                (timeout(patience, net.call(node, Ping)).await == Ok(Ok(()))).then(|| sent_at.elapsed())
-            });
-            let Some(took) = ping.await else {
+            let (verdict, answered) = oneshot::channel();
+            self.env.tasks.spawn(self.clone().ping(node, patience, verdict)).detach();
+            if answered.await.is_err() {
                 return Error::Unreachable {
                     node,
                     reason: format!("silent for {} ms", patience.as_millis()),
                 };
-            };
-            if took > self.slow(steps) {
-                self.report_failure(node);
-            }
-            let mut state = self.state.lock();
-            state.heard_at.insert(node, Instant::now());
-            if !state.suspects.contains_key(&node) {
-                state.usual_ping.add(took);
             }
         }
+    }
+
+    /// Drops `verdict` unless the answer comes in time. It listens on for a while, to learn from a false alarm.
+    async fn ping(self, node: NodeId, patience: Duration, verdict: oneshot::Sender<()>) {
+        let (sent_at, mut verdict) = (Instant::now(), Some(verdict));
+        let give_up = async {
+            // In several waits, so that a node that got no core itself does not blame its peer.
+            for _ in 0..WAITS_PER_PATIENCE {
+                sleep(patience / WAITS_PER_PATIENCE).await;
+            }
+            verdict = None;
+            sleep_until(sent_at + LEARNT_PATIENCE_MAX).await;
+        };
+        let is_answered = tokio::select! {
+            biased;
+            reply = self.env.net.call(node, Ping) => reply.is_ok(),
+            () = give_up => false,
+        };
+        if is_answered {
+            self.note_ping(node, sent_at.elapsed());
+            verdict.map(|verdict| verdict.send(()));
+        }
+    }
+
+    fn note_ping(&self, node: NodeId, took: Duration) {
+        if took > self.slow(self.steps()) {
+            self.report_failure(node);
+        }
+        let mut state = self.state.lock();
+        state.heard_at.insert(node, Instant::now());
+        if !state.suspects.contains_key(&node) {
+            state.usual_ping.add(took);
+        }
+        if took > state.slowest_ping() {
+            state.slowest_ping = Some((took.min(LEARNT_PATIENCE_MAX), Instant::now()));
+        }
+    }
+
+    fn steps(&self) -> u32 {
+        ((self.shards)() / SHARDS_PER_STEP).clamp(1, STEPS_MAX) as u32
     }
 
     fn slow(&self, steps: u32) -> Duration {
@@ -221,5 +254,41 @@ impl Health {
             sleep(self.env.random.duration(Duration::ZERO, 2 * QUIET)).await;
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sim;
+
+    #[derive(Serialize, Deserialize)]
+    struct Work;
+
+    impl Message for Work {
+        const NAME: &'static str = "work";
+        const LANE: Lane = Lane::Query;
+        type Reply = ();
+    }
+
+    #[test]
+    fn one_false_alarm_makes_a_node_patient_but_not_for_long() {
+        sim::run(1, async |world| {
+            let (health, peer) = (Health::start(&world.start(1), || 1), world.start(2));
+            Health::start(&peer, || 1);
+            peer.net.handle(|_, Work| async { Ok(()) });
+            let survives_a_stall = async || {
+                world.pause(2);
+                let resume = async {
+                    sleep(2 * PATIENCE_MIN).await;
+                    world.resume(2);
+                    sleep(2 * QUIET).await;
+                };
+                tokio::join!(health.call(2, Work, PATIENCE_MIN), resume).0.is_ok()
+            };
+            assert_eq!([survives_a_stall().await, survives_a_stall().await], [false, true]);
+            sleep(3 * PING_HALF_LIFE).await;
+            assert!(!survives_a_stall().await);
+        });
     }
 }

@@ -21,7 +21,7 @@ pub use average::MovingAverage;
 pub use background::STACK_BYTES;
 pub use disk::{Disk, File};
 pub use env::{Env, EnvConfig};
-pub use fair::{ClientKey, FairQueue, Place};
+pub use fair::{ClientKey, FairQueue, Outlook, Place};
 pub use health::{Health, Probe};
 pub use memory::{Memory, Pool, Reservation};
 pub use network::{Lane, MESSAGE_BYTES_MAX, Message, Network, PeerTls, Traffic, was_never_sent};

@@ -49,10 +49,9 @@ use crate::worker::{Context, Engine};
 /// The part of the query memory that remembers the ids of constants.
 const CONSTANTS_SHARE: usize = 64;
 const CONSTANT_OVERHEAD_BYTES: usize = 96;
-/// A stage is wide if it has this many tasks, and one for every few shards. On fewer shards than that, the entry
-/// nodes are few as well, and their own admission is enough.
-const WIDE_TASKS_MIN: f64 = 16.0;
-const SHARDS_PER_WIDE_TASK: usize = 4;
+/// A stage is wide if it has this many times √n tasks. So on fewer than nine shards none is: the entry nodes are
+/// then few as well, and their own admission is enough.
+const WIDE_TASKS_FACTOR: f64 = 3.0;
 /// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.
 const UNGROUPED_NODES_MAX: f64 = 12.0;
 /// A cell has up to this many times √n shards. Messages between cells grow with the square of their number.
@@ -79,6 +78,14 @@ pub trait AnswerSink: Send {
     fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send;
 }
 
+/// How long an attempt waits before it gives up on a node.
+#[derive(Debug, Clone, Copy)]
+pub struct Patience {
+    pub silence: Duration,
+    /// For a replica to reach the snapshot.
+    pub lag: Duration,
+}
+
 pub struct Attempt<'a> {
     /// For the logs; the same for all attempts of a query.
     pub query_id: u64,
@@ -88,9 +95,8 @@ pub struct Attempt<'a> {
     /// No older than `commit`.
     pub layout: Arc<Layout>,
     /// The replica to use for each of the layout's shards.
-    pub replicas: Vec<NodeId>,
-    /// How long a peer may stay silent.
-    pub patience: Duration,
+    pub replicas: &'a [NodeId],
+    pub patience: Patience,
     /// Awaited before the first stage that runs on much of a large cluster.
     pub gate: BoxFuture<'a, Result<()>>,
     pub union_default_graph: bool,
@@ -141,7 +147,8 @@ impl Engine {
             layout_version: attempt.layout.version,
             routes: shards.zip(attempt.replicas.iter().copied()).collect(),
             cells: self.cells(&attempt),
-            patience_ms: attempt.patience.as_millis() as u32,
+            patience_ms: attempt.patience.silence.as_millis() as u32,
+            lag_ms: attempt.patience.lag.as_millis() as u32,
             context: hexad_sparql::Context {
                 now_unix_ms: attempt.now_unix_ms,
                 base_iri: attempt.program.base_iri.clone(),
@@ -167,7 +174,7 @@ impl Engine {
     }
 
     fn cells(&self, attempt: &Attempt<'_>) -> Cells {
-        let nodes = &attempt.replicas;
+        let nodes = attempt.replicas;
         if FxHashSet::from_iter(nodes).len() as f64 <= self.tuned(UNGROUPED_NODES_MAX) {
             return Cells::default();
         }
@@ -270,8 +277,7 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn pass_gate_if_wide(&mut self, tasks: usize) -> Result<()> {
-        let is_wide =
-            tasks as f64 >= self.tuned(WIDE_TASKS_MIN) && tasks >= self.shards() / SHARDS_PER_WIDE_TASK;
+        let is_wide = tasks as f64 >= self.tuned(WIDE_TASKS_FACTOR) * (self.shards() as f64).sqrt();
         let Some(gate) = self.gate.get_mut().take_if(|_| is_wide) else { return Ok(()) };
         self.context.stand_aside_for(gate).await
     }

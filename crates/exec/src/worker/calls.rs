@@ -64,7 +64,7 @@ impl Context {
             .iter()
             .filter(|(node, _)| *node != head_node)
             .for_each(|(node, call)| self.measure(*node, call));
-        let bundle = Bundle { calls, patience_ms: header.patience_ms, shards: self.shards() };
+        let bundle = Bundle { calls, patience_ms: header.patience_ms };
         let replies = self.call(head, bundle).await?;
         if replies.len() != shards.len() {
             return Err(Error::Internal("a head answered for the wrong number of shards".into()));
@@ -78,7 +78,7 @@ impl Context {
 
 /// Calls and replies are held only in passing, and are a small part of what the caller has room for.
 pub(super) async fn pass_on<M: Message>(engine: Arc<Engine>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
-    let Bundle { calls, patience_ms, shards } = bundle;
+    let Bundle { calls, patience_ms } = bundle;
     let patience = Duration::from_millis(patience_ms.into());
-    try_join_all(calls.into_iter().map(|(node, call)| engine.health.call(node, call, patience, shards))).await
+    try_join_all(calls.into_iter().map(|(node, call)| engine.health.call(node, call, patience))).await
 }

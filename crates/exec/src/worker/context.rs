@@ -236,7 +236,7 @@ impl Context {
             self.measure(node, &message);
         }
         let patience = Duration::from_millis(self.header.patience_ms.into());
-        let reply = self.engine.health.call(node, message, patience, self.shards()).await?;
+        let reply = self.engine.health.call(node, message, patience).await?;
         if node != me {
             self.measure(me, &reply);
         }

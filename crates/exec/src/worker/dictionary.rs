@@ -149,11 +149,12 @@ mod tests {
                 long_tasks: 1,
             };
             let host = SlowOnce { store: store.clone(), was_read: false.into() };
-            let engine = Engine::start(&env, &hexad_runtime::Health::start(&env), host, limits).unwrap();
+            let engine =
+                Engine::start(&env, &hexad_runtime::Health::start(&env, || 1), host, limits).unwrap();
 
             let (term, target) = (
                 Term::iri("urn:new"),
-                Target { attempt: engine.begin(), shard: SHARD, commit: 0, patience_ms: 1_000 },
+                Target { attempt: engine.begin(), shard: SHARD, commit: 0, lag_ms: 3_000 },
             );
             let terms: TermList = [term.as_ref()].into_iter().collect();
             let compute =

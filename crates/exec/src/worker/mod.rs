@@ -38,8 +38,6 @@ const FINISH_DELAY: Duration = Duration::from_millis(20);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long without a word from the entry node, its attempt is dropped.
 const ENTRY_SILENCE: Duration = Duration::from_secs(3);
-/// A replica may lag by this many times what a peer may stay silent.
-const LAG_PATIENCE_FACTOR: u32 = 3;
 const ABANDONED_REMEMBERED: usize = 256;
 
 /// What the engine needs from the node around it.
@@ -175,8 +173,7 @@ impl Engine {
     /// Waits for something that the log has yet to deliver. A replica whose feed is cut still answers pings,
     /// so only it can tell that the attempt had better go elsewhere.
     async fn catch_up<T>(&self, target: Target, wait: impl Future<Output = Result<T>>) -> Result<T> {
-        let patience = Duration::from_millis(target.patience_ms.into()) * LAG_PATIENCE_FACTOR;
-        match timeout(patience, wait).await {
+        match timeout(Duration::from_millis(target.lag_ms.into()), wait).await {
             Ok(Err(Error::Unavailable(reason))) => Err(self.cannot(reason)),
             Ok(outcome) => outcome,
             Err(_) => {

@@ -169,6 +169,11 @@ impl Log {
         self.0.is_resigning.store(true, Ordering::Relaxed);
     }
 
+    /// The last that this node has heard of.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.0.leader().map(|(leader, _)| leader)
+    }
+
     pub fn status(&self) -> LogStatus {
         let (heard, voter) = (*self.0.heard.lock(), self.0.voter().ok());
         let view = voter.as_ref().map(|voter| voter.view.borrow().clone()).unwrap_or_default();

@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
-use hexad_runtime::MovingAverage;
+use hexad_runtime::{ClientKey, MovingAverage};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
@@ -29,8 +29,6 @@ const LATENESS_MAX: Duration = Duration::from_millis(3);
 const LOOKS_AVERAGED: u32 = 16;
 /// After this long it gives its place up even on a busy node, so that long queries do not keep short ones out.
 const FIRST_PLACE_TIME_MAX: Duration = Duration::from_millis(500);
-const WAIT_MAX: Duration = Duration::from_millis(600);
-const WAITING_MAX: usize = 1_024;
 
 pub(super) struct Admission {
     first: Queue,
@@ -43,7 +41,7 @@ impl Admission {
         let (least, most) = FIRST_PLACES_PER_THREAD;
         let places = (query_bytes / FIRST_PLACE_BYTES).clamp(threads.max(2) * least, threads.max(4) * most);
         Self {
-            first: Queue::new(places, WAITING_MAX, WAIT_MAX),
+            first: Queue::new(places),
             further: Semaphore::new(FURTHER_PLACES),
             usual_lateness: Mutex::default(),
         }
@@ -51,11 +49,12 @@ impl Admission {
 
     pub async fn run<T>(
         &self,
-        client: &str,
+        client: ClientKey,
+        age: Duration,
         mut query: Pin<Box<impl Future<Output = Result<T>>>>,
     ) -> Result<T> {
         let refusal = || Error::Overloaded("too many queries are waiting on this node".into());
-        let first_place = self.first.enter(client).await.ok_or_else(refusal)?;
+        let first_place = self.first.enter(client, age).await.ok_or_else(refusal)?;
         tokio::select! {
             biased;
             outcome = &mut query => outcome,
@@ -96,7 +95,9 @@ mod tests {
             sleep(Duration::from_secs(10)).await;
             Ok(())
         };
-        let mut flood = Box::pin(join_all((0..30).map(|_| admission.run("a", Box::pin(query())))));
+        let mut flood = Box::pin(join_all(
+            (0..30).map(|_| admission.run(ClientKey::default(), Duration::ZERO, Box::pin(query()))),
+        ));
         for _ in 0..400 / gap.as_millis() {
             assert!(futures::poll!(&mut flood).is_pending());
             advance(gap).await;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Error, NodeId, Result};
-use hexad_runtime::{Env, Health, Lane, Message, Task};
+use hexad_runtime::{ClientKey, Env, Health, Lane, Message, Task};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -26,10 +26,6 @@ use super::queue::Queue;
 const LEASE_FACTOR: u32 = 4;
 const LEASE_MIN: Duration = Duration::from_millis(500);
 const LEASE_MAX: Duration = Duration::from_secs(8);
-/// Those beyond this are refused at once.
-const WAITING_PER_PLACE: usize = 16;
-/// Long enough to work off what piles up while a fault is noticed.
-const WAIT_MAX: Duration = Duration::from_secs(4);
 const PLACES_PER_THREAD: usize = 2;
 const PLACES_MIN: usize = 8;
 /// Every stage waits for its slowest shard, so the more there are, the more queries it takes to keep them busy.
@@ -44,7 +40,9 @@ pub(super) fn places(threads: usize, shards: usize) -> usize {
 #[derive(Serialize, Deserialize)]
 struct Enter {
     ticket: u64,
-    client: String,
+    client: ClientKey,
+    /// Of the query.
+    age: Duration,
 }
 
 impl Message for Enter {
@@ -77,16 +75,18 @@ pub(super) struct Gate {
 
 impl Gate {
     /// Any node may be asked to be a gate.
-    pub fn start(env: &Env, places: usize) {
-        let queue = Queue::new(places, places * WAITING_PER_PLACE, WAIT_MAX);
+    pub fn start(env: &Env, places: impl Fn() -> usize + Send + Sync + 'static) {
         let gate = Arc::new(Self {
             env: env.clone(),
-            queue,
+            queue: Queue::new(places()),
             leases: Mutex::default(),
             lease: Mutex::new(LEASE_MIN),
         });
         let this = gate.clone();
-        env.net.handle(move |_, enter| this.clone().admit(enter));
+        env.net.handle(move |_, enter| {
+            this.queue.grow_to(places());
+            this.clone().admit(enter)
+        });
         env.net.handle(move |_, Leave { ticket, took }| {
             took.inspect(|&took| gate.adapt_lease(took));
             gate.take_back(ticket);
@@ -94,9 +94,9 @@ impl Gate {
         });
     }
 
-    async fn admit(self: Arc<Self>, Enter { ticket, client }: Enter) -> Result<()> {
+    async fn admit(self: Arc<Self>, Enter { ticket, client, age }: Enter) -> Result<()> {
         let refusal = || Error::Overloaded("too many wide queries are waiting in this zone".into());
-        let place = self.queue.enter(&client).await.ok_or_else(refusal)?;
+        let place = self.queue.enter(client, age).await.ok_or_else(refusal)?;
         let (gate, length) = (self.clone(), *self.lease.lock());
         let lease = self.env.tasks.spawn(async move {
             let _place = place;
@@ -132,13 +132,13 @@ impl Ticket {
         env: &Env,
         health: &Health,
         gate: NodeId,
-        client: &str,
+        client: ClientKey,
+        age: Duration,
         patience: Duration,
-        shards: usize,
     ) -> Result<Self> {
         // Made first, in case the caller gives up while the place is on its way.
         let mut ticket = Self { env: env.clone(), gate, number: env.random.u64(), placed_at: None };
-        health.call(gate, Enter { ticket: ticket.number, client: client.into() }, patience, shards).await?;
+        health.call(gate, Enter { ticket: ticket.number, client, age }, patience).await?;
         ticket.placed_at = Some(Instant::now());
         Ok(ticket)
     }
@@ -165,10 +165,12 @@ mod tests {
     /// Node 1 is the gate.
     fn visitor(world: &sim::World) -> impl AsyncFn(&str) -> Result<Ticket> {
         let (gate, env) = (world.start(1), world.start(2));
-        Health::start(&gate);
-        Gate::start(&gate, PLACES);
-        let health = Health::start(&env);
-        async move |client| Ticket::take(&env, &health, 1, client, PATIENCE, 1).await
+        Health::start(&gate, || 1);
+        Gate::start(&gate, || PLACES);
+        let health = Health::start(&env, || 1);
+        async move |client| {
+            Ticket::take(&env, &health, 1, ClientKey::of(client), Duration::ZERO, PATIENCE).await
+        }
     }
 
     #[test]
@@ -201,17 +203,25 @@ mod tests {
     #[test]
     fn a_flood_is_refused_at_once_and_leaves_room_for_another_client() {
         sim::run(1, async |world| {
-            let (take, began) = (visitor(&world), Instant::now());
-            let flood = join_all((0..100).map(async |_| (take("flood").await, began.elapsed())));
-            let other = async {
-                sleep(LEASE_MIN * 3 / 2).await;
-                take("other").await
+            let (take, hold) = (visitor(&world), LEASE_MIN / 5);
+            let visit = async |client| {
+                let began = Instant::now();
+                let ticket = take(client).await;
+                let waited = began.elapsed();
+                sleep(hold).await;
+                (ticket.map(drop), waited)
             };
-            let (flood, other) = tokio::join!(flood, other);
-            let refusals = flood.iter().filter(|(ticket, _)| matches!(ticket, Err(Error::Overloaded(_))));
-            let at_once = refusals.filter(|(_, after)| *after < LEASE_MIN).count();
-            assert_eq!(at_once, 100 - PLACES * (1 + WAITING_PER_PLACE));
-            assert!(other.is_ok());
+            for _ in 0..100 {
+                visit("flood").await.0.unwrap();
+            }
+            let other = async {
+                sleep(hold / 2).await;
+                visit("other").await
+            };
+            let (flood, (other, waited)) = tokio::join!(join_all((0..100).map(|_| visit("flood"))), other);
+            let refusals = flood.iter().filter(|(outcome, _)| matches!(outcome, Err(Error::Overloaded(_))));
+            assert!(refusals.clone().count() >= 70 && refusals.clone().all(|(_, waited)| *waited < hold));
+            assert!(other.is_ok() && waited < 2 * hold);
         });
     }
 }

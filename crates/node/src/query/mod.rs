@@ -1,6 +1,6 @@
 //! Takes a query from its algebra to its answer, whatever fails on the way.
 //!
-//! A query is admitted, gets a snapshot from the log, and is then attempted on one replica of each shard.
+//! A query gets a snapshot from the log, is admitted, and is then attempted on one replica of each shard.
 //! An attempt either gives the whole answer or names a node that let it down. The next attempt starts from
 //! nothing, with a new sink and without that node, and at a newer snapshot if replicas may have lost the old
 //! one. No rows of two attempts ever meet, which is why retries cannot change an answer.
@@ -18,7 +18,7 @@ use std::time::SystemTime;
 use futures::future::BoxFuture;
 use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits, Overlay};
 use hexad_log::{Log, ReadPoint};
-use hexad_model::{Commit, Error, Layout, Result, ShardId};
+use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result, ShardId};
 use hexad_plan::Program;
 use hexad_runtime::{ClientKey, Env, Health, Pool};
 use hexad_store::Snapshot;
@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::admission::Admission;
 use self::gate::{Gate, Ticket};
 use self::routes::Zones;
+use crate::node::shard_count;
 use crate::{Node, Replicas, Settings};
 
 pub struct QueryRequest {
@@ -94,7 +95,8 @@ impl Queries {
         };
         let engine =
             Engine::start(env, health, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
-        Gate::start(env, gate::places(threads, log.layout().placement.shards().len()));
+        let shards = shard_count(log);
+        Gate::start(env, move || gate::places(threads, shards()));
         Ok(Self {
             engine,
             admission: Admission::new(threads, env.memory.limit(Pool::Query)),
@@ -125,11 +127,14 @@ impl Node {
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
         let program = hexad_plan::lower(&request.query)?;
-        let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
-        let admitted = self
-            .queries
-            .admission
-            .run(&request.client, Box::pin(self.attempts(&request, &program, new_sink)));
+        let began = Instant::now();
+        let deadline = request.deadline.min(began + self.settings().query_time_max);
+        let admitted = async {
+            // Before admission, or all that had waited for an election would start at once.
+            let point = self.read_point(&request).await?;
+            let attempts = Box::pin(self.attempts(&request, &program, began, point, new_sink));
+            self.queries.admission.run(ClientKey::of(&request.client), began.elapsed(), attempts).await
+        };
         timeout_at(deadline, admitted)
             .await
             .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
@@ -154,40 +159,62 @@ impl Node {
         self.queries.failed_attempts.load(Relaxed)
     }
 
+    async fn read_point(&self, request: &QueryRequest) -> Result<ReadPoint> {
+        if let Some(point) = request.at {
+            return Ok(point);
+        }
+        let leader = self.log().leader();
+        let point = self.log().read_commit().await?;
+        // A query that has waited out an election should not go on to wait for the node that caused it.
+        if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
+            self.suspect(&self.log().layout().placement, deposed);
+        }
+        Ok(point)
+    }
+
+    /// Whole machines and zones fail, and a query cannot wait for each of their nodes in turn.
+    fn suspect(&self, placement: &Placement, node: NodeId) {
+        placement.neighbours(node).for_each(|node| self.health().report_failure(node));
+        self.queries.zones.note_failure(placement, node);
+    }
+
     async fn attempts<S: AnswerSink>(
         &self,
         request: &QueryRequest,
         program: &Program,
+        began: Instant,
+        mut point: ReadPoint,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
         let (Queries { engine, zones, .. }, health) = (&self.queries, self.health());
-        let read_point = async || match request.at {
-            Some(point) => Ok(point),
-            None => self.log().read_commit().await,
-        };
-        let mut point = read_point().await?;
+        let client = ClientKey::of(&request.client);
         let mut layout = self.log().layout_at_least(point.layout_version).await?;
         let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64);
         let mut routes = zones.enter(&layout.placement, &self.config().me.zone, request.id);
         loop {
             let replicas = routes.choose(&layout.placement, |node| health.is_suspect(node))?;
-            let shards = replicas.len();
-            let patience = routes.patience(health.patience(shards), &layout.placement, &replicas);
-            let (gate, mut ticket) = (routes::gate(&layout.placement, &replicas), None);
+            let is_last_resort = routes.is_last_resort(&layout.placement, &replicas);
+            if is_last_resort && routes.review(health).await {
+                continue;
+            }
+            let patience = routes.patience(health, is_last_resort);
+            let mut ticket = None;
             let pass_gate = async {
-                ticket =
-                    Some(Ticket::take(self.env(), health, gate, &request.client, patience, shards).await?);
+                let gate = routes::gate(&layout.placement, &replicas);
+                ticket = Some(
+                    Ticket::take(self.env(), health, gate, client, began.elapsed(), patience.silence).await?,
+                );
                 Ok(())
             };
             let attempt = Attempt {
                 query_id: request.id,
-                client: ClientKey::of(&request.client),
+                client,
                 program,
                 commit: point.commit,
                 layout: layout.clone(),
                 patience,
                 gate: Box::pin(pass_gate),
-                replicas,
+                replicas: &replicas,
                 union_default_graph: request.union_default_graph,
                 overlay: request.overlay.as_deref(),
                 explain: request.explain,
@@ -201,8 +228,7 @@ impl Node {
             };
             self.queries.failed_attempts.fetch_add(1, Relaxed);
             tracing::info!(node, reason, commit = point.commit, "an attempt failed");
-            // Whole machines fail, and a query cannot wait for each of their nodes in turn.
-            layout.placement.neighbours(node).for_each(|node| health.report_failure(node));
+            self.suspect(&layout.placement, node);
             if watched.has_rows && !request.restartable {
                 return Err(Error::Unavailable(format!(
                     "node {node} failed while the answer was being sent: {reason}"
@@ -218,7 +244,7 @@ impl Node {
             }
             // A replica that has moved, split or been rebuilt has no history from before then.
             if !pause.is_zero() || self.log().layout().placement != layout.placement {
-                point = read_point().await?;
+                point = self.read_point(request).await?;
             }
             layout = self.log().layout_at_least(point.layout_version).await?;
         }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use hexad_exec::Patience;
 use hexad_model::{Error, NodeId, Placement, Result, Shard};
 use hexad_runtime::Health;
 use parking_lot::Mutex;
@@ -21,6 +22,10 @@ const OWN_FAILURES_MAX: usize = 4;
 /// A node may call itself fit and yet fail every attempt.
 const PARDONS_MAX: usize = 2;
 const PARDON_PATIENCE: Duration = Duration::from_millis(500);
+const REVIEWS_MAX: usize = 3;
+const REVIEW_GAP: Duration = Duration::from_millis(1_500);
+/// A replica may lag by this many times what a node may stay silent.
+const LAG_FACTOR: u32 = 3;
 pub(super) const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Giving up early on a replica is of no use if there is no other to go to.
 const LAST_RESORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -31,40 +36,73 @@ const HASTY_ATTEMPTS_MAX: usize = 6;
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
 /// The more shards a zone has, the less one node's queries say about its load.
 const SHARDS_PER_BIAS: usize = 8;
+/// No query overflows into a zone for this long after one of its nodes has failed.
+const TROUBLED_FOR: Duration = Duration::from_secs(3);
 
 /// Counts this node's running queries by the zone that they run in.
 ///
 /// That is normally this node's own, but when clients favour a few nodes, their queries overflow into the others.
 pub(super) struct Zones {
-    running: Mutex<Vec<(String, usize)>>,
+    known: Mutex<Vec<Zone>>,
     /// How many more queries the own zone must have before another is used.
     own_bias: usize,
 }
 
+struct Zone {
+    name: String,
+    running: usize,
+    failed_at: Option<Instant>,
+}
+
+impl Zone {
+    fn is_troubled(&self) -> bool {
+        self.failed_at.is_some_and(|at| at.elapsed() < TROUBLED_FOR)
+    }
+}
+
 impl Zones {
     pub fn new(threads: usize) -> Self {
-        Self { running: Mutex::default(), own_bias: threads }
+        Self { known: Mutex::default(), own_bias: threads }
+    }
+
+    /// A fault makes queries pile up, and they must not overflow into the very zone that has it.
+    pub fn note_failure(&self, placement: &Placement, node: NodeId) {
+        let (name, known) = (placement.zone_of(node), &mut self.known.lock());
+        known
+            .iter_mut()
+            .filter(|zone| Some(&*zone.name) == name)
+            .for_each(|zone| zone.failed_at = Some(Instant::now()));
     }
 
     /// Queries with different `lots` differ in their second choice, so that two zones share a failed one's work.
     pub fn enter<'a>(&'a self, placement: &Placement, own: &'a str, lot: u64) -> Routes<'a> {
-        let mut running = self.running.lock();
-        for zone in placement.shards()[0].serving().filter_map(|node| placement.zone_of(node)).chain([own]) {
-            if running.iter().all(|(name, _)| name != zone) {
-                running.push((zone.to_owned(), 0));
+        let mut known = self.known.lock();
+        for name in placement.shards()[0].serving().filter_map(|node| placement.zone_of(node)).chain([own]) {
+            if known.iter().all(|zone| zone.name != name) {
+                known.push(Zone { name: name.to_owned(), running: 0, failed_at: None });
             }
         }
         let bias = self.own_bias + placement.shards().len() / SHARDS_PER_BIAS;
-        let load = |(name, count): &&mut (String, usize)| count + if name == own { 0 } else { bias };
-        let (first, count) = running.iter_mut().min_by_key(load).expect("the own zone is listed");
-        *count += 1;
-        let first = first.clone();
-        let mut order: Vec<String> =
-            running.iter().map(|(name, _)| name).filter(|&name| *name != first).cloned().collect();
-        let turn = (lot % order.len().max(1) as u64) as usize;
-        order.rotate_left(turn);
-        order.insert(0, first);
-        Routes { zones: self, own_zone: own, order, failed: Vec::new(), cornered_since: None, pardons: 0 }
+        let open = known.iter_mut().filter(|zone| zone.name == own || !zone.is_troubled());
+        let load = |zone: &&mut Zone| zone.running + if zone.name == own { 0 } else { bias };
+        let first = open.min_by_key(load).expect("the own zone is listed");
+        first.running += 1;
+        let first = first.name.clone();
+        let mut others: Vec<&Zone> = known.iter().filter(|zone| zone.name != first).collect();
+        let turn = (lot % others.len().max(1) as u64) as usize;
+        others.rotate_left(turn);
+        others.sort_by_cached_key(|zone| zone.is_troubled());
+        let order = [first].into_iter().chain(others.iter().map(|zone| zone.name.clone())).collect();
+        Routes {
+            zones: self,
+            own_zone: own,
+            order,
+            failed: Vec::new(),
+            cornered_since: None,
+            pardons: 0,
+            reviews: 0,
+            reviewed_at: Instant::now(),
+        }
     }
 }
 
@@ -78,12 +116,15 @@ pub(super) struct Routes<'a> {
     failed: Vec<NodeId>,
     cornered_since: Option<Instant>,
     pardons: usize,
+    reviews: usize,
+    /// At first, when the query began.
+    reviewed_at: Instant,
 }
 
 impl Drop for Routes<'_> {
     fn drop(&mut self) {
-        let mut running = self.zones.running.lock();
-        running.iter_mut().filter(|(name, _)| *name == self.order[0]).for_each(|(_, count)| *count -= 1);
+        let mut known = self.zones.known.lock();
+        known.iter_mut().filter(|zone| zone.name == self.order[0]).for_each(|zone| zone.running -= 1);
     }
 }
 
@@ -113,19 +154,25 @@ impl Routes<'_> {
         placement.shards().iter().map(best).collect()
     }
 
-    /// Grows with every failure, so that a cluster that is merely overloaded is waited for.
-    pub fn patience(&self, first: Duration, placement: &Placement, chosen: &[NodeId]) -> Duration {
+    /// Whether giving up early on any of the `chosen` would be of no use.
+    pub fn is_last_resort(&self, placement: &Placement, chosen: &[NodeId]) -> bool {
         let has_spare = |(shard, chosen): (&Shard, &NodeId)| {
             shard.serving().any(|node| node != *chosen && self.failures(node) < 2)
         };
+        self.failed.len() >= HASTY_ATTEMPTS_MAX || !placement.shards().iter().zip(chosen).all(has_spare)
+    }
+
+    /// Grows with every failure, so that a cluster that is merely overloaded is waited for.
+    pub fn patience(&self, health: &Health, is_last_resort: bool) -> Patience {
+        let first = health.patience();
         let doubled = first * 2u32.pow(self.failed.len().min(4) as u32);
-        let is_hasty = self.failed.len() < HASTY_ATTEMPTS_MAX;
-        let patience = if is_hasty && placement.shards().iter().zip(chosen).all(has_spare) {
-            doubled.min(GROWN_PATIENCE_MAX).max(first)
-        } else {
-            doubled.max(LAST_RESORT_PATIENCE)
-        };
-        patience.min(PATIENCE_MAX)
+        if is_last_resort {
+            let silence = doubled.clamp(LAST_RESORT_PATIENCE, PATIENCE_MAX);
+            return Patience { silence, lag: silence * LAG_FACTOR };
+        }
+        // During an election all replicas lag, and the query must not be long with a bad one when it ends.
+        let lag = first + health.patience_min() * (LAG_FACTOR - 1);
+        Patience { silence: doubled.min(GROWN_PATIENCE_MAX).max(first), lag }
     }
 
     /// Gives the time to wait before the next attempt, or fails if a shard is out of reach.
@@ -153,12 +200,25 @@ impl Routes<'_> {
     pub async fn pardon(&mut self, placement: &Placement, health: &Health) -> bool {
         let Some(&last) = self.failed.last().filter(|_| self.pardons < PARDONS_MAX) else { return false };
         let fellows: BTreeSet<NodeId> = placement.shards_of(last).flat_map(Shard::serving).collect();
-        let fellows = fellows.into_iter().filter(|&node| self.failures(node) > 0);
-        let asked =
-            fellows.map(|node| async move { health.is_fit(node, PARDON_PATIENCE).await.then_some(node) });
+        self.pardons += 1;
+        self.forgive(fellows, health, PARDON_PATIENCE).await
+    }
+
+    /// The same for all nodes, if the failures are old enough to be of a fault that has healed. Otherwise they
+    /// would make the query patient with the next fault.
+    pub async fn review(&mut self, health: &Health) -> bool {
+        if self.reviews == REVIEWS_MAX || self.failed.is_empty() || self.reviewed_at.elapsed() < REVIEW_GAP {
+            return false;
+        }
+        (self.reviews, self.reviewed_at) = (self.reviews + 1, Instant::now());
+        self.forgive(self.failed.iter().copied().collect(), health, health.patience()).await
+    }
+
+    async fn forgive(&mut self, nodes: BTreeSet<NodeId>, health: &Health, patience: Duration) -> bool {
+        let blamed = nodes.into_iter().filter(|&node| self.failures(node) > 0);
+        let asked = blamed.map(|node| async move { health.is_fit(node, patience).await.then_some(node) });
         let fit: Vec<NodeId> = join_all(asked).await.into_iter().flatten().collect();
         self.failed.retain(|node| !fit.contains(node));
-        self.pardons += 1;
         !fit.is_empty()
     }
 }
@@ -209,9 +269,43 @@ mod tests {
     }
 
     #[test]
+    fn queries_overflow_into_other_zones_but_not_into_one_that_has_just_failed() {
+        sim::run(1, async |_| {
+            let (placement, zones) = (placement(), Zones::new(1));
+            let firsts = || {
+                let running: Vec<_> = (0..9).map(|lot| zones.enter(&placement, "zone1", lot)).collect();
+                BTreeSet::from_iter(running.iter().map(|it| it.choose(&placement, |_| false).unwrap()[0]))
+            };
+            assert_eq!(firsts(), [1, 2, 3].into());
+            zones.note_failure(&placement, 5);
+            assert_eq!(firsts(), [1, 3].into());
+            tokio::time::sleep(TROUBLED_FOR).await;
+            assert_eq!(firsts(), [1, 2, 3].into());
+        });
+    }
+
+    #[test]
+    fn a_query_that_outlives_one_fault_is_hasty_again_in_the_next() {
+        sim::run(1, async |world| {
+            let (placement, zones) = (placement(), Zones::new(1));
+            let health = Health::start(&world.start(9), || 3);
+            let mut routes = zones.enter(&placement, "zone1", 0);
+            for node in 1..=6 {
+                routes.add_failure(&placement, node, "silent").unwrap();
+            }
+            (1..=3).for_each(|node| world.start(node).net.handle(|_, Probe| async { Ok(true) }));
+            assert!(routes.is_last_resort(&placement, &[1, 4, 7]));
+            assert!(!routes.review(&health).await, "so soon, it is more likely an overload");
+            tokio::time::sleep(REVIEW_GAP).await;
+            assert!(routes.review(&health).await && !routes.is_last_resort(&placement, &[1, 4, 7]));
+        });
+    }
+
+    #[test]
     fn a_replica_that_is_back_is_tried_again_before_its_shard_is_given_up() {
         sim::run(1, async |world| {
-            let (placement, zones, health) = (placement(), Zones::new(1), Health::start(&world.start(9)));
+            let (placement, zones, health) =
+                (placement(), Zones::new(1), Health::start(&world.start(9), || 3));
             let mut routes = zones.enter(&placement, "zone1", 0);
             for node in [1, 2, 3, 1, 2] {
                 routes.add_failure(&placement, node, "silent").unwrap();
