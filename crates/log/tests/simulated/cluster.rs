@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use hexad_log::{Log, LogConfig, Outcome, Record, ShardEvent, Write};
 use hexad_model::{
-    BUCKETS, Commit, Id, Member, NodeId, Placement, Quad, Replica, Result, Shard, ShardId, Side, TermKind,
+    BUCKETS, Commit, Error, Id, Member, NodeId, Placement, Quad, Replica, Result, Shard, ShardId, Side,
+    TermKind,
 };
 use hexad_runtime::Env;
 use hexad_runtime::sim::World;
@@ -169,4 +170,19 @@ pub async fn change_of_votes(log: &Log, votes: &[(NodeId, bool)]) -> Result<Reco
 pub fn inserted_by(event: &ShardEvent) -> Vec<Quad> {
     let ShardEvent::Changes(changes) = event else { return Vec::new() };
     changes.inserts.iter().filter(|(side, _)| *side == Side::Subject).map(|&(_, quad)| quad).collect()
+}
+
+/// Of three voters.
+pub fn followers(cluster: &Cluster) -> [NodeId; 2] {
+    [(cluster.leader() + 1) % 3, (cluster.leader() + 2) % 3]
+}
+
+pub async fn assert_only_errors(cluster: &Cluster, nodes: &[NodeId]) {
+    for _ in 0..3 {
+        for &node in nodes {
+            assert!(matches!(cluster.log(node).read_commit().await, Err(Error::Unavailable(_))));
+            let outcome = cluster.append(node, Record::Write(insert(99))).await;
+            assert!(matches!(outcome, Err(Error::Unavailable(_) | Error::Timeout(_))), "{outcome:?}");
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! The whole log, on simulated machines. `HEXAD_SEEDS=0..N` runs more seeds, and `HEXAD_SEEDS=N` replays one.
 
 mod cluster;
+mod disks;
+mod elections;
 mod faults;
 mod feeds;
 mod history;
@@ -8,3 +10,4 @@ mod keys;
 mod machines;
 mod records;
 mod restarts;
+mod voters;

@@ -1,0 +1,167 @@
+//! Disks that are damaged, failing, slow or full.
+
+use hexad_log::{LogConfig, Record, Write};
+use hexad_model::{Error, NodeId};
+use hexad_runtime::sim;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, SECOND, assert_only_errors, followers, insert, placement, quad};
+
+fn first_segment(cluster: &Cluster, node: NodeId) -> String {
+    cluster.world.disk(node).files().into_iter().find(|file| file.ends_with(".segment")).unwrap()
+}
+
+async fn with_small_segments(world: sim::World, voters: u32) -> Cluster {
+    let config = LogConfig { segment_bytes: 1000, ..LogConfig::new(placement(voters, voters)) };
+    let cluster = Cluster::start_with(world, config, 128 << 20).await;
+    for number in 0..50 {
+        cluster.write(0, insert(number)).await;
+    }
+    cluster
+}
+
+#[test]
+fn the_scrub_finds_a_damaged_record_and_a_peer_repairs_it() {
+    sim::run(1, async |world| {
+        let mut cluster = with_small_segments(world, 3).await;
+        for node in 0..3 {
+            assert!(cluster.world.disk(node).corrupt(first_segment(&cluster, node)));
+            sleep(60 * SECOND).await;
+            cluster.settle().await;
+        }
+        (0..3).for_each(|node| cluster.world.crash(node));
+        for node in 0..3 {
+            cluster.restart(node).await;
+        }
+        cluster.settle().await;
+        assert_eq!(cluster.inserted(0).await, (0..50).map(quad).collect::<Vec<_>>());
+    });
+}
+
+#[test]
+fn the_scrub_writes_a_damaged_ballot_or_layout_again() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 4, 3).await;
+        cluster.set_votes(0, &[(3, true)]).await.unwrap();
+        sleep(10 * SECOND).await;
+        for (node, file) in (0..3).flat_map(|node| [(node, "log/voter/ballot"), (node, "log/layout")]) {
+            let read = || cluster.nodes[&node].0.disk.read(file).unwrap();
+            let sound = read();
+            assert!(cluster.world.disk(node).corrupt(file));
+            sleep(40 * SECOND).await;
+            assert_eq!(read(), sound, "{file} of node {node}");
+        }
+    });
+}
+
+#[test]
+fn voters_that_have_all_lost_a_record_do_not_go_on_without_it() {
+    sim::run(1, async |world| {
+        let mut cluster = with_small_segments(world, 3).await;
+        for node in 0..3 {
+            cluster.world.kill(node);
+            cluster.world.disk(node).corrupt(first_segment(&cluster, node));
+        }
+        for node in [0, 1, 2, 0, 1, 2] {
+            cluster.restart(node).await;
+            sleep(SECOND).await;
+        }
+        assert_only_errors(&cluster, &[0]).await;
+        assert!(cluster.log(0).status().problem.unwrap().contains("damaged on every voter"));
+    });
+}
+
+#[test]
+fn a_lone_voter_with_a_damaged_log_refuses_to_start_and_changes_nothing() {
+    sim::run(1, async |world| {
+        let mut cluster = with_small_segments(world, 1).await;
+        cluster.world.kill(0);
+        cluster.world.disk(0).corrupt(first_segment(&cluster, 0));
+        let bytes = cluster.world.disk(0).used_bytes();
+        assert!(matches!(cluster.try_restart(0).await, Err(Error::Corrupt(_))));
+        assert_eq!(cluster.world.disk(0).used_bytes(), bytes);
+    });
+}
+
+#[test]
+fn a_write_is_not_acknowledged_while_a_majority_cannot_sync() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        let (leader, followers) = (cluster.leader(), followers(&cluster));
+        let before = cluster.now(leader).await;
+        followers.iter().for_each(|&node| cluster.world.disk(node).fail_syncs(true));
+        let keyed = Write { key: Some("k".into()), ..insert(1) };
+        assert!(matches!(cluster.append(leader, Record::Write(keyed.clone())).await, Err(Error::Timeout(_))));
+        assert_eq!(cluster.now(followers[0]).await, before, "reads go on");
+
+        followers.iter().for_each(|&node| cluster.world.disk(node).fail_syncs(false));
+        cluster.write(leader, keyed).await;
+        assert_eq!(cluster.inserted(leader).await, [quad(1)]);
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_fails_hands_over() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        let old = cluster.leader();
+        cluster.world.disk(old).fail_syncs(true);
+        cluster.write(old, insert(1)).await;
+        assert_ne!(cluster.leader(), old);
+        assert_eq!(cluster.inserted(old).await, [quad(1)]);
+    });
+}
+
+#[test]
+fn a_leader_stays_when_every_disk_is_as_slow_as_its_own() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        let term = cluster.log(0).status().term;
+        (0..3).for_each(|node| cluster.world.disk(node).slow_down(Some(3 * SECOND)));
+        let writers = (0..8).map(async |writer| {
+            for number in 0..20 {
+                let _ = cluster.append(0, Record::Write(insert(writer * 20 + number))).await;
+            }
+        });
+        futures::future::join_all(writers).await;
+        assert_eq!(cluster.log(0).status().term, term);
+    });
+}
+
+#[test]
+fn full_disks_refuse_writes_and_serve_reads_until_there_is_room() {
+    for voters in [1, 3] {
+        sim::run(1, async |world| {
+            let cluster = Cluster::start(world, voters, voters).await;
+            let commit = cluster.write(0, insert(1)).await;
+            let disks = || (0..voters).map(|node| cluster.world.disk(node));
+            disks().for_each(|disk| disk.set_capacity(Some(disk.used_bytes())));
+            sleep(SECOND).await;
+            let refusal = cluster.append(0, Record::Write(insert(2))).await;
+            assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("full")), "{refusal:?}");
+            assert_eq!(cluster.now(0).await, commit);
+
+            disks().for_each(|disk| disk.set_capacity(None));
+            cluster.write(0, insert(3)).await;
+            assert_eq!(cluster.inserted(0).await, [1, 3].map(quad));
+        });
+    }
+}
+
+#[test]
+fn what_a_failed_sync_left_readable_is_written_again_after_a_restart() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 1, 1).await;
+        cluster.world.disk(0).fail_syncs(true);
+        let keyed = Write { key: Some("k".into()), ..insert(1) };
+        let outcome = cluster.log(0).append(Record::Write(keyed.clone()), Instant::now() + SECOND / 10).await;
+        assert!(matches!(outcome, Err(Error::Timeout(_))));
+        cluster.world.kill(0);
+        cluster.world.disk(0).fail_syncs(false);
+        cluster.restart(0).await;
+        cluster.write(0, keyed).await;
+        cluster.world.crash(0);
+        cluster.restart(0).await;
+        assert_eq!(cluster.inserted(0).await, [quad(1)]);
+    });
+}

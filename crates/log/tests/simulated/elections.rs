@@ -1,0 +1,101 @@
+//! Losing the leader, or the way to it.
+
+use hexad_runtime::sim;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, followers, insert, quad};
+
+/// The clock is the simulation's, so the limit tests the protocol's timeouts and not this machine.
+#[test]
+fn losing_the_leaders_zone_stops_nothing_for_two_seconds() {
+    for seed in 0..18 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 9, if seed % 2 == 0 { 3 } else { 5 }).await;
+            let zone = cluster.leader() % 3;
+            let survivor = 6 + (zone + 1) % 3;
+            let mut feed = cluster.log(survivor).follow(ALL_BUCKETS, 0);
+            while !feed.next().await.unwrap().is_current {}
+            let started = Instant::now();
+            for node in [zone, zone + 3, zone + 6] {
+                match seed % 3 {
+                    0 => cluster.world.kill(node),
+                    1 => cluster.world.pause(node),
+                    _ => cluster.world.isolate(node),
+                }
+            }
+            let commit = cluster.write(survivor, insert(1)).await;
+            assert!(cluster.now(survivor).await >= commit);
+            while feed.next().await.unwrap().through < commit {}
+            assert!(started.elapsed() < 2 * SECOND, "seed {seed}: {:?}", started.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_zone_that_is_cut_off_from_the_leaders_alone_goes_through_the_third() {
+    for seed in 0..8 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 9, if seed % 2 == 0 { 3 } else { 5 }).await;
+            let (leaders, cut) = (cluster.leader() % 3, (cluster.leader() + 1 + seed as u32 / 4) % 3);
+            let mut feed = cluster.log(cut).follow(ALL_BUCKETS, 0);
+            while !feed.next().await.unwrap().is_current {}
+            for (near, far) in (0..9).map(|pair| (leaders + pair / 3 * 3, cut + pair % 3 * 3)) {
+                cluster.world.cut(near, far);
+                cluster.world.cut(far, near);
+            }
+            for number in 0..10 {
+                let started = Instant::now();
+                let commit = cluster.write(cut + 6, insert(number)).await;
+                assert!(cluster.now(cut).await >= commit);
+                while feed.next().await.unwrap().through < commit {}
+                assert!(started.elapsed() < 2 * SECOND, "seed {seed}: {:?}", started.elapsed());
+                sleep(SECOND).await;
+            }
+            assert_eq!(cluster.leader() % 3, leaders);
+            assert_eq!(cluster.inserted(cut).await, (0..10).map(quad).collect::<Vec<_>>());
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_is_heard_but_hears_nothing_is_replaced_as_quickly() {
+    for seed in 0..20 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 6, if seed % 2 == 0 { 3 } else { 5 }).await;
+            sleep(SECOND + SECOND / 40 * seed as u32).await;
+            let (leader, started) = (cluster.leader(), Instant::now());
+            (0..6).filter(|&node| node != leader).for_each(|node| cluster.world.cut(node, leader));
+            cluster.write(5, insert(1)).await;
+            assert!(started.elapsed() < SECOND * 5 / 4, "seed {seed}: {:?}", started.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_was_frozen_hands_out_no_old_snapshot() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        let (old, [other, _]) = (cluster.leader(), followers(&cluster));
+        cluster.world.pause(old);
+        cluster.world.isolate(old);
+        cluster.write(other, insert(1)).await;
+        cluster.world.resume(old);
+        assert!(cluster.log(old).status().is_leader, "it has not noticed yet");
+        assert!(cluster.log(old).read_commit().await.is_err());
+    });
+}
+
+#[test]
+fn a_leader_is_elected_even_if_a_vote_takes_longer_to_sync_than_an_election_lasts() {
+    for seed in 0..10 {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 3, 3).await;
+            let (term, [survivor, _]) = (cluster.log(0).status().term, followers(&cluster));
+            (0..3).for_each(|node| cluster.world.disk(node).slow_down(Some(4 * SECOND)));
+            cluster.world.kill(cluster.leader());
+            cluster.settle().await;
+            let terms = cluster.log(survivor).status().term - term;
+            assert!(terms <= 5, "seed {seed} took {terms} terms");
+        });
+    }
+}
