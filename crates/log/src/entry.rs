@@ -58,10 +58,6 @@ impl Slice {
     }
 }
 
-pub(crate) fn overlap(a: ShardId, b: ShardId) -> bool {
-    a.start < b.end && b.start < a.end
-}
-
 /// The payload of an entry. `events` are in the order of their shards.
 pub(crate) fn encode_payload(effect: &Effect, events: &[(ShardId, ShardEvent)]) -> Vec<u8> {
     let effect = encode(effect);

@@ -12,12 +12,13 @@
 //!
 //! - `client` finds the leader, re-sends safely, confirms snapshots, and keeps the layout.
 //! - `sequencer` decides, on the leader alone, what a record does. Only its decision is replicated.
-//! - `state` is the little that every voter keeps: counters, the layout, idempotency keys, open loads.
+//! - `state` is the little that every voter keeps: counters, the layout, the latest keys, open loads.
 //! - `voter` drives raft-rs, and adds what Raft lacks: safety when a disk comes back old or empty.
-//! - `storage` is checksummed segment files behind a snapshot of the state.
+//! - `storage` is checksummed segment files behind a snapshot of the state, and files of idempotency keys.
 //! - `feed` brings each shard its slice of every commit.
 //!
-//! [`recovery`] is for when no majority is left. Left out: the log is not partitioned, so one leader's disk and links bound the write rate.
+//! [`recovery`] is for when no majority is left. Left out: the log is not partitioned, so one leader's disk and
+//! links bound the write rate.
 
 mod client;
 mod config;

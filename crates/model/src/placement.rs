@@ -19,6 +19,8 @@ pub struct ShardId {
 }
 
 impl ShardId {
+    pub const ALL: Self = Self { start: 0, end: BUCKETS as Bucket };
+
     #[inline]
     pub fn contains(self, bucket: Bucket) -> bool {
         (self.start..self.end).contains(&bucket)
@@ -27,6 +29,10 @@ impl ShardId {
     /// Whether every bucket of `other` is one of this shard's.
     pub fn covers(self, other: Self) -> bool {
         self.start <= other.start && other.end <= self.end
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start < other.end && other.start < self.end
     }
 
     /// What a split makes of it. A single bucket cannot be split.
@@ -133,6 +139,23 @@ impl Placement {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
     }
 
+    pub fn voters(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.voter)
+    }
+
+    pub fn is_one_zone(&self) -> bool {
+        self.members.windows(2).all(|pair| pair[0].zone == pair[1].zone)
+    }
+
+    /// A zone that holds a majority of the voters, and so could acknowledge a write alone.
+    pub fn ruling_zone(&self) -> Option<&str> {
+        let zones: Vec<&str> = self.voters().map(|voter| voter.zone.as_str()).collect();
+        zones
+            .iter()
+            .copied()
+            .find(|zone| zones.iter().filter(|other| *other == zone).count() * 2 > zones.len())
+    }
+
     pub fn zone_of(&self, node: NodeId) -> Option<&str> {
         self.member(node).map(|member| member.zone.as_str())
     }
@@ -181,6 +204,17 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// Without hubs, loads or tokens.
+    pub fn new(version: Commit, placement: Placement) -> Self {
+        Self {
+            version,
+            placement: Arc::new(placement),
+            hubs: Arc::default(),
+            loads: Vec::new(),
+            tokens: Arc::default(),
+        }
+    }
+
     /// A split assumes that entries stay where they are, which they do not while a hub spreads or a load is open.
     pub fn allows_splits(&self) -> bool {
         self.loads.is_empty() && self.hubs.iter().all(|(_, hub)| hub.spread_from.is_some())

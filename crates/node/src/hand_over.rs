@@ -17,7 +17,7 @@ impl Node {
     /// Queries that are caught all the same start again on other replicas.
     pub async fn hand_over(&self) {
         self.log().resign();
-        let has_successor = self.log().layout().placement.members().iter().filter(|it| it.voter).count() > 1;
+        let has_successor = self.log().layout().placement.voters().count() > 1;
         let is_leading = || has_successor && self.log().status().leader == Some(self.env().node);
         let settled = async {
             while is_leading() || self.tasks_running() > 0 {

@@ -72,14 +72,14 @@ async fn tend_shard(node: &Node, layout: &Layout, shard: &Shard) -> Result<()> {
 
 /// The turn is the first serving replica's that is in good health. Shards differ in who comes first.
 async fn is_my_turn(node: &Node, shard: &Shard) -> bool {
-    let mut serving: Vec<_> = shard.replicas.iter().filter(|replica| replica.serving).collect();
+    let mut serving: Vec<_> = shard.serving().collect();
     let first = usize::from(shard.id.start) % serving.len();
     serving.rotate_left(first);
     for replica in serving {
-        if replica.node == node.env().node {
+        if replica == node.env().node {
             return true;
         }
-        if node.health().is_fit(replica.node, PROBE_TIMEOUT).await {
+        if node.health().is_fit(replica, PROBE_TIMEOUT).await {
             return false;
         }
     }

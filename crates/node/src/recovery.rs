@@ -20,7 +20,7 @@ use hexad_model::{
     Commit, Error, Hub, Hubs, Id, Layout, Member, NodeId, Placement, Replica, Result, Shard, ShardId,
 };
 use hexad_runtime::Env;
-use hexad_store::{Cache, MANIFEST_FILE, ShardStore};
+use hexad_store::Cache;
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -58,7 +58,7 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
     let Some(identity) = Identity::read(&env.disk)? else { return Ok(None) };
     let mut stores = Vec::new();
     for folder in folders::recover(&env.disk)? {
-        let report = open(env, folder).and_then(|store| {
+        let report = folder.open(env, &Cache::new(&env.memory)).and_then(|store| {
             let (durable, horizon) = (store.durable(), store.horizon());
             Ok(StoreReport { shard: folder.shard, durable, horizon, highest_ids: store.highest_ids()? })
         });
@@ -68,13 +68,6 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
         }
     }
     Ok(Some(Report { identity, log: log::inspect(&env.disk)?, stores }))
-}
-
-fn open(env: &Env, folder: Folder) -> Result<ShardStore> {
-    if !env.disk.exists(format!("{}/{MANIFEST_FILE}", folder.path())) {
-        return Err(Error::Corrupt(format!("{} has lost its manifest", folder.path())));
-    }
-    ShardStore::open(env, &folder.path(), folder.shard, &Cache::new(&env.memory))
 }
 
 /// A commit to go on from, and the voter whose entries lead up to it, if any do.
@@ -100,13 +93,7 @@ impl Plan {
         if names.next().is_some_and(|first| names.any(|name| name != first)) {
             return Err(Error::Invalid("the folders belong to different clusters".into()));
         }
-        let founding = Layout {
-            version: 0,
-            placement: Arc::new(founding.clone()),
-            hubs: Arc::default(),
-            loads: Vec::new(),
-            tokens: Arc::default(),
-        };
+        let founding = Layout::new(0, founding.clone());
         let mut layouts: Vec<&Layout> =
             reports.values().flat_map(|it| &it.log.layouts).map(|it| &**it).collect();
         layouts.push(&founding);
@@ -129,7 +116,7 @@ impl Plan {
             .or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
 
         let stores = reports.values().flat_map(|report| &report.stores);
-        let voter = layout.placement.members().iter().find(|member| member.voter).map(|member| member.id);
+        let voter = layout.placement.voters().next().map(|member| member.id);
         Ok(Self {
             commit: cut.commit,
             newest_seen: cuts[0].commit,
@@ -172,7 +159,7 @@ impl Plan {
 
     fn roll_back(&self, env: &Env, folder: Folder) -> Result<()> {
         let next = Folder { generation: folder.generation + 1, ..folder };
-        match open(env, folder) {
+        match folder.open(env, &Cache::new(&env.memory)) {
             Ok(store) if store.durable() <= self.commit => Ok(()),
             Ok(store) if store.horizon() <= self.commit => {
                 store.derive(&next.unfinished_path(), folder.shard, self.commit, |_, _| true)?;

@@ -73,8 +73,7 @@ impl Message for AskStatus {
 
 /// Whether `zone` could stand in for another: it serves every shard, and votes unless three zones do already.
 fn is_whole(placement: &Placement, zone: &str) -> bool {
-    let voting: BTreeSet<&str> =
-        placement.members().iter().filter(|it| it.voter).map(|it| it.zone.as_str()).collect();
+    let voting: BTreeSet<&str> = placement.voters().map(|it| it.zone.as_str()).collect();
     let serves_here = |replica: &Replica| {
         replica.serving && placement.member(replica.node).is_some_and(|it| it.zone == zone)
     };

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Quad, Result, TermRef};
+use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef};
 use hexad_runtime::sim::World;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -75,6 +75,17 @@ impl TestConfig {
             shards: self.shards,
             settings: self.settings.clone(),
         }
+    }
+}
+
+impl Node {
+    /// The ids that a write would find for `terms`; `None` for one that was in no commit up to `at`.
+    pub async fn look_up(&self, terms: &TermList, at: Commit, deadline: Instant) -> Result<Vec<Option<Id>>> {
+        let mut request = WriteRequest::new(deadline);
+        let placeholders: Vec<Id> = terms.iter().map(|term| request.terms.id(term)).collect();
+        let found = self.dictionary.look_up(&request, at).await?.ids;
+        let resolve = |id: Id| if id.is_temporary() { found[id.counter() as usize] } else { Some(id) };
+        Ok(placeholders.into_iter().map(resolve).collect())
     }
 }
 

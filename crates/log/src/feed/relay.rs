@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::upstream::Upstream;
 use super::{BATCH_BYTES, Batch, Fetch, FetchReply, HOLD};
 use crate::client::Shared;
-use crate::entry::{Slice, overlap};
+use crate::entry::Slice;
 use crate::voter::messages::News;
 
 const IDLE_AFTER: Duration = Duration::from_secs(10);
@@ -64,7 +64,7 @@ impl Buffer {
         let mut batch = Batch { through, slices: Vec::new(), news: self.news, is_fresh };
         let mut bytes = 0;
         let later = self.slices.range(self.slices.partition_point(|slice| slice.commit <= after)..);
-        for slice in later.filter(|slice| overlap(slice.shard, range)) {
+        for slice in later.filter(|slice| slice.shard.overlaps(range)) {
             if bytes >= BATCH_BYTES && batch.slices.last().is_some_and(|last| last.commit < slice.commit) {
                 batch.through = slice.commit - 1;
                 break;

@@ -23,13 +23,7 @@ impl Machine {
         };
         let replicas = (1..=3).map(|node| Replica { node, serving: true }).collect();
         let placement = Placement::new((1..=4).map(member).collect(), vec![Shard { id: SHARD, replicas }]);
-        let layout = Layout {
-            version: 1,
-            placement: Arc::new(placement),
-            hubs: Arc::default(),
-            loads: vec![],
-            tokens: Arc::default(),
-        };
+        let layout = Layout::new(1, placement);
         let (loads, counters, effects) = Default::default();
         Self { loads, layout, counters, commit: 1, effects }
     }

@@ -8,7 +8,7 @@ use hexad_model::{Commit, Hub, Id, NodeId, Placement, TOKENS_MAX, Token};
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
 use crate::loads::LoadRecord;
 use crate::record::{Outcome, ShardEvent};
-use crate::state::{LayoutChange, majority, voters, voters_of};
+use crate::state::{LayoutChange, voters, voters_of};
 
 fn refuse<T>(reason: impl Into<String>) -> Result<T, Outcome> {
     Err(Outcome::Refused(reason.into()))
@@ -149,14 +149,9 @@ impl Sequencer {
 
 /// A majority acknowledges a write, so once the voters span two zones, every majority must.
 fn check_voters(old: &Placement, new: &Placement) -> Result<(), Outcome> {
-    fn zones(placement: &Placement) -> Vec<&str> {
-        placement.members().iter().filter(|member| member.voter).map(|voter| voter.zone.as_str()).collect()
-    }
-    let (old, new) = (zones(old), zones(new));
-    let spans_zones = old.iter().any(|zone| *zone != old[0]);
-    let has_majority = |zone: &&&str| new.iter().filter(|other| other == zone).count() >= majority(new.len());
-    match new.iter().find(has_majority) {
-        _ if new.is_empty() => refuse("a cluster needs a voter"),
+    let spans_zones = old.voters().zip(old.voters().skip(1)).any(|(one, next)| one.zone != next.zone);
+    match new.ruling_zone() {
+        None if new.voters().next().is_none() => refuse("a cluster needs a voter"),
         Some(zone) if spans_zones => refuse(format!("zone {zone} would hold a majority of the voters")),
         _ => Ok(()),
     }

@@ -3,7 +3,7 @@
 //! The writes that were under way when the last leader went looked their terms up before it did. Sending them
 //! back would have each wait for the shards to hear of the new term, and then look again.
 
-use hexad_model::{BUCKETS, Bucket, Result, ShardId, Side};
+use hexad_model::{Result, ShardId, Side};
 use raft::prelude::Entry;
 
 use super::Sequencer;
@@ -13,14 +13,12 @@ use crate::record::ShardEvent;
 /// About the most of the log that is read back: a second of heavy writing. No record is taken meanwhile.
 pub(crate) const RECALLED_BYTES_MAX: usize = 2 << 20;
 
-const ALL_BUCKETS: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
-
 impl Sequencer {
     /// A hub's entries that only moved look like inserts, and a load's dictionary like its quads. Both can only
     /// add conflicts.
     pub(super) fn recall(&mut self, entry: &Entry) -> Result<()> {
         let (mut clears, mut deletes, mut inserts) = (Vec::new(), Vec::new(), Vec::new());
-        for slice in slices_of(entry, ALL_BUCKETS) {
+        for slice in slices_of(entry, ShardId::ALL) {
             let ShardEvent::Changes(changes) = slice.decode()? else {
                 self.window.record_unknown(entry.index);
                 continue;

@@ -1,4 +1,4 @@
-use hexad_model::{BUCKETS, Bucket, Placement, Shard};
+use hexad_model::{Placement, Shard};
 use hexad_runtime::Memory;
 
 use super::*;
@@ -7,7 +7,7 @@ use crate::record::Write;
 /// However long a look into the files took, the key is known here, or the look is known to be too old.
 #[test]
 fn a_key_cannot_slip_between_the_files_and_the_sequencer() {
-    let shard = Shard { id: ShardId { start: 0, end: BUCKETS as Bucket }, replicas: Vec::new() };
+    let shard = Shard { id: ShardId::ALL, replicas: Vec::new() };
     let state = State::founding(&Placement::new(Vec::new(), vec![shard]));
     let mut sequencer = Sequencer::new(state, 1, &[], Limits::of(&Memory::new(256 << 20))).unwrap();
     let keyed = |number: u128| Record::Write(Write { key: Some(number.to_string()), ..Write::default() });

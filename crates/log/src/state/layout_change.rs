@@ -8,8 +8,6 @@ use std::sync::Arc;
 use hexad_model::{Commit, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::overlap;
-
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct LayoutChange {
     pub from_version: Commit,
@@ -94,7 +92,7 @@ impl PlacementChange {
         let staying = old.members().iter().filter(|member| !self.departed.contains(&member.id));
         let members: BTreeMap<NodeId, &Member> =
             staying.chain(&self.members).map(|member| (member.id, member)).collect();
-        let kept = old.shards().iter().filter(|old| !self.shards.iter().any(|new| overlap(old.id, new.id)));
+        let kept = old.shards().iter().filter(|old| !self.shards.iter().any(|new| old.id.overlaps(new.id)));
         let shards = kept.chain(&self.shards).cloned().collect();
         let mut placement = Placement::new(members.into_values().cloned().collect(), shards);
         placement.draining = self.draining.clone();

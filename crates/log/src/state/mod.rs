@@ -88,14 +88,7 @@ impl State {
 }
 
 pub(crate) fn founding_layout(placement: &Placement) -> Arc<Layout> {
-    let placement = Arc::new(placement.clone());
-    Arc::new(Layout {
-        version: FOUNDING_COMMIT,
-        placement,
-        hubs: Arc::default(),
-        loads: Vec::new(),
-        tokens: Arc::default(),
-    })
+    Arc::new(Layout::new(FOUNDING_COMMIT, placement.clone()))
 }
 
 /// In the order of their ids.
@@ -104,15 +97,7 @@ pub(crate) fn voters(layout: &Layout) -> Vec<NodeId> {
 }
 
 pub(crate) fn voters_of(placement: &Placement) -> Vec<NodeId> {
-    placement.members().iter().filter(|member| member.voter).map(|member| member.id).collect()
-}
-
-/// Whether there are several zones, and one of them has a majority of the voters.
-pub(crate) fn is_one_sided(placement: &Placement) -> bool {
-    let members = placement.members();
-    let zones: Vec<&String> = members.iter().filter(|member| member.voter).map(|voter| &voter.zone).collect();
-    let has_majority = |zone| zones.iter().filter(|other| *other == zone).count() >= majority(zones.len());
-    members.iter().any(|member| member.zone != members[0].zone) && zones.iter().any(has_majority)
+    placement.voters().map(|member| member.id).collect()
 }
 
 pub(crate) fn majority(voters: usize) -> usize {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_model::{Commit, Error, NodeId, Placement, Result};
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
 use crate::sequencer::{Decision, Filed, Proposal, RECALLED_BYTES_MAX, Sequencer, is_idempotent};
-use crate::state::{is_one_sided, majority, voters_of};
+use crate::state::{majority, voters_of};
 use crate::storage::raft_id;
 
 /// A leader whose sync has taken this long looks for a successor.
@@ -32,6 +32,12 @@ pub(super) struct Request {
     /// For a write with an idempotency key.
     pub filed: Option<Filed>,
     pub reply: Reply,
+}
+
+enum Answer {
+    Now(AppendReply),
+    /// The outcome holds once this commit is applied.
+    After(Commit, Outcome),
 }
 
 pub(super) struct Leader {
@@ -78,7 +84,8 @@ impl Leader {
         let layout = &self.sequencer.state().layout;
         if self.one_sided.0 != layout.version {
             let since = self.one_sided.1.unwrap_or_else(Instant::now);
-            self.one_sided = (layout.version, is_one_sided(&layout.placement).then_some(since));
+            let is_one_sided = !layout.placement.is_one_zone() && layout.placement.ruling_zone().is_some();
+            self.one_sided = (layout.version, is_one_sided.then_some(since));
         }
         match self.one_sided.1 {
             Some(since) if since.elapsed() > NEW_ZONE_PATIENCE => Err(Error::Unavailable(
@@ -133,6 +140,7 @@ impl Voter {
         let time_ms = leader.time_ms();
         let owes_entry = std::mem::take(&mut leader.owes_entry);
         let crowning = leader.sequencer.crown_heir(time_ms);
+        // To allow trimming up to commit 0 is to do nothing.
         if let Some(proposal) =
             crowning.or_else(|| owes_entry.then(|| leader.sequencer.allow_trimming(0, time_ms)))
         {
@@ -149,69 +157,70 @@ impl Voter {
 
     pub(super) fn append(&mut self, Request { append, filed, reply }: Request) {
         match self.decide(&append, filed) {
-            Ok(Ok((commit, outcome))) => {
+            Ok(Answer::After(commit, outcome)) => {
                 let leader = self.leader.as_mut().expect("only a leader decides");
                 leader.waiting.entry(commit).or_default().push((outcome, reply));
                 self.answer_applied();
             }
-            Ok(Err(answer)) => drop(reply.send(Ok(answer))),
+            Ok(Answer::Now(answer)) => drop(reply.send(Ok(answer))),
             Err(error) => drop(reply.send(Err(error))),
         }
     }
 
-    /// An outcome and the commit that it waits for, or else an answer that can go at once.
-    fn decide(
-        &mut self,
-        append: &Append,
-        filed: Option<Filed>,
-    ) -> Result<Result<(Commit, Outcome), AppendReply>> {
+    fn decide(&mut self, append: &Append, filed: Option<Filed>) -> Result<Answer> {
         let Append { term, request, sent_after, record } = append;
         if !self.can_propose() || *term != self.raw.raft.term {
-            return Ok(Err(AppendReply::NotTaken));
+            return Ok(Answer::Now(AppendReply::NotTaken));
         }
         let (sequencer, news) = (&self.leader.as_ref().expect("it can propose").sequencer, self.news());
         if let Some(commit) = sequencer.earlier_commit(*request, record, filed) {
-            return Ok(Ok((commit, Outcome::Repeated { commit })));
+            return Ok(Answer::After(commit, Outcome::Repeated { commit }));
         }
         if filed.is_some_and(|filed| sequencer.is_out_of_date(filed)) {
-            return Ok(Err(AppendReply::NotTaken));
+            return Ok(Answer::Now(AppendReply::NotTaken));
         }
         if *sent_after < sequencer.state().requests.forgotten_through() && !is_idempotent(record) {
-            return Ok(Err(AppendReply::Forgotten));
+            return Ok(Answer::Now(AppendReply::Forgotten));
         }
         if let Record::SetPlacement { layout_version, placement } = &**record
             && *layout_version == sequencer.state().layout.version
+            && let Some(objection) = self.object_to_voters(placement)
         {
-            let voters = voters_of(placement);
-            let refusal = |reason: &str| Ok(Err(AppendReply::Done(Outcome::Refused(reason.into()), news)));
-            // A new leader has yet to hear how its followers' disks are.
-            let is_new = self.leader.iter().any(|leader| leader.since.elapsed() < TICK * FRESH_TICKS as u32);
-            if self.raw.raft.has_pending_conf() || (is_new && voters != self.raft_voters()) {
-                return Ok(Err(AppendReply::NotTaken));
-            } else if !self.could_go_on_with(&voters) {
-                return refusal("too few of the voters that would stay are up to date");
-            } else if !voters.contains(&self.shared.env.node) {
-                return if self.hand_over(0) {
-                    Ok(Err(AppendReply::NotTaken))
-                } else {
-                    refusal("the leader has no successor")
-                };
-            }
+            return Ok(Answer::Now(objection));
         }
         self.check_room(record)?;
 
         let leader = self.leader.as_mut().expect("it can propose");
         if matches!(**record, Record::Write(_) | Record::Load(_)) && leader.waits_for_a_zone()? {
-            return Ok(Err(AppendReply::NotTaken));
+            return Ok(Answer::Now(AppendReply::NotTaken));
         }
         Ok(match leader.sequencer.decide(*request, record, leader.time_ms())? {
-            Decision::Answer(outcome) => Err(AppendReply::Done(outcome, news)),
+            Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
             Decision::Propose(proposal, outcome) => {
                 let commit = proposal.commit;
                 self.propose(proposal);
-                Ok((commit, outcome))
+                Answer::After(commit, outcome)
             }
         })
+    }
+
+    /// Why this leader cannot now change to the voters of `placement`. If it is not among them, it hands over.
+    fn object_to_voters(&mut self, placement: &Placement) -> Option<AppendReply> {
+        let (voters, news) = (voters_of(placement), self.news());
+        let refusal = |reason: &str| AppendReply::Done(Outcome::Refused(reason.into()), news);
+        // A new leader has yet to hear how its followers' disks are.
+        let is_new = self.leader.iter().any(|leader| leader.since.elapsed() < TICK * FRESH_TICKS as u32);
+        if self.raw.raft.has_pending_conf() || (is_new && voters != self.raft_voters()) {
+            Some(AppendReply::NotTaken)
+        } else if !self.could_go_on_with(&voters) {
+            Some(refusal("too few of the voters that would stay are up to date"))
+        } else if voters.contains(&self.shared.env.node) {
+            None
+        } else if self.hand_over(0) {
+            Some(AppendReply::NotTaken)
+        } else {
+            Some(refusal("the leader has no successor"))
+        }
     }
 
     /// Whether those of the present voters that are among `voters` make a working majority by themselves.

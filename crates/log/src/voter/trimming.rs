@@ -78,7 +78,7 @@ impl Voter {
         let pinned = leader.durability.pinned();
         let (state, durability) = (leader.sequencer.state(), &leader.durability);
         let placement = &state.layout.placement;
-        let is_one_zone = placement.members().windows(2).all(|pair| pair[0].zone == pair[1].zone);
+        let is_one_zone = placement.is_one_zone();
         let shards = || placement.shards().iter();
         let safe =
             shards().map(|shard| durability.in_two_zones(shard, placement, is_one_zone)).min().unwrap_or(0);

@@ -70,8 +70,6 @@ async fn sweep(node: &Node) -> Result<()> {
 /// Whether every replica here has reached `layout`. An adoption is durable once it is applied, so none of
 /// them will ask again for a file of a load that had ended by then.
 fn has_applied(node: &Node, layout: &Layout) -> bool {
-    let shards = layout.placement.shards().iter();
-    let mut held =
-        shards.filter(|shard| shard.replicas.iter().any(|replica| replica.node == node.env().node));
+    let mut held = layout.placement.shards_of(node.env().node);
     held.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= layout.version))
 }

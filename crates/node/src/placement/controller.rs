@@ -59,7 +59,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         }
         let watched = if node.log().status().term == term { began.elapsed() } else { Duration::ZERO };
         let observations = silences.lock().observe(statuses, watched, node.settings().dead_after);
-        for voter in layout.placement.members().iter().filter(|it| it.voter && it.id != node.env().node) {
+        for voter in layout.placement.voters().filter(|it| it.id != node.env().node) {
             node.env().net.send(voter.id, silences.lock().clone());
         }
         let review = Review {

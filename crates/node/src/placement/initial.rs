@@ -15,10 +15,9 @@ pub fn initial_placement(founders: &[Member], shards: Option<usize>) -> Result<P
         zones.entry(&member.zone).or_default().push(member.id);
     }
     zones.values_mut().for_each(|nodes| nodes.sort_unstable());
-    check_voters(founders)?;
 
     let largest_zone = zones.values().map(Vec::len).max().unwrap_or_default();
-    let count = shards.unwrap_or(largest_zone.min(BUCKETS));
+    let count = shards.unwrap_or(largest_zone.clamp(1, BUCKETS));
     if !(1..=BUCKETS).contains(&count) {
         return Err(Error::Invalid(format!("a cluster has from 1 to {BUCKETS} shards, not {count}")));
     }
@@ -30,26 +29,21 @@ pub fn initial_placement(founders: &[Member], shards: Option<usize>) -> Result<P
             .map(|nodes| Replica { node: nodes[index % nodes.len()], serving: true })
             .collect(),
     });
-    Ok(Placement::new(founders.to_vec(), shards.collect()))
+    let placement = Placement::new(founders.to_vec(), shards.collect());
+    check_voters(&placement).map(|()| placement)
 }
 
 /// A write is acknowledged by a majority of the voters, which must therefore span two zones if there are two.
-fn check_voters(members: &[Member]) -> Result<()> {
-    let voters: Vec<&Member> = members.iter().filter(|member| member.voter).collect();
-    if voters.is_empty() {
-        return Err(Error::Invalid("a cluster needs at least one voter".into()));
+fn check_voters(placement: &Placement) -> Result<()> {
+    let voters = placement.voters().count();
+    match placement.ruling_zone() {
+        None if voters == 0 => Err(Error::Invalid("a cluster needs at least one voter".into())),
+        Some(zone) if !placement.is_one_zone() => Err(Error::Invalid(format!(
+            "zone {zone} holds {} of the {voters} voters, so it could acknowledge a write alone",
+            placement.voters().filter(|voter| voter.zone == zone).count()
+        ))),
+        _ => Ok(()),
     }
-    for voter in &voters {
-        let in_zone = voters.iter().filter(|other| other.zone == voter.zone).count();
-        if in_zone * 2 > voters.len() && members.iter().any(|other| other.zone != voter.zone) {
-            return Err(Error::Invalid(format!(
-                "zone {} holds {in_zone} of the {} voters, so it could acknowledge a write alone",
-                voter.zone,
-                voters.len()
-            )));
-        }
-    }
-    Ok(())
 }
 
 /// Picks the voters of a new cluster: the zones take turns, and none gets a majority.

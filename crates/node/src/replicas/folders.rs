@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Result, ShardId};
-use hexad_runtime::Disk;
+use hexad_model::{Error, Result, ShardId};
+use hexad_runtime::{Disk, Env};
+use hexad_store::{Cache, MANIFEST_FILE, ShardStore};
 
 pub(crate) const FOLDER: &str = "shards";
 
@@ -24,6 +25,15 @@ impl Folder {
 
     pub fn unfinished_path(self) -> String {
         self.path() + ".part"
+    }
+
+    /// This blocks.
+    pub fn open(self, env: &Env, cache: &Cache) -> Result<ShardStore> {
+        // The store would take the folder for a new one, and empty it.
+        if !env.disk.exists(format!("{}/{MANIFEST_FILE}", self.path())) {
+            return Err(Error::Corrupt(format!("{} has lost its manifest", self.path())));
+        }
+        ShardStore::open(env, &self.path(), self.shard, cache)
     }
 
     /// Gives the folder its real name, and removes the generations before it. Its files must be synced.

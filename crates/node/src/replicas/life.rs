@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Result, ShardId};
-use hexad_store::{MANIFEST_FILE, ShardStore};
+use hexad_model::{Commit, Result, ShardId};
+use hexad_store::ShardStore;
 use tokio::time::sleep;
 
 use super::folders::Folder;
@@ -98,15 +98,8 @@ impl Shared {
     }
 
     async fn open(&self, folder: Folder) -> Result<Arc<ShardStore>> {
-        let (env, cache, path) = (self.env.clone(), self.cache.clone(), folder.path());
-        let open = move || {
-            // The store would take the folder for a new one, and empty it.
-            if !env.disk.exists(format!("{path}/{MANIFEST_FILE}")) {
-                return Err(Error::Corrupt(format!("{path} has lost its manifest")));
-            }
-            ShardStore::open(&env, &path, folder.shard, &cache).map(Arc::new)
-        };
-        self.env.tasks.blocking(open).await
+        let (env, cache) = (self.env.clone(), self.cache.clone());
+        self.env.tasks.blocking(move || folder.open(&env, &cache).map(Arc::new)).await
     }
 
     /// The folder, if every byte in it passes its checks.

@@ -7,7 +7,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
 /// The part of the cache pool that goes to terms, as its inverse. Blocks get the rest.
-pub(crate) const POOL_SHARE_INVERSE: usize = 8;
+const POOL_SHARE_INVERSE: usize = 8;
 /// Longer terms are prose, which is rarely written twice.
 const TERM_BYTES_MAX: usize = 200;
 /// What the cache and the allocator spend on an entry, beside its text.

@@ -43,8 +43,8 @@ const INLINE_TERMS_MAX: usize = 4;
 struct Question {
     terms: TermList,
     at_least: Commit,
-    /// For a write, a bucket of each shard that it changes.
-    written: Option<Vec<Bucket>>,
+    /// A bucket of each shard that the write changes.
+    written: Vec<Bucket>,
 }
 
 impl Message for Question {
@@ -60,7 +60,6 @@ struct LookUp {
     shard: ShardId,
     at_least: Commit,
     terms: TermList,
-    is_for_write: bool,
 }
 
 impl Message for LookUp {
@@ -70,14 +69,8 @@ impl Message for LookUp {
     type Reply = Found;
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum Purpose<'a> {
-    Read,
-    Write(&'a WriteRequest),
-}
-
 #[derive(Serialize, Deserialize)]
-pub(super) struct Found {
+pub(crate) struct Found {
     pub ids: Vec<Option<Id>>,
     /// A commit at which none of the terms without an id had one.
     pub absent_at: Commit,
@@ -127,24 +120,15 @@ impl Dictionary {
         dictionary
     }
 
-    /// Looks up `terms`, none of which is inline, on replicas that have applied `at_least`.
-    pub(super) async fn look_up(
-        &self,
-        terms: &TermList,
-        at_least: Commit,
-        purpose: Purpose<'_>,
-        deadline: Instant,
-    ) -> Result<Found> {
+    /// Looks up the terms of `request` on replicas that have applied `at_least`.
+    pub(crate) async fn look_up(&self, request: &WriteRequest, at_least: Commit) -> Result<Found> {
         let give_up = Instant::now() + UNAVAILABLE_AFTER;
         let rounds = async {
             loop {
                 // Each round takes the latest placement, since a failure may come of a shard's having moved.
                 let placement = &self.log.layout().placement;
-                let written = match purpose {
-                    Purpose::Read => None,
-                    Purpose::Write(request) => Some(written_buckets(placement, request)),
-                };
-                let question = Question { terms: terms.clone(), at_least, written };
+                let (terms, written) = (request.terms.terms().clone(), written_buckets(placement, request));
+                let question = Question { terms, at_least, written };
                 let found = if placement.shards().len() > DIRECT_SHARDS_MAX {
                     self.ask_deputies(placement, &question).await
                 } else {
@@ -158,7 +142,7 @@ impl Dictionary {
             }
         };
         let late = |_| Error::Timeout("the dictionary did not answer in time".into());
-        timeout_at(deadline, rounds).await.map_err(late)?
+        timeout_at(request.deadline, rounds).await.map_err(late)?
     }
 
     /// Completes `found` with the ids that the log gave to the terms that were missing.
@@ -171,7 +155,6 @@ impl Dictionary {
     }
 
     async fn ask_shards(&self, placement: &Placement, question: &Question) -> Result<Found> {
-        let (at_least, is_for_write) = (question.at_least, question.written.is_some());
         let (found, parts) =
             self.divide(question, placement.shards().len(), |bucket| placement.index_of(bucket));
         let is_clear = |shard: &Shard| {
@@ -182,13 +165,14 @@ impl Dictionary {
             !part.positions.is_empty() || !(part.written.is_empty() || is_clear(shard))
         });
         let calls = due.map(|(shard, part)| async move {
-            let request = LookUp { shard: shard.id, at_least, terms: part.terms(question), is_for_write };
+            let request =
+                LookUp { shard: shard.id, at_least: question.at_least, terms: part.terms(question) };
             let replicas = self.health.preferred_replicas(placement, shard, &self.zone);
             let reply = self.replicas.ask(&replicas, request, part.work()).await;
             let reply = reply.map_err(|failures| all_failed(&format!("shard {}", shard.id), failures))?;
-            if is_for_write && reply.pause.is_zero() {
+            if reply.pause.is_zero() {
                 self.all_clear.lock().insert(shard.id, Instant::now());
-            } else if is_for_write {
+            } else {
                 self.all_clear.lock().remove(&shard.id);
             }
             Ok::<_, Error>((part, reply))
@@ -214,7 +198,7 @@ impl Dictionary {
                 nodes.insert(if self.health.is_suspect(deputy) { nodes.len() } else { 0 }, deputy);
             }
             nodes.extend(Some(self.node).filter(|node| !nodes.contains(node)));
-            let written = question.written.as_ref().map(|_| part.written.clone());
+            let written = part.written.clone();
             let request = Question { terms: part.terms(question), at_least: question.at_least, written };
             let reply = self.deputies.ask(&nodes, request, part.work()).await;
             Ok::<_, Error>((
@@ -239,7 +223,7 @@ impl Dictionary {
         {
             parts[index_of(term.bucket())].positions.push(position);
         }
-        for &bucket in question.written.iter().flatten() {
+        for &bucket in &question.written {
             parts[index_of(bucket)].written.push(bucket);
         }
         (Found { ids, absent_at: Commit::MAX, pause: Duration::ZERO }, parts)
@@ -298,8 +282,8 @@ fn all_failed(what: &str, mut failures: Vec<Error>) -> Error {
 }
 
 async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> {
-    let LookUp { shard, at_least, terms, is_for_write } = request;
-    let pause = if is_for_write { replicas.writers_pause(shard)? } else { Duration::ZERO };
+    let LookUp { shard, at_least, terms } = request;
+    let pause = replicas.writers_pause(shard)?;
     let snapshot = replicas.latest_snapshot(shard, at_least).await;
     let snapshot = snapshot.map_err(|error| {
         if replicas.is_outrun(shard) { Error::Overloaded(error.to_string()) } else { error }

@@ -13,11 +13,11 @@ mod hedge;
 mod request;
 
 use hexad_log::{Outcome, Record, Write};
-use hexad_model::{Commit, Error, Id, Inline, Quad, Result, TermList};
+use hexad_model::{Commit, Error, Id, Quad, Result, TermList};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::dictionary::Dictionary;
-use self::dictionary::{Found, Purpose};
+use self::dictionary::Found;
 pub use self::request::{Placeholders, WriteRequest};
 use crate::Node;
 
@@ -38,24 +38,13 @@ impl Node {
         Ok(placeholders.into_iter().map(|id| resolve(id, &ids)).collect())
     }
 
-    /// The ids of `terms`; `None` for one that was in no commit up to `at`.
-    pub async fn look_up(&self, terms: &TermList, at: Commit, deadline: Instant) -> Result<Vec<Option<Id>>> {
-        let mut ids: Vec<Option<Id>> = terms.iter().map(Inline::id_of).collect();
-        let stored: TermList =
-            terms.iter().zip(&ids).filter(|(_, id)| id.is_none()).map(|(term, _)| term).collect();
-        let found = self.dictionary.look_up(&stored, at, Purpose::Read, deadline).await?;
-        ids.iter_mut().filter(|id| id.is_none()).zip(found.ids).for_each(|(id, found)| *id = found);
-        Ok(ids)
-    }
-
     /// The commit, and the ids of the request's terms unless it had been committed before.
     async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
         let terms = request.terms.terms();
         let mut at_least = 0;
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
-            let found =
-                self.dictionary.look_up(terms, at_least, Purpose::Write(request), request.deadline).await?;
+            let found = self.dictionary.look_up(request, at_least).await?;
             // Only once: the pause itself may be what makes the look-up stale.
             if at_least == 0 && !found.pause.is_zero() {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(Instant::now()) / 2)).await;
