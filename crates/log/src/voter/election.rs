@@ -73,16 +73,18 @@ impl Voter {
         {
             return;
         }
-        let elapsed = raft.election_elapsed;
-        if raft.state == StateRole::Follower {
-            // Never back into the lease, in which it would ignore the candidate.
-            raft.election_elapsed =
-                elapsed.min((raft.randomized_election_timeout() - BACKING_TICKS).max(LEASE_TICKS));
-        } else if raft.state == StateRole::PreCandidate && (theirs, message.from) > (mine, raft.id) {
-            raft.become_follower(raft.term, INVALID_ID);
+        let hears_leader = raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS;
+        let elapsed = match raft.state {
+            StateRole::Follower if !hears_leader => {
+                raft.election_elapsed.min(raft.randomized_election_timeout() - BACKING_TICKS)
+            }
             // Its next turn stays when it was, or a rival that can never win might meet it every time.
-            raft.election_elapsed = elapsed;
-        }
+            StateRole::PreCandidate if (theirs, message.from) > (mine, raft.id) => raft.election_elapsed,
+            _ => return,
+        };
+        // Without a leader, or it would be back in that one's lease and ignore the candidate.
+        raft.become_follower(raft.term, INVALID_ID);
+        raft.election_elapsed = elapsed;
     }
 
     /// The most up-to-date of the followers that the leader has not heard from since it last counted them.

@@ -29,6 +29,7 @@ use crate::storage::{self, Ballot, Base, FOLDER, Opened, Position};
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// Longer than an election takes to begin.
 const PROBE_HOLD: Duration = Duration::from_secs(1);
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 /// After each read, of at most about 256 KiB. That makes 4 MiB a second.
 const SCRUB_PAUSE: Duration = Duration::from_micros(62_500);
@@ -109,6 +110,7 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
     *shared.voter.lock() = Some(voter.handle());
     let helpers = [
         shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(watch_room(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(scrub(shared.clone(), voter.handle())),
     ];
     let stop = voter.run(&mut inputs).await;
@@ -121,6 +123,17 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
         trimming.await;
     }
     stop
+}
+
+/// A task of its own, since on a slow disk no vote and no entry should wait for this.
+async fn watch_room(shared: Arc<Shared>, voter: Handle) {
+    loop {
+        let disk = shared.env.disk.clone();
+        if let Ok(bytes) = shared.env.tasks.urgent(move || disk.free_bytes()).await {
+            let _ = voter.inputs.send(Input::FreeBytes(bytes)).await;
+        }
+        sleep(ROOM_CHECK_INTERVAL).await;
+    }
 }
 
 /// Reads the whole log over and over. The store remembers any damage, and the voter looks at every tick.

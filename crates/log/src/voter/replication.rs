@@ -23,7 +23,6 @@ use crate::state::voters;
 use crate::storage::{Ballot, Base, Job, READ_BYTES, Store, Writer, node_id, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The most messages that wait for one job. Raft sends again whatever is lost.
 const HELD_MESSAGES_MAX: usize = 4096;
 
@@ -96,19 +95,10 @@ async fn write_jobs(
     inputs: mpsc::Sender<Input>,
 ) {
     let env = &shared.env;
-    let mut room_checks = tokio::time::interval(ROOM_CHECK_INTERVAL);
-    room_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut failed = None;
     loop {
         let job = tokio::select! {
             biased;
-            _ = room_checks.tick() => {
-                let disk = env.disk.clone();
-                if let Ok(bytes) = env.tasks.urgent(move || disk.free_bytes()).await {
-                    let _ = inputs.try_send(Input::FreeBytes(bytes));
-                }
-                continue;
-            }
             job = jobs.recv() => job,
             () = tokio::time::sleep(RETRY_PAUSE), if failed.is_some() => failed.take(),
         };

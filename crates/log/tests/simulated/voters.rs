@@ -1,6 +1,6 @@
 //! Changing who votes.
 
-use hexad_log::{Outcome, Record, Write};
+use hexad_log::{Outcome, Record};
 use hexad_model::Error;
 use hexad_runtime::sim;
 use tokio::time::sleep;
