@@ -1,7 +1,8 @@
 //! Giving the log a new start on the disks that are left, while every node is stopped.
 //!
 //! One survivor becomes the only voter. Its log is kept to its very end, since an entry that was not yet known
-//! to be committed here may have been acknowledged elsewhere, and one more entry brings in the new layout.
+//! to be committed here may have been acknowledged elsewhere, and one more entry brings in the new layout. Only
+//! entries whose numbers some survivor knows to belong to a later term are dropped.
 
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::client::LAYOUT_FILE;
+use crate::client::{LAYOUT_FILE, TERM_STARTS_FILE, TermStarts, read_term_starts};
 use crate::entry::{Effect, effect_of, encode_payload};
 use crate::loads::LoadRecord;
 use crate::state::{FOUNDING_COMMIT, LayoutChange, State};
@@ -21,15 +22,31 @@ use crate::storage::{
 /// What one node's folder holds of the log.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Remains {
-    pub entries: Option<Entries>,
+    entries: Option<Entries>,
+    /// The entries that were not known to be committed.
+    unsettled: Vec<Position>,
+    term_starts: TermStarts,
     /// The layout at the end of its entries, and the one that it saved.
     pub layouts: Vec<Arc<Layout>>,
+}
+
+impl Remains {
+    /// What this folder can replay, in view of what `all` the survivors have heard.
+    pub fn entries<'a>(&self, all: impl Iterator<Item = &'a Self>) -> Option<Entries> {
+        let entries = self.entries?;
+        let starts: Vec<_> = all.flat_map(|other| &other.term_starts).collect();
+        let is_overtaken =
+            |it: &Position| starts.iter().any(|&(&term, &first)| it.term < term && it.index >= first);
+        let first_dropped = self.unsettled.iter().find(|entry| is_overtaken(entry));
+        Some(first_dropped.map_or(entries, |entry| Entries { last: entry.index - 1, ..entries }))
+    }
 }
 
 /// The commits that a voter can replay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entries {
-    pub last_term: u64,
+    /// The term of its last entry, and that entry's number, even if it is not to be replayed.
+    pub end: (u64, Commit),
     pub last: Commit,
     /// A replica must have synced this commit to go on from the log.
     pub trimmed_through: Commit,
@@ -40,9 +57,9 @@ pub struct Entries {
 pub struct Restart {
     /// The only voter.
     pub voter: NodeId,
-    /// Whether its entries are kept. If not, the log begins again just before `layout`, without the
+    /// Its entries, if they are kept. If not, the log begins again just before `layout`, without the
     /// idempotency keys.
-    pub keeps_entries: bool,
+    pub entries: Option<Entries>,
     /// Its version is the first new commit.
     pub layout: Arc<Layout>,
     /// Ids that some dictionary holds, and that must not be given out again.
@@ -51,23 +68,32 @@ pub struct Restart {
 
 /// It cuts a damaged log at the damage, as a start of the node would.
 pub fn inspect(disk: &Disk) -> Result<Remains> {
-    let mut remains = Remains { entries: None, layouts: Vec::new() };
+    let mut remains = Remains {
+        entries: None,
+        unsettled: Vec::new(),
+        term_starts: read_term_starts(disk),
+        layouts: Vec::new(),
+    };
     remains.layouts.extend(read_checked(disk, LAYOUT_FILE).unwrap_or_default());
-    if let Some((opened, state, last)) = read_to_end(disk)? {
+    if let Some((opened, state, last)) = read_through(disk, Commit::MAX)? {
         let trimmed_through = Some(opened.store.base()).filter(|&base| base > FOUNDING_COMMIT).unwrap_or(0);
-        remains.entries = Some(Entries { last_term: last.term, last: last.index, trimmed_through });
+        remains.entries = Some(Entries { end: (last.term, last.index), last: last.index, trimmed_through });
+        let unsettled = opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
+        remains.unsettled =
+            unsettled.iter().map(|entry| Position { term: entry.term, index: entry.index }).collect();
         remains.layouts.push(state.layout);
     }
     Ok(remains)
 }
 
-fn read_to_end(disk: &Disk) -> Result<Option<(Opened, State, Position)>> {
+/// The log, the state at `through` or at its end, and its end.
+fn read_through(disk: &Disk, through: Commit) -> Result<Option<(Opened, State, Position)>> {
     if !disk.exists(FOLDER) {
         return Ok(None);
     }
     let mut opened = storage::open(disk, true)?;
     let Some(mut state) = opened.state.take() else { return Ok(None) };
-    for entry in opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default() {
+    for entry in opened.store.cached(opened.applied + 1, through, usize::MAX).unwrap_or_default() {
         state.apply(entry.index, &effect_of(&entry)?);
     }
     let last = opened.store.last();
@@ -76,31 +102,34 @@ fn read_to_end(disk: &Disk) -> Result<Option<(Opened, State, Position)>> {
 
 /// Rewrites one survivor's files. If it is cut short, it can be run again.
 pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
-    let Restart { voter, keeps_entries, layout, used_ids } = restart;
+    let Restart { voter, entries, layout, used_ids } = restart;
     disk.create_dir("log")?;
-    if node != *voter || !keeps_entries {
+    if node != *voter || entries.is_none() {
         disk.remove_dir(FOLDER)?;
         disk.sync_dir("log")?;
     }
     if node == *voter {
-        if !keeps_entries {
+        if entries.is_none() {
             disk.create_dir(FOLDER)?;
             let position = Position { term: 1, index: layout.version - 1 };
             Base { position, state: State::founding(&layout.placement) }.write(disk)?;
         }
-        append_layout(disk, layout, used_ids)?;
+        append_layout(disk, layout, entries.map_or(layout.version - 1, |entries| entries.end.1), used_ids)?;
     }
+    disk.remove(TERM_STARTS_FILE)?;
     write_checked(disk, LAYOUT_FILE, layout)
 }
 
-fn append_layout(disk: &Disk, layout: &Layout, used_ids: &[Id]) -> Result<()> {
+/// It takes the place of any entries from its own number up to `end`.
+fn append_layout(disk: &Disk, layout: &Layout, end: Commit, used_ids: &[Id]) -> Result<()> {
     let changed = || Error::Invalid("the commit log has changed since it was inspected".into());
-    let (opened, state, last) = read_to_end(disk)?.ok_or_else(changed)?;
+    let (_, state, last) = read_through(disk, Commit::MAX)?.ok_or_else(changed)?;
     if last.index == layout.version && *state.layout == *layout {
         return Ok(());
-    } else if last.index + 1 != layout.version {
+    } else if !(layout.version - 1..=end).contains(&last.index) {
         return Err(changed());
     }
+    let (opened, state, _) = read_through(disk, layout.version - 1)?.ok_or_else(changed)?;
 
     let is_new =
         |id: &Id| id.kind().is_some_and(|kind| id.counter() >= state.counters.get(kind, id.bucket()));

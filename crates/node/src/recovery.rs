@@ -99,8 +99,9 @@ impl Plan {
         layouts.push(&founding);
         layouts.sort_by_key(|layout| std::cmp::Reverse(layout.version));
 
-        let logs = reports.iter().filter_map(|(&node, report)| Some((node, report.log.entries?)));
-        let best_log = logs.max_by_key(|(_, entries)| (entries.last_term, entries.last));
+        let remains = || reports.values().map(|report| &report.log);
+        let logs = reports.iter().filter_map(|(&node, report)| Some((node, report.log.entries(remains())?)));
+        let best_log = logs.max_by_key(|(_, entries)| entries.end);
         let log_cut = best_log.map(|log @ (_, entries)| Cut { commit: entries.last, log: Some(log) });
         let synced = || reports.values().flat_map(|report| &report.stores).map(|store| store.durable);
         let mut cuts: Vec<Cut> = log_cut.into_iter().collect();
@@ -124,7 +125,7 @@ impl Plan {
             survivors: reports.values().map(|report| report.identity.clone()).collect(),
             restart: Restart {
                 voter: voter.expect("the layout was given a voter"),
-                keeps_entries: cut.log.is_some(),
+                entries: cut.log.map(|(_, entries)| entries),
                 layout: Arc::new(layout),
                 used_ids: stores.flat_map(|store| &store.highest_ids).copied().collect(),
             },

@@ -4,6 +4,7 @@ mod append;
 mod detour;
 mod layouts;
 mod read;
+mod term_starts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 use self::read::Reader;
+pub(crate) use self::term_starts::{TERM_STARTS_FILE, TermStarts, read_term_starts};
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
 use crate::record::{Outcome, ReadPoint, Record};
@@ -62,6 +64,7 @@ pub(crate) struct Shared {
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
     heard: Mutex<Heard>,
+    term_starts: watch::Sender<TermStarts>,
     reader: Reader,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
 }
@@ -79,6 +82,7 @@ impl Log {
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
             layouts: Layouts::open(&env, &config.founding).await?,
+            term_starts: term_starts::open(&env).await,
             limits: Limits::of(&env.memory),
             env,
             config,
@@ -95,6 +99,7 @@ impl Log {
         detour::serve(&shared);
         layouts::start(&shared);
         shared.env.tasks.spawn(read::run(shared.clone())).detach();
+        shared.env.tasks.spawn(term_starts::keep_saved(shared.clone())).detach();
         shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();
         shared.env.tasks.spawn(report_durable(shared.clone())).detach();
         Ok(Self(shared))
@@ -208,6 +213,7 @@ impl Shared {
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
+        self.note_term_start(news.term_start);
         let mut heard = self.heard.lock();
         if let Some(leader) = news.leader.filter(|_| heard.leader.is_none_or(|(_, term)| term < news.term)) {
             heard.leader = Some((leader, news.term));

@@ -45,6 +45,8 @@ pub(crate) struct News {
     pub leader: Option<NodeId>,
     pub commit: Commit,
     pub layout_version: Commit,
+    /// The first commit that the voter applied of the latest term.
+    pub term_start: Position,
 }
 
 /// Asks for a voter's term, to confirm a snapshot.

@@ -119,6 +119,7 @@ struct Voter {
     /// `None` until a voter with an empty disk has been sent the base.
     state: Option<State>,
     applied: Commit,
+    term_start: Position,
     /// The last that was given to the writer.
     ballot: Ballot,
     abstention: Abstention,
@@ -171,6 +172,7 @@ impl Voter {
             store,
             state,
             applied,
+            term_start: Position::default(),
             ballot,
             abstention: Abstention::default(),
             leader: None,
@@ -295,6 +297,7 @@ impl Voter {
             leader: node_id(self.raw.raft.leader_id),
             commit: self.applied,
             layout_version: self.state.as_ref().map_or(0, |state| state.layout.version),
+            term_start: self.term_start,
         }
     }
 

@@ -20,7 +20,7 @@ use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
 use crate::sequencer::VoterChange;
 use crate::state::voters;
-use crate::storage::{Ballot, Base, Job, READ_BYTES, Store, Writer, node_id, raft_id};
+use crate::storage::{Ballot, Base, Job, Position, READ_BYTES, Store, Writer, node_id, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The most messages that wait for one job. Raft sends again whatever is lost.
@@ -218,6 +218,9 @@ impl Voter {
         let sealed = state.apply(entry.index, &effect);
         self.store.key_files.follow(&state.keys, sealed);
         self.applied = entry.index;
+        if entry.term > self.term_start.term {
+            self.term_start = Position { term: entry.term, index: entry.index };
+        }
         let Some(change) = effect.layout else { return Ok(()) };
         self.shared.layouts.advance(change, state.layout.clone());
 

@@ -44,7 +44,9 @@ fn the_scrub_writes_a_damaged_ballot_or_layout_again() {
         let cluster = Cluster::start(world, 4, 3).await;
         cluster.set_votes(0, &[(3, true)]).await.unwrap();
         sleep(10 * SECOND).await;
-        for (node, file) in (0..3).flat_map(|node| [(node, "log/voter/ballot"), (node, "log/layout")]) {
+        for (node, file) in
+            (0..3).flat_map(|node| ["log/voter/ballot", "log/layout", "log/terms"].map(|file| (node, file)))
+        {
             let read = || cluster.nodes[&node].0.disk.read(file).unwrap();
             let sound = read();
             assert!(cluster.world.disk(node).corrupt(file));

@@ -10,6 +10,7 @@ mod audit;
 mod failover;
 mod leftovers;
 mod moves;
+mod recovery;
 mod repair;
 mod traffic;
 mod writes;
