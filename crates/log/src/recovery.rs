@@ -26,6 +26,8 @@ pub struct Remains {
     /// The entries that were not known to be committed.
     unsettled: Vec<Position>,
     term_starts: TermStarts,
+    /// The layout that its last entry brings in, if [`restart`] wrote that.
+    pub restarted_with: Option<Arc<Layout>>,
     /// The layout at the end of its entries, and the one that it saved.
     pub layouts: Vec<Arc<Layout>>,
 }
@@ -72,6 +74,7 @@ pub fn inspect(disk: &Disk) -> Result<Remains> {
         entries: None,
         unsettled: Vec::new(),
         term_starts: read_term_starts(disk),
+        restarted_with: None,
         layouts: Vec::new(),
     };
     remains.layouts.extend(read_checked(disk, LAYOUT_FILE).unwrap_or_default());
@@ -81,6 +84,12 @@ pub fn inspect(disk: &Disk) -> Result<Remains> {
         let unsettled = opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
         remains.unsettled =
             unsettled.iter().map(|entry| Position { term: entry.term, index: entry.index }).collect();
+        let last_entry = opened.store.read(last.index, last.index)?.and_then(|mut entries| entries.pop());
+        if let Some(entry) = last_entry
+            && let Some(LoadRecord::Expire { idle_since: Commit::MAX }) = effect_of(&entry)?.load
+        {
+            remains.restarted_with = Some(state.layout.clone());
+        }
         remains.layouts.push(state.layout);
     }
     Ok(remains)
@@ -141,6 +150,7 @@ fn append_layout(disk: &Disk, layout: &Layout, end: Commit, used_ids: &[Id]) -> 
         .with_loads(Vec::new());
     let names = state.layout.tokens.keys().chain(layout.tokens.keys());
     let change = names.fold(change, |change, name| change.with_token(name, layout.tokens.get(name).cloned()));
+    // No other entry does this, so it also marks this one.
     let abort_loads = LoadRecord::Expire { idle_since: Commit::MAX };
     let effect = Effect { new_ids, layout: Some(change), load: Some(abort_loads), ..Effect::default() };
 

@@ -111,16 +111,22 @@ impl Plan {
         let mut attempts = cuts.iter().map(|&cut| Ok((cut, layout_at(cut, &reports, &layouts)?)));
         let nothing = || Err(Error::Unavailable("the folders hold neither a log nor a shard".into()));
         // If none will do, the newest says best what is missing.
-        let (cut, layout) = attempts
-            .next()
-            .unwrap_or_else(nothing)
-            .or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
+        let mut best = || {
+            attempts
+                .next()
+                .unwrap_or_else(nothing)
+                .or_else(|error| attempts.find_map(Result::ok).ok_or(error))
+        };
+        let (cut, layout, newest_seen) = match begun(&reports) {
+            Some((cut, layout)) => (cut, layout, synced().fold(cut.commit, Commit::max)),
+            None => best().map(|(cut, layout)| (cut, layout, cuts[0].commit))?,
+        };
 
         let stores = reports.values().flat_map(|report| &report.stores);
         let voter = layout.placement.voters().next().map(|member| member.id);
         Ok(Self {
             commit: cut.commit,
-            newest_seen: cuts[0].commit,
+            newest_seen,
             new_name: new_name.into(),
             survivors: reports.values().map(|report| report.identity.clone()).collect(),
             restart: Restart {
@@ -171,6 +177,16 @@ impl Plan {
             Err(error) => Err(error),
         }
     }
+}
+
+/// The plan of a recovery that was cut short after the voter's log. Its new entry must not be taken for the old
+/// history's, of which another folder may still hold a commit of that number.
+fn begun(reports: &BTreeMap<NodeId, &Report>) -> Option<(Cut, Layout)> {
+    reports.iter().find_map(|(&node, report)| {
+        let (layout, entries) = (report.log.restarted_with.as_deref()?, report.log.entries([].into_iter())?);
+        let has_all = layout.placement.members().iter().all(|member| reports.contains_key(&member.id));
+        has_all.then(|| (Cut { commit: layout.version - 1, log: Some((node, entries)) }, layout.clone()))
+    })
 }
 
 /// The first layout after `cut`, if every shard can reach it. `layouts` are newest first.
