@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Repeats runs that have found bugs, exactly as they were. It needs root, eight idle cores, 32 GiB and half an hour.
-# journal/independent-check.md says what each found. The limit of 2 s has failed in the last two, and is not mended.
+# Repeats runs that have found bugs, exactly as they were. It needs root, eight idle cores, 32 GiB and an hour.
+# journal/independent-check.md says what each found. docs/checker.md has their latest verdicts.
 set -u
 failed=0
 run() { target/release/hexad-checker run --dir "$(mktemp -d)" "$@" || failed=1; }
@@ -10,4 +10,11 @@ cluster=(--shards=14 --set=log_retained_bytes=64000000 --set=hub_entries_min=200
 run --seed 1007 --faults disks
 run --seed 1003 --faults large "${main_job[@]}" --seconds 400 --rate 80 --write-rate 25000 -- "${cluster[@]}"
 run --seed 2003 --faults outages "${main_job[@]}" --seconds 300 --rate 50 --write-rate 15000 -- "${cluster[@]}"
+
+export HEXAD_TOKEN=hexad_checker
+also=(--also graphs,loads,copies,timeouts,late-keys,tokens)
+run --seed 5008 --faults revoke:node,revoke:leader --also tokens
+run --seed 5006 --faults disks,changes --rest-ms 80 --load-triples 900000 "${also[@]}"
+run --seed 5005 --faults large,stranger:leader-zone --timed --nodes 30 --triples 10000000 --rest-ms 100 \
+  --seconds 600 --rate 50 --write-rate 15000 "${also[@]}" -- "${cluster[@]}"
 exit $failed

@@ -42,6 +42,8 @@ pub enum Kind {
     Foreign,
     /// Nodes of another cluster, in the places of the struck ones.
     Stranger,
+    /// A token is revoked while a node is frozen, and another while it is cut off. It needs `--also tokens`.
+    Revoke,
     HardCase,
     /// The hard case with an empty disk in place of an old one.
     HardCaseEmpty,

@@ -5,13 +5,15 @@
 use std::io::Write as _;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
 use std::time::Duration;
 
+use anyhow::Result;
 use rand::prelude::*;
 use ureq::http::Method;
 
-use super::User;
 use super::client::{Client, Endpoint, Request};
+use super::{Clients, User};
 use crate::history::{Access, Bearer, Call, Door, Event, Failure, Role};
 use crate::lane::NAMESPACE;
 use crate::local::run;
@@ -25,22 +27,15 @@ impl User<'_> {
     pub(super) fn try_tokens(&mut self) {
         let mut revoked = Vec::new();
         while self.goes_on() {
-            let name = format!("bearer-{}", self.all.serial.fetch_add(1, Relaxed));
-            let (role, flag) = if self.random.random() {
-                (Role::Read, "--role=read")
-            } else {
-                (Role::Write, "--role=write")
-            };
-            let to = self.choose_node();
-            let Ok(token) = run(&mut self.hexad(&to, &["token", "create", &name, flag])) else { continue };
-            self.try_doors(Bearer::Holder(role), Some(token.trim()), TRIES_PER_TOKEN);
-            let to = self.choose_node();
-            if run(&mut self.hexad(&to, &["token", "revoke", &name])).is_ok() {
-                self.try_doors(Bearer::Revoked, Some(token.trim()), TRIES_PER_TOKEN);
+            let role = if self.random.random() { Role::Read } else { Role::Write };
+            let Ok((name, token)) = self.all.create_token(&self.choose_node(), role) else { continue };
+            self.try_doors(Bearer::Holder(role), Some(&token), TRIES_PER_TOKEN);
+            if self.all.revoke_token(&self.choose_node(), &name).is_ok() {
+                self.try_doors(Bearer::Revoked, Some(&token), TRIES_PER_TOKEN);
                 revoked.push(token);
             }
             for old in revoked.choose_multiple(&mut self.random, 3) {
-                self.try_doors(Bearer::Revoked, Some(old.trim()), 1);
+                self.try_doors(Bearer::Revoked, Some(old), 1);
             }
             self.try_doors(Bearer::Stranger, Some(FORGED), 1);
             self.try_doors(Bearer::Stranger, None, 1);
@@ -51,18 +46,44 @@ impl User<'_> {
         for _ in 0..tries {
             let (to, door) =
                 (self.choose_node(), *Door::ALL.choose(&mut self.random).expect("there are doors"));
-            let start_us = self.all.recorder.now_us();
-            let opened = self.try_door(&to, door, token, bearer.may_open(door));
-            let call = Call { node: to.node, start_us, end_us: self.all.recorder.now_us() };
-            self.all.recorder.add(&Event::Access(Access { call, bearer, door, opened }));
+            self.all.try_door(&to, door, bearer, token);
             if !self.goes_on() {
                 return;
             }
         }
     }
+}
+
+impl Clients<'_> {
+    /// Gives its name and its text.
+    pub fn create_token(&self, at: &Endpoint, role: Role) -> Result<(String, String)> {
+        let name = format!("bearer-{}", self.serial.fetch_add(1, Relaxed));
+        let role = format!("--role={role:?}").to_lowercase();
+        let token = run(&mut self.hexad_at(at, &["token", "create", &name, &role]))?;
+        Ok((name, token.trim().into()))
+    }
+
+    pub fn revoke_token(&self, at: &Endpoint, name: &str) -> Result<()> {
+        run(&mut self.hexad_at(at, &["token", "revoke", name])).map(drop)
+    }
+
+    pub fn try_every_door_at_once(&self, to: &Endpoint, bearer: Bearer, token: &str) {
+        thread::scope(|scope| {
+            for door in Door::ALL {
+                scope.spawn(move || self.try_door(to, door, bearer, Some(token)));
+            }
+        });
+    }
+
+    fn try_door(&self, to: &Endpoint, door: Door, bearer: Bearer, token: Option<&str>) {
+        let start_us = self.recorder.now_us();
+        let opened = self.opens(to, door, token, bearer.may_open(door));
+        let call = Call { node: to.node, start_us, end_us: self.recorder.now_us() };
+        self.recorder.add(&Event::Access(Access { call, bearer, door, opened }));
+    }
 
     /// None if the request failed for some other reason than its token.
-    fn try_door(&self, to: &Endpoint, door: Door, token: Option<&str>, is_allowed: bool) -> Option<bool> {
+    fn opens(&self, to: &Endpoint, door: Door, token: Option<&str>, is_allowed: bool) -> Option<bool> {
         let triple = format!("<{NAMESPACE}intruder> <{NAMESPACE}text> \"was here\" .");
         let notes = format!("/store?graph={NAMESPACE}notes");
         let request = match door {
@@ -80,7 +101,7 @@ impl User<'_> {
             Door::Dump => return self.try_command(to, &["dump"], token, ""),
             Door::Tokens => return self.try_command(to, &["token", "list"], token, ""),
         };
-        match Client::new(self.all.recorder, false, token.map(String::from)).send(to, &request, TIMEOUT) {
+        match Client::new(self.recorder, false, token.map(String::from)).send(to, &request, TIMEOUT) {
             Ok(_) | Err(Failure::Status { code: 404, .. }) => Some(true),
             Err(Failure::Status { code: 401 | 403, .. }) => Some(false),
             Err(_) => None,
@@ -94,7 +115,7 @@ impl User<'_> {
         token: Option<&str>,
         input: &str,
     ) -> Option<bool> {
-        let mut command = self.hexad(to, arguments);
+        let mut command = self.hexad_at(to, arguments);
         command.env_remove("HEXAD_TOKEN").envs(token.map(|token| ("HEXAD_TOKEN", token)));
         let child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
         let mut child = child.expect("the binary ran before");
@@ -106,9 +127,9 @@ impl User<'_> {
         (output.status.success() || is_denied).then_some(output.status.success())
     }
 
-    fn hexad(&self, to: &Endpoint, arguments: &[&str]) -> Command {
+    fn hexad_at(&self, to: &Endpoint, arguments: &[&str]) -> Command {
         let mut command = Command::new("timeout");
-        command.args(["--foreground", COMMAND_SECONDS_MAX]).arg(&self.all.options.binary);
+        command.args(["--foreground", COMMAND_SECONDS_MAX]).arg(&self.options.binary);
         command.args(arguments).args(["--endpoint", &to.url]);
         command
     }

@@ -3,9 +3,9 @@
 //! None destroys more than the promises allow, so every acknowledged write must outlive all of them. An error
 //! here is something that should have come about and did not, and its text says what.
 
+mod access;
 mod disks;
 mod storm;
-mod stranger;
 
 use std::path::PathBuf;
 use std::thread::{self, sleep};
@@ -162,6 +162,7 @@ impl Nemesis<'_> {
             Kind::StayDead => self.stay_dead(blow),
             Kind::Retire => self.retire(blow),
             Kind::Foreign => self.foreign(blow),
+            Kind::Revoke => self.revoke(blow),
             Kind::Stranger => self.stranger(blow),
             Kind::HardCase | Kind::HardCaseEmpty => self.hard_case(blow),
             Kind::LoseShard => self.lose_shard(blow),

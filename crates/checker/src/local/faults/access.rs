@@ -1,22 +1,49 @@
-//! Peers of another cluster, at the addresses of this one's nodes.
-//!
-//! Each runs on a copy of the folder of the node whose place it takes, so only the cluster's name tells it from a member.
-//! If it were taken for one, it would catch up and answer its clients.
+//! Faults that try to let in somebody who must be kept out: a peer of another cluster, or the bearer of a revoked token.
 
 use std::fs::{self, File};
 use std::process::{Child, Command};
+use std::thread::{self, sleep};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 
-use super::{Blow, HOLD, Nemesis};
-use crate::history::Due;
+use super::{Blow, HOLD, Nemesis, isolate};
+use crate::history::{Bearer, Due, Role};
 use crate::local::cluster::Node;
-use crate::local::disk;
+use crate::local::{disk, network};
 use crate::record::{PATIENCE, eventually};
 
 const NAME: &str = "another";
 
 impl Nemesis<'_> {
+    /// The node knows the token, misses its revocation, and finds requests with it waiting when it comes back.
+    pub(super) fn revoke(&self, blow: &Blow) -> Result<()> {
+        let (away, other) =
+            (blow.struck[0].endpoint(), blow.spared.first().context("a node is spared")?.endpoint());
+        for is_frozen in [true, false] {
+            let (name, token) = self.clients.create_token(&other, Role::Write)?;
+            self.clients.try_every_door_at_once(&away, Bearer::Holder(Role::Write), &token);
+            if is_frozen {
+                self.cluster.signal(&blow.struck, Signal::STOP);
+            } else {
+                isolate(&blow.struck, &blow.spared)?;
+            }
+            self.window(blow, Due::Service, || self.hold(blow, HOLD))?;
+            self.clients.revoke_token(&other, &name)?;
+            thread::scope(|scope| {
+                scope.spawn(|| self.clients.try_every_door_at_once(&away, Bearer::Revoked, &token));
+                sleep(Duration::from_millis(300));
+                self.cluster.signal(&blow.struck, Signal::CONT);
+                network::heal()
+            })?;
+            self.settle()?;
+        }
+        Ok(())
+    }
+
+    /// Each stranger runs on a copy of the folder of the node whose place it takes, so only the cluster's name tells it
+    /// from a member. If it were taken for one, it would catch up and answer its clients.
     pub(super) fn stranger(&self, blow: &Blow) -> Result<()> {
         self.cluster.kill(&blow.struck)?;
         self.window(blow, Due::Shunned, || {
