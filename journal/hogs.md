@@ -40,8 +40,13 @@ what they *need*. "All paths" is slowest then, and we did not find which holders
 The cross product took 69 s to fill its 4 GiB, and the sort 22. The planner's estimate was no basis for refusing: it can be out
 a thousandfold. Progress is evidence. Each batch that is sent says how many times as much its sender expects to send, and a spill that is on
 course to pass the quota is refused once it has taken a sixteenth. That takes 3 to 7 s, and 1 to 2. The forecast is rounded down, and is
-off under a `LIMIT`. It can still be wrong for a scan whose output all comes at its start; the price of that is a 422 for a query that had
-already spilled 256 MiB on one node. When several spills do not fit together, those above an equal part are refused.
+off under a `LIMIT`. When several spills do not fit together, those above an equal part are refused.
+
+That refused queries that would have fitted: a filter or a join can give all its rows at the start of a scan. Until the scan moves on, this looks exactly like a
+cross product, so no better formula can tell them apart. Never refusing early would have brought back the 69 s. So a task also says whether its rows are *even*: whether
+no step so far gives more for one row than for another. An uneven forecast counts only once *other* queries have spilled enough to want the room (6fac8b1). Alone, such a query
+runs until it fits, fills the quota or times out. A cross product on BSBM's graph still got its 422 after 7 s (one run, on a shared machine); we did not run the fifty hogs again.
+An even forecast can still be too high if the longest sort keys come first, or if the rest of a scan is repeats or other graphs.
 
 The star over the type predicate is not refused early. It has 1.6 billion rows. Since `COUNT(*)` ships weights (e78b352) and rows are
 packed tighter (323587d), it fits the quota, so it runs for two minutes, and then its *answer* is too large for the spool.

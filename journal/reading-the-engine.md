@@ -69,6 +69,37 @@ Some checks could not fail, or not in the way that they claimed:
 - The test of mangled blocks began from an index block only, so it reached the decoder of terms by chance.
 - The test of memory under many clients would have passed if every write had been refused.
 
+## Every line of `plan`, `exec` and `sparql`
+
+A reader who had written none of the three read all of them. Each bug was a failing test before it was fixed.
+
+**One wrong answer.** In `EXISTS { ?x :r ?y { { ?a :q ?x FILTER(BOUND(?b)) } { ?b :q ?y FILTER(BOUND(?a)) } } UNION { … } }`, with `?a`
+and `?b` from the row under test, a solution could be lost. A nested pattern that was sure to bind a variable of that row was thought safe to
+evaluate apart from it. But one part of the pattern can read the variable before another binds it. Now whatever mentions such a variable
+sees the row (746863e). It took two variables, crosswise, and one plan of several; 30,000 random queries had not come upon it.
+
+**Five ways for a small query to take memory that nobody had reserved** (6fac8b1). Peaks are `VmHWM` in MiB of a node with a budget of 128, from
+`cargo test --workspace --test hostile_queries`. The longest term is 500 kB.
+
+| query | peak | why it was there | now |
+| --- | --- | --- | --- |
+| One row with 400 long texts | 277 | A fetch that was too large was halved until one row was left, and one row had no limit. | That row's terms come one by one, each reserved. |
+| `GROUP_CONCAT` with a long separator, in 500 groups | 290 | Only what an accumulator *gained* was counted, and it is born with its separator. | Counted from birth. |
+| A long `FILTER` over a `UNION` of 500; long `VALUES` before one of 1,500 | 281; 141 | Each branch of a flow has its own copy of operators and listed rows. `GRAPH` bounded its branches, and `UNION` did not. | Both share one bound, which is lower for a long query. |
+| One long text in 256 rows for a `SERVICE` | 399 | It was fetched once, and written out for each row. | Reserved as written. |
+| Sort keys of 4 MB | within budget | A merge took a piece of each run to be 32 KiB, and held 16 such keys. | Reserved by their size, so this query now gets a 422. |
+
+The earlier lesson was to reserve by what is produced. These add that *a bounded thing times a bounded count* is not small.
+
+**What the fuzzer could not reach.** The bitmap test, the skipping of a merge and the split fetch of text each needed a thousand rows or more,
+which its graphs seldom give. Their thresholds are now scrambled with the plans. It also writes equality joins, `EXISTS` in `HAVING` and `ORDER BY`, and
+trailing `VALUES`. In 30,000 queries that found no bug of ours, and two places where Jena departs from the specification. Once, with the libraries
+left out, we also let it put `MINUS` and subqueries inside `EXISTS`. One answer in 4,000 differed: the reference substitutes a variable that a
+subquery does not project, and hexad does not. The specification is known to be unclear there, so that stays out of the suite.
+
+Looked at and left: `VarSet` and `ShardSet` are bit sets by hand, but one needs no allocation and the other is a wire format. A task's copy of its expression
+is not reserved; it is at most the size of the query. `GRAPH ?g` around more than plain patterns visits every graph, even if `?g` is bound.
+
 ## Still so
 
 - `hexad load` does not guard against RDF/XML entities made of entities, as the server does. Such a file can exhaust the loader's memory, but no node's.

@@ -25,7 +25,7 @@ each, by `explain=analyze`). Numbers are still compared in pairs, since `1 = 1.0
 
 ## What is left
 
-21 of 100 are still over twice the better peer's time:
+At 4f85901, 21 of 100 were still over twice the better peer's time:
 
 - **QLever does not scan** for 11 of them, to judge by its times. It knows how many triples, subjects and objects it has, and its ids are in
   the order of their text, which answers `MIN`, a prefix and a language. We gave up ordered ids to take writes ([ids](ids.md)).
@@ -33,8 +33,34 @@ each, by `explain=analyze`). Numbers are still compared in pairs, since `1 = 1.0
   the geometric mean falls from 22.6 to 13.5 ms. We kept the default, since we did not measure what more shards cost the main job.
   Splitting a long scan within a shard would serve both, and is not built.
 - **`EXISTS` always starts from the outer rows.** With a tiny inner pattern, Virtuoso takes 0.8 ms to our 27.
-- **A bad plan is near in BSBM's BI 5.** With six shards one instance took 4.7 s and once over 10 s, against 0.1 s with two. A subquery's keys are
-  taken to be distinct in every column, so ten countries looked like 30,770, and it walked from them to 93 million rows.
+
+## Keys with few values, and counts
+
+Both were found above and mended later. Figures are CPU time in ms, for three runs in turn on a shared machine, with half that graph on six shards
+([every query and run](../docs/results/bsbm-estimates.txt)). Other commits lie between the two as well.
+
+| query | fe843e6 | 746863e |
+| --- | --- | --- |
+| BSBM's BI 5, for the worst product type of 17 | 7,889 to 8,647 | 272 to 286 |
+| `EXISTS` on a product and a country | 10,583 to 11,049 | 101 to 119 |
+| the same with `MINUS` | 11,929 to 13,772 | 136 to 150 |
+| a join of two grouped subqueries | 73 to 83 | 38 to 42 |
+| counting all triples | 167 to 180 | 10 to 12 |
+| counting them by predicate | 357 to 400 | 12 to 14 |
+| counting distinct subjects | 416 to 476 | 133 to 154 |
+| counting distinct objects | 651 to 759 | 518 to 556 |
+
+**BI 5 was one case of many** (dbdac8d). The keys passed into a pattern were taken to be distinct in every column, so ten countries looked like 31,670, and the
+planner walked from them to 48 million rows. `OPTIONAL`, `EXISTS` and `MINUS` pass keys in the same way, and we wrote one query of each to see: all three were 30 to 100 times too slow.
+Counting each column's values would cost a sketch in every task. We assume the worst instead: of several columns, any may have so few values that each finds all its matches.
+The same rule for a nested pattern's *own* columns would have made a union of two large predicates look like a cross product. So those take the counts of the patterns inside, and
+its size comes from the planner, where it had been that of its smallest pattern. Two sides that both lack counts had been expected to have no row in common; now each row of the smaller has one partner.
+
+**A count decoded what it did not read** (4197006). Seven tenths of the profile of `COUNT(*)` was turning tries into rows and rows into columns. A block's trie already says how many entries
+lie under each prefix. Stored totals, as QLever has, would be faster still, but a snapshot with deletes and repeated inserts has no exact total. So a scan
+[adds up](../crates/store/src/scan/mod.rs) each block that no other layer overlaps, and reads the rest as before. A scan for predicates alone also takes the ordering that begins with them.
+Blocks of several graphs, or with writes among them, gain nothing until a merge, and neither does the union of all graphs. Distinct subjects and objects still go through a hash table.
+We took out each of the three guards in turn. The store's random histories missed one, for a quad whose versions lie in two blocks, which now has a test of its own.
 
 ## What went wrong in measuring
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hexad_model::{Error, GraphTarget, Id, Order, Quad, ShardChanges, Side};
 use hexad_runtime::{Env, Pool, sim};
-use hexad_store::{Cache, ShardStore};
+use hexad_store::{Cache, Matches, ShardStore};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -181,4 +181,29 @@ fn readers_see_whole_commits_while_others_write_flush_and_merge() {
     });
     settle(&store);
     assert_eq!(store.stats().entries, 60_000);
+}
+
+/// A block holds 1,024 entries. If one ends with a quad's newer version, the next looks as if it had no repeats.
+#[test]
+fn a_quad_whose_versions_lie_in_two_blocks_is_summed_once() {
+    for twice in 1_020..1_028 {
+        sim::run(0, async |world| {
+            let store = open(&world.start(1));
+            let id = |number| Id::from_parts(1, number);
+            let quad = |n| Quad { subject: id(n), predicate: id(0), object: id(0), graph: Id::DEFAULT_GRAPH };
+            for (commit, numbers) in [(1, 0..3_000), (2, twice..twice + 1)] {
+                let inserts = numbers.map(|n| (Side::Subject, quad(n))).collect();
+                store.apply(commit, &ShardChanges { inserts, ..ShardChanges::default() }).unwrap();
+            }
+            store.flush().unwrap();
+            let mut scan = store.snapshot(2).unwrap().scan(Order::Spo, 0, vec![[Id(0); 3]]);
+            scan.sum_after(0);
+            let (mut matches, mut rows, mut quads) = (Matches::default(), 0, 0);
+            while scan.next(&mut matches, 512).unwrap() {
+                (rows, quads) = (rows + matches.len(), quads + matches.quads());
+            }
+            assert_eq!(quads, 3_000);
+            assert!(rows < quads, "no block was summed");
+        });
+    }
 }
