@@ -15,7 +15,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Restarts](restarts.md): a voter that cannot trust its disk
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
 - [What a write costs among 325 shards](write-look-ups.md)
-- [What an update has read](update-conflicts.md)
+- [What an update has read](update-conflicts.md), and [idempotency keys](idempotency-keys.md)
 
 **Queries**
 - [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine

@@ -17,7 +17,7 @@ not built.
 | a follower serving feeds | decodes and routes every quad | copies bytes |
 | a stale lookup or a conflict | an entry and a sync | an answer at once |
 | an entry | each quad once | each quad twice, cut by shard |
-| a new leader | goes on | sends back the lookups and reads that were under way |
+| a new leader | goes on | sent back the lookups and reads that were under way; now it [reads back the last entries](silent-machines.md#an-election-among-busy-machines) |
 
 So the leader decides, as FoundationDB's resolver does, and an entry is its decision. Within a term its log only
 grows, so it can run ahead of the commits on a copy of the state, and never has to undo anything: the copy is
@@ -33,10 +33,9 @@ A client of the log re-sends until it has an answer, so every append has a rando
 are part of the state. Each copy also names the term that it is meant for. Otherwise a delayed copy could reach a
 later leader after another copy had been refused, and a write that "changed nothing" would appear.
 
-Clients' idempotency keys cost 24 bytes each. They age by the log's own clock, which each leader advances from its
-monotonic one. That clock stands still while there is no leader, so keys can live too long, but never too short.
-When their share of memory is full, keyed writes are refused, since forgetting a key early would apply a write
-twice. By arithmetic, that is about 120 keyed updates a second, sustained, on voters of 128 MiB, and 1,200 on 1 GiB.
+Clients' idempotency keys age by the log's own clock, which each leader advances from its monotonic one. That clock
+stands still while there is no leader, so keys can live too long, but never too short. At first they were all in the
+state, which proved [too small a place](idempotency-keys.md).
 
 ## Conflicts
 

@@ -98,7 +98,7 @@ so its passing on the last says little. A build in which false alarms raise a no
 two breaches against five, and 15,564 failed attempts against 23,622, but a worst stop of 3.61 s against 3.01.
 
 **11. Keyed writes have a bound that no document gave.** Seed 2002. After about 195,000 in nine minutes, on voters of 256 MiB, every keyed write
-waited out its timeout and got a 429, for three minutes, until the oldest keys expired. Refusing is right, since forgetting a key would break a promise. It is now documented.
+waited out its timeout and got a 429, for three minutes, until the oldest keys expired. Refusing is right, since forgetting a key would break a promise. The bound is now [7.6 times as high](idempotency-keys.md), and the refusal is immediate.
 
 **Seen, and not a broken promise:** with 30 nodes and all the clients on eight cores, the full main job is an overload. Writes
 then fell to 22,000 triples/s, and a storm with a split or a move took 117 and 152 s to settle (seed 2001).

@@ -19,6 +19,10 @@ files are deleted only when the longest query's time has passed, a quorum confir
 assigned, and its successors in two zones have synced past the commit that retired it. A placement read from a
 node's own disk never deletes anything: it may be last week's.
 
+The independent check found damage in such a replica that was still there three minutes later. Nothing rebuilds a replica that is not assigned, one that
+could not follow the log was not even scrubbed, and each restart began the wait again. It had been kept for old queries, but no query can be reading one that is
+damaged, or that a new process has just found. Those now wait only for the other two conditions (98f548c).
+
 ## Splits
 
 | option | why not |

@@ -115,3 +115,5 @@ The new name is what keeps out an old node, whose commits have numbers that are 
 A zone's replicas can be ahead of its voter, since a feed takes commits from any zone. So the command goes on from
 the newest commit that every shard can reach, by replay or by rolling back, and says so if that drops anything.
 Dictionaries are not versioned, so ids are then counted on from the highest that any of them holds.
+
+The voter's log may also end in entries that were [never committed](reading-the-engine.md#the-log-and-the-write-path).

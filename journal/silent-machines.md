@@ -26,7 +26,7 @@ I had expected the feeds to be the larger part. They were a third of a second at
   question, and the one that is elected answers it. The first turn to stand no longer goes to the leader that has gone.
 
 What is left is the followers' lease of 500 ms. Halving it would keep most queries under that client's half second, but a leader
-on a busy machine would be deposed more often, and each change sends back every write that is under way. That was not tried.
+on a busy machine would be deposed more often. That was not tried.
 
 Finding the new leader at once exposed a race. `every_voter_can_be_replaced_dead_or_alive` failed, because a change of voters reached
 a leader that had not yet heard how its followers' disks were, and was refused. The polling had always hidden those 100 ms. A new
@@ -47,6 +47,33 @@ To see it, 1,080 nodes on ten 4-core VMs, whose speed varies, got `hexad bench -
 which is far more than they can serve. The leader stayed. After `renice` had made all nodes equal, the same traffic deposed it, and the
 next took office three terms later. That is one run each. On 250 nodes even the old build kept its leader at five times that rate.
 A vote that moves to another node does not take the priority with it.
+
+## An election among busy machines
+
+With saturated cores, the independent check saw writes stop for 2.08 and 2.24 s after a zone was lost. The simulation had never shown that, because its
+messages take a millisecond. `HEXAD_SEEDS=0..200 cargo test --workspace --test replicas failover -- --nocapture` makes each take up to 60 ms, and one in fifty up to 200,
+and freezes the leader's zone of 15 nodes under writes of new terms. Each row adds to the one above. The middle rows were switches in one build, which was not committed.
+
+| the longest write of a run, in s | median | 90% | worst of 200 |
+| --- | --- | --- | --- |
+| before (the log of 7ae4600) | 1.78 | 2.01 | 4.01 |
+| a write that has heard of the new leader is sent at once | 1.68 | 1.93 | 3.84 |
+| the new leader reads back the terms and quads of its last 2 MiB | 1.51 | 1.77 | 3.87 |
+| of two voters that ask for pre-votes at once, one gives up | 1.51 | 1.67 | 1.85 |
+| a voter that backs a candidate puts off its own turn (971f76f) | 1.50 | 1.66 | 1.99 |
+
+- The first was a slip. A write noted which leader it had tried only *after* trying, so it never saw a change, and confirmed another snapshot and paused.
+- Without the second, every write under way waited for the shards to hear of the new term, looked its terms up again, and was sent a third time.
+- The tail was split votes. Turns are 100 ms apart, which is no longer more than a round trip, and with two of five voters gone a candidate needs all the rest.
+- The last row shows no gain in these 200. But without it two of 1,000 seeds took over 2 s, and with it none does. My first version would not move a voter's timer back into its
+  old leader's lease, which left the first in turn only 100 ms to give, and seed 303 took 2.39 s. Now the voter forgets that leader.
+- Having a voter with a longer log stand at once changed nothing, and was left out.
+
+These changes made an old test fail, in which every use of a disk may take 4 s. They had only moved its random numbers: 62 of 1,000 seeds took over a minute, with or
+without the giving way. The task that syncs the log also checked for free room twice a second, and did that first, so on a slow disk it seldom got to a vote. With that check on a task of
+its own (30034fa), the median election there fell from 25 s to 5, and the worst from 109 to 25.
+
+The simulation has no late timers. A voter counts a tick that comes late as one tick, so on a saturated node its timeouts stretch. That also guards a busy leader, and I left it.
 
 ## A cut between two zones
 

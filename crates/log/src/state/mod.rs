@@ -22,7 +22,7 @@ use crate::record::Counters;
 /// The commit at which a cluster is founded. It holds no quads.
 pub(crate) const FOUNDING_COMMIT: Commit = 1;
 
-/// So 16,384 appends are remembered, or those of four minutes. One that is sent again later has an unknown outcome.
+/// So 16,384 appends are remembered, or those of four minutes. The outcome of one sent again later is unknown.
 const REQUEST_GENERATIONS: usize = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The idempotency keys that the state no longer holds: a file for each generation, and its Bloom filter.
 //!
 //! A key costs 20 bits of memory. A filter never decides that a write is a repeat: the file is read, and the whole
-//! key compared. With 400 files, about one new key in forty has a file read for nothing.
+//! key compared. With 320 files, about one new key in fifty has a file read for nothing.
 //!
 //! The files that the base lists are part of the base. They are synced before it is, they stay until a later base
 //! has dropped them, and damage to one is damage to the base. Later files are made again by replaying the entries.
