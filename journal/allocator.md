@@ -61,5 +61,5 @@ We have not measured whether four arenas hold up one node with 32 busy threads o
 - **The guard was not free.** Looking five times a second, it cost 1,000 idle nodes 0.4 cores. A node that holds
   little now looks once a second: 0.1 cores.
 
-Transparent huge pages are turned off for the process, since each would make 2 MiB resident for one byte touched. We
-did not measure what they would gain a node with a large budget.
+Transparent huge pages are turned off, since each would make 2 MiB resident for one byte touched. A node with a large
+budget [has them, and keeps its freed pages](waiting-for-memory.md).

@@ -21,7 +21,7 @@ What did little or nothing:
 
 - **Huge pages.** The profile is dominated by cache misses, and page walks are dear in a VM. With transparent huge pages on
   for the heap, two runs took 5.0 and 5.3 ms of CPU for each query, against 5.3 to 5.4 without. That is not worth 2 MiB
-  steps in resident memory. They stay off.
+  steps in resident memory. They stayed off, [until we kept them whole](waiting-for-memory.md).
 - **Running a lone call to the node itself in the caller's task** saves waking a thread. The compound star's median went
   from 2.01, 1.19 and 0.98 ms to 1.88, 1.02 and 0.92 in three pairs of runs, during which the VM itself sped up; CPU time did not
   change. We kept it, since it is ten lines, but the gain is not proven.

@@ -41,7 +41,7 @@ So the aim of 100 ns is met for 100,000 keys, and missed by half or more for 10,
 - **AVX2 and BMI2** (`-C target-cpu=x86-64-v3`): 200 ns against 205. The binary stays portable.
 - **Huge pages.** The prefetch instructions themselves were hot, so I blamed address translation. With huge pages
   10,000 keys took 200 and 200 ns in two runs, against 218 and 196. In a cluster of six 2 GiB nodes, a query took
-  6.6 and 6.9 ms of processor time, against 7.3 and 6.7. That is noise, and they stay off.
+  6.6 and 6.9 ms of processor time, against 7.3 and 6.7. That is noise, and they stayed off [for the time being](waiting-for-memory.md).
 - **Counting the first four steps of a gallop without branches:** 218 and 196 ns, against 211 and 217. Not kept.
 - **Not reading the stamps of young blocks** (687c642). A profile on the busy machine made this look large. It is
   worth 10 to 15% on long ranges and on nothing else.
