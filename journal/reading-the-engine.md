@@ -111,6 +111,7 @@ two mechanisms meet. Each has a test in `--test replicas` that fails without its
 | **A hub's entries were left where no query looks** (9362079). | The replica that moves them asks its latest snapshot which are still there, and took "latest" to mean no older than its scan. But a damaged replica is rebuilt from any peer, so it can go back in time. It then saw nothing to move, and said that it had finished. | It needs more than 4,096 entries, and a repair from a peer that is behind, between two batches. |
 | **`hexad recover` left shards with halves of different writes** (5f1788b). | It replays the surviving log to its end. If that voter was a deposed leader, the end was never committed, and a neighbour's replica held the commits that had taken those numbers. | The tests lose two zones of a healthy cluster. |
 | A recovery that was run again went on from a later commit than the first time (971f76f). | It took its own new entry for one of the old history. | No test cut one short. |
+| **A lagging replica that had just moved away lost a load's staged files**, and with them one of the load's two copies. | The files were removed once the *assigned* replicas had applied the load. Now they wait for every replica that still follows the log. | A replica has to hear of its move while it is stuck before the load. |
 
 The second had three cures. Dropping every entry that is not known to be committed loses acknowledged writes, since a voter learns of a commit only with the next entry. Rolling all
 replicas back and replaying the log needs dictionaries that can be rolled back. So every node now notes the commit at which each term began, and an entry is dropped only if some
@@ -127,9 +128,6 @@ survivor knows that a later term has its number. That never drops a committed en
 ## Still so
 
 - A node saves the start of a term a moment after it hears of it, and may miss a term altogether. If no survivor has noted it, `hexad recover` can still replay a deposed leader's entries.
-- A node removes an ended load's staged files once its *assigned* replicas have applied the load. One that moved away just then, and lags, loses its chance to adopt them, so the
-  load may be in one zone until another has copied it. That is from reading; we did not reproduce it.
 - A voter that reads the disk for a lagging follower does so on its one task, so a slow read delays its heartbeats.
 - `hexad load` does not guard against RDF/XML entities made of entities, as the server does. Such a file can exhaust the loader's memory, but no node's.
 - Groups spill between batches, never within one. The first query above is refused, though it could have been answered.
-- `Health` learns the cluster's size as a side effect of `call` and `patience`, so every caller has to pass it along.

@@ -67,9 +67,10 @@ async fn sweep(node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Whether every replica here has reached `layout`. An adoption is durable once it is applied, so none of
-/// them will ask again for a file of a load that had ended by then.
+/// Whether every replica here has reached `layout`, or has been given up and will go no further. An adoption is
+/// durable once it is applied, so none of them will ask again for a file of a load that had ended by then.
 fn has_applied(node: &Node, layout: &Layout) -> bool {
-    let mut held = layout.placement.shards_of(node.env().node);
-    held.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= layout.version))
+    let mut assigned = layout.placement.shards_of(node.env().node);
+    assigned.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= layout.version))
+        && !node.replicas().may_adopt_through(layout.version)
 }

@@ -22,7 +22,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
     let shard = replica.shard;
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
     loop {
-        replica.role_becomes(|role| !is_done(role)).await;
+        replica.rest_until(|role| !is_done(role)).await;
         let mut feed = shared.log.follow(shard, store.applied());
         while !is_done(replica.role()) {
             let tick = match feed.next().await {

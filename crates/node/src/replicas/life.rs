@@ -63,7 +63,7 @@ async fn serve(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> C
         replica.note_stranded();
         upkeep::flush(shared, replica, store).await;
         // One that will not be replaced is scrubbed until it is deleted.
-        replica.role_becomes(Role::is_wanted).await;
+        replica.rest_until(Role::is_wanted).await;
         at_least
     };
     tokio::select! {
@@ -76,7 +76,7 @@ async fn serve(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> C
 
 /// Makes a new folder that holds `at_least`. The old one stays until the new one is whole.
 async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result<Folder> {
-    let role = replica.role_becomes(Role::is_wanted).await;
+    let role = replica.rest_until(Role::is_wanted).await;
     let fresh = shared.new_folder(replica.shard);
     let built = match role {
         Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,

@@ -120,6 +120,11 @@ impl Replicas {
         Some(self.0.replica(shard)?.store()?.applied())
     }
 
+    /// Whether any replica here, even one that has moved away, may yet adopt a load that had ended by `commit`.
+    pub(crate) fn may_adopt_through(&self, commit: Commit) -> bool {
+        self.0.held.read().values().any(|held| held.replica.may_adopt_through(commit))
+    }
+
     /// The objects with at least `entries_min(the shard's number of quads)` entries in the shard.
     pub(crate) async fn heavy_objects(
         &self,

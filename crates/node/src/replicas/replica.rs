@@ -1,6 +1,8 @@
 //! What the tasks of one replica share with each other, and with readers.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, ShardId};
@@ -57,6 +59,7 @@ pub(super) struct Replica {
     pub role: watch::Sender<Role>,
     /// Also sent whenever the store has applied more.
     view: watch::Sender<View>,
+    is_resting: AtomicBool,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
     pub pin: Mutex<Option<Task<()>>>,
     pub flush_wanted: Notify,
@@ -69,6 +72,7 @@ impl Replica {
             shard,
             role: watch::Sender::new(role),
             view: watch::Sender::default(),
+            is_resting: AtomicBool::new(false),
             pin: Mutex::default(),
             flush_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
@@ -79,8 +83,19 @@ impl Replica {
         *self.role.borrow()
     }
 
-    pub async fn role_becomes(&self, is_wanted: impl Fn(Role) -> bool) -> Role {
-        *self.role.subscribe().wait_for(|&role| is_wanted(role)).await.expect("`self` holds the sender")
+    /// Waits for a role in which there is something to do. Until then the replica applies nothing.
+    pub async fn rest_until(&self, has_work: impl Fn(Role) -> bool) -> Role {
+        self.is_resting.store(true, Relaxed);
+        let role =
+            *self.role.subscribe().wait_for(|&it| has_work(it)).await.expect("`self` holds the sender");
+        self.is_resting.store(false, Relaxed);
+        role
+    }
+
+    /// Whether it may yet adopt a load that ended at `commit` or before. A half never does: files cannot be cut.
+    pub fn may_adopt_through(&self, commit: Commit) -> bool {
+        let is_active = !self.is_resting.load(Relaxed) && !matches!(self.role(), Role::HalfOf(_));
+        is_active && self.store().is_none_or(|store| store.applied() < commit)
     }
 
     pub fn store(&self) -> Option<Arc<ShardStore>> {

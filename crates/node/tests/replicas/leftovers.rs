@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use hexad_model::NodeId;
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_model::{NodeId, Order};
 use hexad_node::PlacementOrder;
+use hexad_node::load::{Call, Upload};
 use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_runtime::Pool;
 use hexad_runtime::sim::World;
+use hexad_store::RunWriter;
 use tokio::time::{Instant, sleep};
 
 use crate::for_each_seed;
@@ -67,4 +71,65 @@ fn a_replica_that_moved_away_while_it_was_too_far_behind_is_scrubbed_too() {
         assert!(world.disk(1).corrupt(world.random().choose(&leftover_files(world, 1)).unwrap()));
         cluster.wait_until("the damaged one has gone", || leftover_files(world, 1).is_empty()).await;
     });
+}
+
+#[test]
+fn staged_files_wait_for_a_lagging_replica_that_has_moved_away() {
+    for_each_seed(async |world| move_away_behind_a_load(world, false).await);
+}
+
+#[test]
+fn staged_files_do_not_wait_for_a_replica_that_the_log_has_left_behind() {
+    for_each_seed(async |world| move_away_behind_a_load(world, true).await);
+}
+
+async fn move_away_behind_a_load(world: &World, is_trimmed: bool) {
+    let mut config = TestConfig::new(6);
+    config.settings.query_time_max = Duration::from_secs(600);
+    if !is_trimmed {
+        config.settings.log_retained_bytes = 64 << 20;
+    }
+    let cluster = TestCluster::start_with(world, config).await;
+    let write = async |round: u32| {
+        let triples: Vec<_> =
+            (0..200).map(|it| [format!("<s{round}/{it}"), "<p".into(), format!("<o{it}")]).collect();
+        cluster.insert(2, &triples).await.unwrap();
+    };
+    let (laggard, shard) = (cluster.node(4), cluster.layout().placement.shards()[1].id);
+    let opened = LoadRecord::Open { token: 1 }.answer(&laggard).await;
+    let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+    let run = RunWriter::new(Vec::new(), Order::Spo).finish().unwrap();
+    for node in [4, 5] {
+        let mut upload = Upload::begin(&cluster.node(node), load, shard, "run", 0).await.unwrap();
+        upload.append(run.clone().into()).await.unwrap();
+        upload.finish().await.unwrap();
+    }
+
+    // With no memory for deltas and no disk to flush them to, it stops at a write.
+    let memory = &laggard.env().memory;
+    world.disk(4).fail_syncs(true);
+    write(0).await;
+    sleep(Duration::from_secs(1)).await;
+    let hoard: Vec<_> = std::iter::from_fn(|| memory.try_reserve(Pool::Delta, 1 << 10)).collect();
+    write(1).await;
+    sleep(Duration::from_secs(1)).await;
+    let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(2)).await.unwrap();
+    step(LoadStep::PinHubs(Vec::new())).await;
+    let outcome =
+        step(LoadStep::Commit(vec![Staged { shard, files: vec!["run".into()], holders: vec![4, 5] }])).await;
+    let LoadOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
+    cluster.node(2).order(&PlacementOrder::Drain(4), Instant::now() + Duration::from_secs(30)).await.unwrap();
+    cluster.wait_until("it has moved", || laggard.log().layout().placement.shards_of(4).count() == 0).await;
+    for round in 2..30 {
+        sleep(Duration::from_secs(1)).await;
+        write(round).await;
+    }
+
+    let has_adopted = || laggard.replicas().applied(shard).unwrap() >= commit;
+    let has_staged = || world.disk(4).files().iter().any(|file| file.starts_with("loads/"));
+    assert!(!has_adopted());
+    world.disk(4).fail_syncs(false);
+    drop(hoard);
+    cluster.wait_until("the staged files have gone", || !has_staged()).await;
+    assert_eq!(has_adopted(), !is_trimmed);
 }
