@@ -20,7 +20,8 @@ use tokio::time::Instant;
 pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 use self::read::Reader;
-pub(crate) use self::term_starts::{TERM_STARTS_FILE, TermStarts, read_term_starts};
+pub use self::term_starts::TermStarts;
+pub(crate) use self::term_starts::{TERM_STARTS_FILE, read_term_starts};
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
 use crate::record::{Outcome, ReadPoint, Record};
@@ -64,7 +65,7 @@ pub(crate) struct Shared {
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
     heard: Mutex<Heard>,
-    term_starts: watch::Sender<TermStarts>,
+    term_starts: watch::Sender<term_starts::Noted>,
     reader: Reader,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
 }

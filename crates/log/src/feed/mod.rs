@@ -29,6 +29,7 @@ use self::upstream::Upstream;
 use crate::client::Shared;
 use crate::entry::Slice;
 use crate::record::{Tick, Trimmed};
+use crate::storage::Position;
 use crate::voter::messages::News;
 
 /// The longest that a source keeps a question without answering.
@@ -65,6 +66,8 @@ struct Batch {
     /// Never less than what was asked after.
     through: Commit,
     slices: Vec<Slice>,
+    /// Of the terms that begin in this batch. That of `news` may be left out.
+    term_starts: Vec<Position>,
     /// Its `commit` is the last that the source could serve.
     news: News,
     /// Whether the source learns of commits promptly.
@@ -100,6 +103,8 @@ impl Feed {
             let version = if needs_hubs { batch.news.layout_version } else { 0 };
             let Ok(layout) = self.shared.layouts.at_least(version).await else { continue };
             let events = narrow::events_for(self.range, &batch.slices, &layout.hubs)?;
+            // A store may sync at any commit. With a broken disk it cannot, and should go on serving reads.
+            let _ = self.shared.term_starts_saved().await;
             self.after = batch.through;
             return Ok(Tick { through: batch.through, events, is_current: batch.is_current() });
         }

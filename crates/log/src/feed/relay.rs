@@ -17,6 +17,7 @@ use super::upstream::Upstream;
 use super::{BATCH_BYTES, Batch, Fetch, FetchReply, HOLD};
 use crate::client::Shared;
 use crate::entry::Slice;
+use crate::storage::Position;
 use crate::voter::messages::News;
 
 const IDLE_AFTER: Duration = Duration::from_secs(10);
@@ -59,9 +60,9 @@ impl Buffer {
         }
     }
 
-    fn batch(&self, range: ShardId, after: Commit) -> Batch {
+    fn batch(&self, range: ShardId, after: Commit, term_starts: Vec<Position>) -> Batch {
         let (through, is_fresh) = (self.news.commit.max(after), self.is_fresh());
-        let mut batch = Batch { through, slices: Vec::new(), news: self.news, is_fresh };
+        let mut batch = Batch { through, slices: Vec::new(), term_starts, news: self.news, is_fresh };
         let mut bytes = 0;
         let later = self.slices.range(self.slices.partition_point(|slice| slice.commit <= after)..);
         for slice in later.filter(|slice| slice.shard.overlaps(range)) {
@@ -94,7 +95,7 @@ pub(super) async fn answer(shared: &Arc<Shared>, group: ShardId, fetch: Fetch) -
     if has_ended || fetch.after < buffer.after {
         return Ok(FetchReply::Gone);
     }
-    Ok(FetchReply::Batch(buffer.batch(fetch.range, fetch.after)))
+    Ok(FetchReply::Batch(buffer.batch(fetch.range, fetch.after, shared.term_starts_after(fetch.after))))
 }
 
 async fn run(shared: Arc<Shared>, group: ShardId, buffer: watch::Sender<Buffer>) {

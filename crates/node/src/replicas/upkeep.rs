@@ -37,6 +37,8 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
 pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> bool {
     let flushed = if store.applied() == store.durable() {
         Ok(())
+    } else if let Err(error) = shared.log.term_starts_saved().await {
+        Err(error)
     } else {
         let store = store.clone();
         shared.env.tasks.blocking(move || store.flush()).await
