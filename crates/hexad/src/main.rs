@@ -77,6 +77,10 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     process::raise_open_files_limit();
     certificates::cryptography();
+    // These fill every core, and are often run on a machine whose nodes have queries to answer.
+    if matches!(command, Command::Load(_) | Command::Dump(_) | Command::Backup(_) | Command::Restore(_)) {
+        process::give_way();
+    }
     match command {
         Command::Demo(args) => block_on(demo::run(args))?,
         Command::Cluster(command) => block_on(command.run())?,

@@ -109,8 +109,9 @@ fn parse_peer(text: &str) -> Result<Machine> {
 
 pub fn run(args: Args) -> Result<()> {
     let plan = Plan::new(&args)?;
+    // Among dozens of busy nodes, a voter's fair share of the cores is less than the commit log needs.
     if plan.gives_way {
-        process::give_way_to_voters();
+        process::give_way();
     }
     process::start_logging();
     allocator::guard(plan.env.memory_bytes, plan.threads)?;

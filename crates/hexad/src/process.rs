@@ -32,9 +32,8 @@ pub fn node_runtime(worker_threads: usize) -> std::io::Result<Runtime> {
         .build()
 }
 
-/// On a machine with dozens of busy nodes, a voter's fair share of the cores is less than the commit log needs.
-/// No process may raise its own priority, so the others lower theirs. Threads that start later inherit it.
-pub fn give_way_to_voters() {
+/// No process may raise its own priority, so the less urgent lower theirs. Threads that start later inherit it.
+pub fn give_way() {
     let _ = rustix::process::nice(GIVING_WAY_NICENESS);
 }
 
