@@ -36,6 +36,8 @@ struct State {
     /// The next to be served is in front. None is empty.
     lines: VecDeque<Line>,
     arrivals: u64,
+    /// When somebody last arrived to find nobody waiting.
+    empty_at: Instant,
     usual_hold: MovingAverage<HOLDERS_AVERAGED>,
 }
 
@@ -51,6 +53,8 @@ pub struct Outlook {
     pub in_line: usize,
     pub wait: Duration,
     pub usual_hold: Duration,
+    /// How long there has been a line without a break.
+    pub has_stood: Duration,
 }
 
 /// Goes to the next in line when it is dropped.
@@ -65,7 +69,14 @@ pub struct Place {
 impl FairQueue {
     pub fn new(places: usize) -> Self {
         let (lines, usual_hold) = Default::default();
-        Self(Arc::new(Mutex::new(State { places: places.max(1), taken: 0, lines, arrivals: 0, usual_hold })))
+        Self(Arc::new(Mutex::new(State {
+            places: places.max(1),
+            taken: 0,
+            lines,
+            arrivals: 0,
+            empty_at: Instant::now(),
+            usual_hold,
+        })))
     }
 
     /// Dropping the future leaves the line.
@@ -73,6 +84,9 @@ impl FairQueue {
         let mut place = Place { state: self.0.clone(), ticket: None, since: Instant::now() };
         let served = {
             let mut state = self.0.lock();
+            if state.lines.is_empty() {
+                state.empty_at = place.since;
+            }
             if state.taken < state.places {
                 state.taken += 1;
                 return place;
@@ -100,6 +114,7 @@ impl FairQueue {
             in_line: own.first().map_or(0, |line| line.waiters.len()) + turns,
             wait: state.usual_hold.get() * (before + turns) as u32 / state.places as u32,
             usual_hold: state.usual_hold.get(),
+            has_stood: if state.lines.is_empty() { Duration::ZERO } else { state.empty_at.elapsed() },
         }
     }
 

@@ -4,7 +4,7 @@
 //! or two, while every wide query loads all the shards. So before its first wide stage, an attempt takes a place
 //! at its zone's *gate*: the first node of that zone among its replicas, which it was about to need anyway.
 //!
-//! A backlog then waits in one line, and the queries that run stay fast. That is also what tames clients who
+//! A burst then waits in one [`Queue`], and the queries that run stay fast. That is also what tames clients who
 //! repeat a slow request: the copy stands behind the original, and is withdrawn before it has cost anything.
 //!
 //! Nothing but speed depends on a gate, so it keeps no lasting state, and needs no election.

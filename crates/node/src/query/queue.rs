@@ -5,7 +5,7 @@
 //!
 //! Time that a query has already lost counts, wherever it lost it. One that a short fault has held up goes ahead of
 //! younger ones. But what piles up in a long outage is served only as far as that can be done at once: it is late
-//! whatever we do, and would make every new query late as well.
+//! whatever we do, and would make every new query late as well. Lasting overload gets no longer a line than that.
 
 use std::time::Duration;
 
@@ -14,9 +14,10 @@ use tokio::time::{Instant, timeout};
 
 /// A query should have started by this age. An election takes less.
 const AGE_MAX: Duration = Duration::from_secs(1);
-/// However old it is, it may wait this long, or as long as a few queries take.
+/// However old it is, it may wait this long, or as long as a query takes.
 const WAIT_MIN: Duration = Duration::from_millis(250);
-const HOLDS_WAITED: u32 = 2;
+/// A line that has stood for this long is not a burst, and a longer one would only make everybody late.
+const BURST_MAX: Duration = Duration::from_millis(1_500);
 const WAITING_MAX: usize = 1_024;
 
 pub(super) struct Queue {
@@ -37,11 +38,12 @@ impl Queue {
     pub async fn enter(&self, client: ClientKey, age: Duration) -> Option<Place> {
         let rank = self.made_at.elapsed().saturating_sub(age).as_millis() as u64;
         let outlook = self.places.outlook(client, rank);
-        let wait_max = AGE_MAX.saturating_sub(age).max(WAIT_MIN).max(outlook.usual_hold * HOLDS_WAITED);
+        let (time_left, wait_min) = (AGE_MAX.saturating_sub(age), WAIT_MIN.max(outlook.usual_hold));
+        let wait_max = if outlook.has_stood > BURST_MAX { wait_min } else { time_left.max(wait_min) };
         if outlook.in_line >= WAITING_MAX || outlook.wait > wait_max {
             return None;
         }
-        timeout(2 * wait_max, self.places.enter(client, rank)).await.ok()
+        timeout(time_left.max(2 * wait_max), self.places.enter(client, rank)).await.ok()
     }
 }
 
@@ -91,9 +93,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_burst_may_wait_but_lasting_overload_keeps_the_line_short() {
+        let queue = queue(HOLD).await;
+        let at_twice_its_pace = (0..1_000).map(async |turn| {
+            sleep(HOLD / 2 * turn).await;
+            visit(&queue, Duration::ZERO, HOLD).await
+        });
+        let waits = join_all(at_twice_its_pace).await;
+        assert!(waits[..150].iter().all(Option::is_some));
+        assert!(waits[700..].iter().flatten().all(|&wait| wait < WAIT_MIN + 5 * HOLD));
+        assert!(waits[700..].iter().flatten().count() > 140, "it is never idle");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn where_every_query_is_slow_a_short_line_is_not_refused() {
         let (slow, queue) = (5 * AGE_MAX, queue(5 * AGE_MAX).await);
-        let line = join_all((0..3).map(|_| visit(&queue, Duration::ZERO, slow))).await;
+        let line = join_all((0..2).map(|_| visit(&queue, Duration::ZERO, slow))).await;
         assert!(line.iter().all(Option::is_some));
     }
 }
