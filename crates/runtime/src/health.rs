@@ -38,6 +38,8 @@ const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
 const PROBES: usize = 5;
 /// Some node comes last in every stage. One is slow if it was this many of the latest stragglers.
 const STRAGGLES_MAX: usize = 6;
+/// The same among a hundred or more, where chance seldom picks one node so often.
+const STRAGGLES_AMONG_MANY_MAX: usize = 3;
 const STRAGGLERS_REMEMBERED: usize = 24;
 /// The least times above grow by one step for this many shards. A stage on hundreds of them takes longer than
 /// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
@@ -128,7 +130,7 @@ impl Health {
             stragglers.push_front(node);
             stragglers.iter().filter(|&&straggler| straggler == node).count()
         };
-        if straggles >= STRAGGLES_MAX {
+        if straggles >= if self.steps() > 1 { STRAGGLES_AMONG_MANY_MAX } else { STRAGGLES_MAX } {
             self.report_failure(node);
         }
     }
