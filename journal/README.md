@@ -24,6 +24,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Guarding the parser](parser.md), [values and expressions](expressions.md), [SERVICE](federation.md)
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
+- [A fault that meets a backlog](backlog.md)
 
 **The cluster**
 - [Placement, health and hubs](placement-and-hubs.md)

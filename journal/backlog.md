@@ -24,7 +24,7 @@ A profile was flat: no function of ours had 2%. There was no factor of two to be
 | A slow lane for late queries | One place on each of 30 nodes nearly doubles what runs at once. And a client whose only query is in that lane is still stopped. |
 | **A limit on a query's age; oldest first** | Chosen. The others were reckoned on paper, and not built. |
 
-A query should start within a second of its arrival, wherever it lost that time. An older one waits only a quarter of a second, or as long as two queries take, and otherwise gets a 429.
+A query should start within a second of its arrival, wherever it lost that time. An older one waits only a quarter of a second, or as long as a query takes, and otherwise gets a 429.
 So what piles up during an election is served, and most of what piles up during a longer outage is refused. **That is a price:** a busy cluster used to answer those queries,
 late. Over the five minutes of this run, which stop the whole cluster six times, the main job's 429s rose from about 100 to about 500, and its answers fell from 14,100 to 13,700.
 
@@ -61,6 +61,22 @@ Now it is twice the slowest recent ping, up to 600 ms, and halves every second. 
 got no core itself does not blame its peer. On five cores, attempts lost to silence fell from 5,737 to 2,913, in successive runs; many of the rest met real faults. Four times the
 slowest ping was no better than twice. So f6ccfcb had the right idea, and could not work while the backlog ran.
 
+## Lasting overload
+
+The check's new clients then added dumps, backups and loads of 3 million triples, which keep eight cores saturated for good (its seed 5005, stopped after 500 s).
+Small joins took 0.3 to 0.6 s with no fault at all. Two pairs of runs, each side by side:
+
+| | stops of over 2 s, in 17 or 18 faults | the longest, s | small joins answered | the main job's answers | its 429s |
+| --- | --- | --- | --- | --- | --- |
+| e3d89e2 | 6 | 2.83 | 16,200 | 18,900 | 2,054 |
+| **`hexad load`, `dump` and `backup` lower their priority** | 5 | 2.24 | 23,600 | 19,500 | 1,468 |
+| the same again | 7 | 4.32 | 20,700 | 18,800 | 1,802 |
+| **and a line that has stood for 1.5 s is kept to a quarter of a second** | 2 | 2.43 | 20,900 | 18,000 | 2,921 |
+
+The first was our own doing. Nodes [lower their priority](silent-machines.md#when-everything-is-late) for the voters' sake, so a loader beside them had nine times their share.
+The second is CoDel's idea: a queue is for bursts, and one that never empties only adds delay. It costs 4% of the main job's answers. Its worst stop was one reader being refused four times running, twice
+after waiting 0.6 s; a query that has been let into the line now keeps its place for its whole second. That last change was not measured apart.
+
 ## One thread for each node
 
 With 30 nodes on eight cores, one worker thread in place of two cut the small joins' median from 39 to 24 ms, side by side. On five cores, before the change of patience, it gave
@@ -68,5 +84,6 @@ twice the false alarms and stops of 4.7 s against 2.5. One thread answers no pin
 
 ## What is left
 
-On five cores, where the main job and the writers alone take most of the machine, the last trials still had two stops each of 2.4 to 2.9 s, both within four seconds of an outage of everything.
-A small join there takes about a second with no fault at all. The limit cannot hold on a cluster that has no room for its load, and [the promises](../docs/promises.md) say so.
+**The limit still fails where the cores are saturated for good.** Besides the above, the last trials on five cores had two stops each of 2.4 to 2.9 s, all within four seconds of an outage
+of everything. The cluster is answering at its full rate then, but somebody must be refused or late, and the check asks that no node's reader be. We see no way to promise that without
+starving other clients. [The check's own runs](../docs/checker.md#the-runs) have the verdicts.

@@ -86,9 +86,9 @@ from it. f6ccfcb listens on for a late answer, and then gives every peer 600 ms 
 | with f6ccfcb | 15,564 | 2 | 3.6 s |
 
 It wastes less, but it does not keep the limit, and it makes a real failure slower to notice. f8b8392 removes it. Reads were taking seconds *before* those
-faults, so the next thing to try is admission that keeps a backlog's queries waiting, and not running.
+faults, so the next thing to try was admission that keeps a backlog's queries from running. [That worked](backlog.md).
 
 ## Not done
 
 Gates do not send work to a zone that has room. Near the highest rate the busiest machines were at 75 to 90% and others at 55%, so that
-might give a tenth more. With 40 places in place of 20, one try at 500 queries/s failed where 20 had passed, on a store that had grown since. Queries that pass the gate under lasting overload wait about 4 s, and may wait 8, which is the price of riding out a fault without errors.
+might give a tenth more. With 40 places in place of 20, one try at 500 queries/s failed where 20 had passed, on a store that had grown since.
