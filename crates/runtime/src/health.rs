@@ -35,11 +35,11 @@ const PING_HALF_LIFE: Duration = Duration::from_secs(1);
 const PROBE_GAP_MIN: Duration = Duration::from_millis(500);
 const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
 /// A suspect must answer this many in a row, since one that runs only now and then is sometimes prompt.
-const PROBES: usize = 8;
-/// On average they may take twice as long as another peer's, and this much more.
-const PROBE_SLACK: Duration = Duration::from_millis(4);
+const PROBES: usize = 5;
 /// Some node comes last in every stage. One is slow if it was this many of the latest stragglers.
 const STRAGGLES_MAX: usize = 6;
+/// The same among a hundred or more, where chance seldom picks one node so often.
+const STRAGGLES_AMONG_MANY_MAX: usize = 3;
 const STRAGGLERS_REMEMBERED: usize = 24;
 /// The least times above grow by one step for this many shards. A stage on hundreds of them takes longer than
 /// [`QUIET`] just to start, and meets the slowest of hundreds of nodes. Pings and retries would only add load.
@@ -130,7 +130,7 @@ impl Health {
             stragglers.push_front(node);
             stragglers.iter().filter(|&&straggler| straggler == node).count()
         };
-        if straggles >= STRAGGLES_MAX {
+        if straggles >= if self.steps() > 1 { STRAGGLES_AMONG_MANY_MAX } else { STRAGGLES_MAX } {
             self.report_failure(node);
         }
     }
@@ -247,29 +247,15 @@ impl Health {
         }
     }
 
-    /// It is held against a peer that is asked at the same moments. The usual ping is too kind a measure: pings
-    /// are sent only when calls are slow.
     async fn answers_promptly(&self, node: NodeId) -> bool {
-        let (control, limit) = (self.last_heard_well(), self.slow(1));
-        let (mut took, mut allowed) = (Duration::ZERO, Duration::ZERO);
         for _ in 0..PROBES {
-            let began = Instant::now();
-            let time = async |node: Option<NodeId>| self.is_fit(node?, limit).await.then(|| began.elapsed());
-            let (Some(own), control) = tokio::join!(biased; time(Some(node)), time(control)) else {
+            if !self.is_fit(node, self.slow(1)).await {
                 return false;
-            };
-            took += own;
-            allowed += control.map_or(limit, |control| 2 * control + PROBE_SLACK);
+            }
             // A fixed gap could fall into step with a node that runs at intervals.
             sleep(self.env.random.duration(Duration::ZERO, 2 * QUIET)).await;
         }
-        took <= allowed
-    }
-
-    fn last_heard_well(&self) -> Option<NodeId> {
-        let state = self.state.lock();
-        let well = state.heard_at.iter().filter(|(node, _)| !state.suspects.contains_key(node));
-        well.max_by_key(|(_, at)| **at).map(|(&node, _)| node)
+        true
     }
 }
 
@@ -305,35 +291,6 @@ mod tests {
             assert_eq!([survives_a_stall().await, survives_a_stall().await], [false, true]);
             sleep(3 * PING_HALF_LIFE).await;
             assert!(!survives_a_stall().await);
-        });
-    }
-
-    #[test]
-    fn a_suspect_stays_one_while_it_is_slower_than_another_peer() {
-        sim::run(1, async |world| {
-            let health = Health::start(&world.start(1), || 1);
-            let lag = Arc::new(Mutex::new(SLOW_MIN * 3 / 4));
-            let slow_lag = lag.clone();
-            world.start(2).net.handle(move |_, Probe| {
-                let lag = sleep(*slow_lag.lock());
-                async {
-                    lag.await;
-                    Ok(true)
-                }
-            });
-            world.start(3).net.handle(|_, Probe| async { Ok(true) });
-            health.note_ping(3, SLOW_MIN);
-            health.report_failure(2);
-            let is_suspect_for_long = async || {
-                for _ in 0..100 {
-                    health.is_suspect(2);
-                    sleep(PROBE_GAP_MAX / 10).await;
-                }
-                health.is_suspect(2)
-            };
-            assert!(is_suspect_for_long().await);
-            *lag.lock() = Duration::ZERO;
-            assert!(!is_suspect_for_long().await);
         });
     }
 }
