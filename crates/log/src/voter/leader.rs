@@ -19,6 +19,8 @@ use crate::storage::raft_id;
 
 /// A leader whose sync has taken this long looks for a successor.
 const STALLED_TICKS: usize = 20;
+/// A leader whose disk has failed waits this long, by when the others know whether theirs have too.
+const FAILED_TICKS: usize = 12;
 /// The successor's syncs must all have been prompt for this long.
 const PROVEN_TICKS: usize = 200;
 /// How long writes are held while a new zone gets its vote, before they are refused.
@@ -51,6 +53,8 @@ pub(super) struct Leader {
     pub durability: Durability,
     /// The Raft ids of the followers whose disks take writes, since when, and when each last said so.
     writable: BTreeMap<u64, (Instant, Instant)>,
+    /// For how long its own disk has not.
+    failed_ticks: usize,
     /// Whether a change of voters has yet to be followed by an entry that records it as committed.
     owes_entry: bool,
     /// The layout that was checked last, and since when a zone could have outvoted the others, if it still can.
@@ -122,6 +126,7 @@ impl Voter {
                 waiting: BTreeMap::new(),
                 durability: Durability::default(),
                 writable: BTreeMap::new(),
+                failed_ticks: 0,
                 owes_entry: false,
                 one_sided: (0, None),
             });
@@ -187,6 +192,9 @@ impl Voter {
             && let Some(objection) = self.object_to_voters(placement)
         {
             return Ok(Answer::Now(objection));
+        }
+        if self.disk_problem().is_some() && self.others_can_write() {
+            return Ok(Answer::Now(AppendReply::NotTaken));
         }
         self.check_room(record)?;
 
@@ -273,16 +281,26 @@ impl Voter {
     }
 
     /// Neither one failing disk nor a planned restart should stop the writes of the whole cluster.
-    /// But if all disks are slow it is better to stay: snapshots need no disk, except from a new leader.
+    /// But if most disks are slow or full it is better to stay: snapshots need no disk, and an election does.
     pub(super) fn hand_over_if_unfit(&mut self) {
-        if !self.can_propose() {
-            return;
-        }
-        if self.shared.is_resigning.load(Ordering::Relaxed) || self.disk_problem().is_some() {
+        let (can_propose, has_failed) = (self.can_propose(), self.disk_problem().is_some());
+        let Some(leader) = self.leader.as_mut().filter(|_| can_propose) else { return };
+        leader.failed_ticks = if has_failed { leader.failed_ticks + 1 } else { 0 };
+        if has_failed {
+            if leader.failed_ticks > FAILED_TICKS && self.others_can_write() {
+                self.hand_over(0);
+            }
+        } else if self.shared.is_resigning.load(Ordering::Relaxed) {
             self.hand_over(0);
         } else if self.syncs.busy_ticks() > STALLED_TICKS {
             self.hand_over(PROVEN_TICKS);
         }
+    }
+
+    /// Whether the followers whose disks work are a majority by themselves.
+    fn others_can_write(&self) -> bool {
+        let (Some(leader), voters) = (&self.leader, self.raft_voters()) else { return false };
+        voters.iter().filter(|&&node| leader.is_writable(raft_id(node), 0)).count() >= majority(voters.len())
     }
 
     /// Starts to pass the lead to a follower that is up to date, if there is one.

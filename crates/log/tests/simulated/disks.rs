@@ -1,5 +1,6 @@
 //! Disks that are damaged, failing, slow or full.
 
+use futures::future::join_all;
 use hexad_log::{LogConfig, Record, Write};
 use hexad_model::{Error, NodeId};
 use hexad_runtime::sim;
@@ -146,6 +147,30 @@ fn full_disks_refuse_writes_and_serve_reads_until_there_is_room() {
             disks().for_each(|disk| disk.set_capacity(None));
             cluster.write(0, insert(3)).await;
             assert_eq!(cluster.inserted(0).await, [1, 3].map(quad));
+        });
+    }
+}
+
+#[test]
+fn reads_go_on_whichever_disk_fills_first() {
+    for (seed, gap_ms) in (0..30).zip([0, 5, 20, 60, 90].into_iter().cycle()) {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 3, 3).await;
+            let ([first, last], leader) = (followers(&cluster), cluster.leader());
+            let order = if seed % 2 == 0 { [first, leader, last] } else { [leader, first, last] };
+            let writes = join_all((0..100).map(async |number| {
+                sleep(SECOND / 100 * number).await;
+                cluster.append(last, Record::Write(insert(number.into()))).await
+            }));
+            let fill = async {
+                sleep(SECOND / 2).await;
+                for disk in order.map(|node| cluster.world.disk(node)) {
+                    disk.set_capacity(Some(disk.used_bytes()));
+                    sleep(SECOND / 1000 * gap_ms).await;
+                }
+            };
+            tokio::join!(writes, fill);
+            cluster.log(last).read_commit().await.unwrap();
         });
     }
 }
