@@ -10,7 +10,7 @@ when the machine was fast, some had five cores where the check has eight.
 
 We printed the history second by second: requests begun, answered and in flight, beside the nodes' failed attempts. After five seconds without a leader,
 686 requests were waiting. **All started at once.** Each node had places for 90, and the [gate](gate.md) began at 16 shards, where this cluster has 14.
-Small joins fell from 130 a second to 10, and took 4 s. Busy peers looked silent, and up to 500 attempts a second were thrown away. The client sends a request again
+Small joins fell from over 100 a second to about 10, and took 4 s. Busy peers looked silent, and up to 500 attempts a second were thrown away. The client sends a request again
 after half a second, so the load was threefold for as long as it was slow. That lasted eight seconds, and any fault within them broke the limit.
 
 A profile was flat: no function of ours had 2%. There was no factor of two to be had from tuning.

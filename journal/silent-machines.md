@@ -82,3 +82,12 @@ still hears the leader to [go between](../crates/log/src/client/detour.rs), for 
 source. My first version waited 700 ms, so as to be sure that it was not an election, and its test failed: a write, a snapshot on another
 node and a feed each found the cut for themselves, in 2.2 s together. The voter now refuses if it has stopped hearing the leader,
 which makes asking early harmless.
+
+## A leader whose disk fills
+
+A leader whose disk failed handed over at once, to any follower that had last said that it could write. The [independent check](independent-check.md) filled all disks, milliseconds
+apart (seed 1007). The leader gave up its office to a follower that could no longer save a ballot, nobody could be elected, and reads stopped until there was room. The log's own test had filled
+idle disks at one instant.
+
+It now waits 0.6 s, by when the others have tried their disks, and goes only if those that work are a majority without it (312988d). Writes wait meanwhile, so one full disk costs them that much more.
+Room that is kept back for an election would also cover a leader that dies while all are full. We did not build that.

@@ -56,3 +56,14 @@ The [independent check](independent-check.md) found reads stopping for 2 to 3 s 
   during the previous fault. They had doubled their patience, and preferred untried nodes of the dead zone to healthy ones that had
   failed them earlier. Patience now grows past 300 ms only when every other replica has failed twice, and the latest failure's zone
   counts against its nodes. We have not measured what this does to a cluster that is merely overloaded.
+
+## Slowed nodes are forgiven too soon
+
+With three slowed nodes among 300 the p99 is 250 to 310 ms, and the limit about 265 ([the runs](../docs/stress.md#slow-shards)). We guessed that each entry node
+took too long to notice, and let three straggles do in place of six (d5fc52e). One seed went from 309 to 264 ms and another from 252 to 297, which shows nothing.
+
+We should have looked first. Logging each change of mind showed that they are noticed at once, and **cleared again about once a second**: each of the three became suspect about 70
+times in a run. A probe counts as prompt within eight times the usual ping. Pings are sent only when calls are slow, so that can be more than the 38 ms for which such a node sleeps.
+
+f4ff2c2 held a suspect's probes against another peer's, asked at the same moments. In its one trial the slowed nodes did stay suspect. But there were ten times as many suspicions in all, and over 1% of queries failed
+in every faulted window. Other work was on some of those cores, so it may be innocent. We could not show that, and 25cdb79 takes it out. Both trials had 16 cores and `--rate 60 --traffic-seed 11`.
