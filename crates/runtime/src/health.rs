@@ -27,6 +27,9 @@ const PATIENCE_MIN: Duration = Duration::from_millis(100);
 const WAITS_PER_PATIENCE: u32 = 4;
 /// On busy machines the patience is twice the slowest recent ping, up to this.
 const LEARNT_PATIENCE_MAX: Duration = Duration::from_millis(600);
+/// Work that has gone on for long has much to lose by a false alarm, so it waits for one part in so many of its age.
+const AGE_PER_PATIENCE: u32 = 4;
+const AGED_PATIENCE_MAX: Duration = Duration::from_secs(5);
 const SLOW_MIN: Duration = Duration::from_millis(20);
 /// A ping is slow at this multiple of the usual time. When all peers are overloaded, none stands out.
 const SLOW_FACTOR: u32 = 8;
@@ -111,6 +114,11 @@ impl Health {
         self.patience_min().max((self.state.lock().slowest_ping() * 2).min(LEARNT_PATIENCE_MAX))
     }
 
+    /// The least for work of this age.
+    pub fn patience_at(age: Duration) -> Duration {
+        (age / AGE_PER_PATIENCE).min(AGED_PATIENCE_MAX)
+    }
+
     /// As on idle machines.
     pub fn patience_min(&self) -> Duration {
         PATIENCE_MIN * self.steps()
@@ -173,13 +181,13 @@ impl Health {
     }
 
     async fn fall_silent(&self, node: NodeId, patience: Duration) -> Error {
-        let quiet = QUIET * self.steps();
+        let (quiet, began) = (QUIET * self.steps(), Instant::now());
         loop {
             sleep(quiet).await;
             if self.state.lock().heard_at.get(&node).is_some_and(|heard_at| heard_at.elapsed() < quiet) {
                 continue;
             }
-            let patience = patience.max(self.patience());
+            let patience = patience.max(self.patience()).max(Self::patience_at(began.elapsed()));
             // A task of its own, since the caller may be one that has to wait for a core.
             let (verdict, answered) = oneshot::channel();
             self.env.tasks.spawn(self.clone().ping(node, patience, verdict)).detach();
@@ -261,6 +269,8 @@ impl Health {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
     use crate::sim;
 
@@ -271,6 +281,22 @@ mod tests {
         const NAME: &'static str = "work";
         const LANE: Lane = Lane::Query;
         type Reply = ();
+    }
+
+    #[test]
+    fn a_call_that_has_run_for_long_is_not_lost_to_one_stall() {
+        sim::run(1, async |world| {
+            let (health, peer) = (Health::start(&world.start(1), || 1), world.start(2));
+            Health::start(&peer, || 1);
+            peer.net.handle(|_, Work| sleep(Duration::from_secs(20)).map(Ok));
+            let stall = async {
+                sleep(Duration::from_secs(10)).await;
+                world.pause(2);
+                sleep(2 * LEARNT_PATIENCE_MAX).await;
+                world.resume(2);
+            };
+            tokio::join!(health.call(2, Work, PATIENCE_MIN), stall).0.unwrap();
+        });
     }
 
     #[test]

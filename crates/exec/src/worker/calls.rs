@@ -64,7 +64,7 @@ impl Context {
             .iter()
             .filter(|(node, _)| *node != head_node)
             .for_each(|(node, call)| self.measure(*node, call));
-        let bundle = Bundle { calls, patience_ms: header.patience_ms };
+        let bundle = Bundle { calls, patience_ms: self.patience().as_millis() as u32 };
         let replies = self.call(head, bundle).await?;
         if replies.len() != shards.len() {
             return Err(Error::Internal("a head answered for the wrong number of shards".into()));

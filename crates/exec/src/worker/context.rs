@@ -229,14 +229,18 @@ impl Context {
         self.usage.lock().spilled_bytes += buffer.spilled_bytes();
     }
 
+    pub fn patience(&self) -> Duration {
+        let first = Duration::from_millis(self.header.patience_ms.into());
+        first.max(hexad_runtime::Health::patience_at(self.state.started_at.elapsed()))
+    }
+
     /// It keeps its turn meanwhile, so the handler must not need one.
     pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
         let (me, node) = (self.engine.env.node, self.header.node(shard));
         if node != me {
             self.measure(node, &message);
         }
-        let patience = Duration::from_millis(self.header.patience_ms.into());
-        let reply = self.engine.health.call(node, message, patience).await?;
+        let reply = self.engine.health.call(node, message, self.patience()).await?;
         if node != me {
             self.measure(me, &reply);
         }
