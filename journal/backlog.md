@@ -61,6 +61,10 @@ Now it is twice the slowest recent ping, up to 600 ms, and halves every second. 
 got no core itself does not blame its peer. On five cores, attempts lost to silence fell from 5,737 to 2,913, in successive runs; many of the rest met real faults. Four times the
 slowest ping was no better than twice. So f6ccfcb had the right idea, and could not work while the backlog ran.
 
+**That limit of 600 ms was a regression,** which our trials could not see, since we stopped them before the read-back. The independent check found whole-graph exports failing on
+saturated cores with every node up: in a minute's work some ping always takes longer. What a false alarm costs grows with the work that it throws away, so patience is now at least a quarter of
+an attempt's age (db11d38).
+
 ## Lasting overload
 
 The check's new clients then added dumps, backups and loads of 3 million triples, which keep eight cores saturated for good (its seed 5005, stopped after 500 s).
@@ -69,9 +73,9 @@ Small joins took 0.3 to 0.6 s with no fault at all. Two pairs of runs, each side
 | | stops of over 2 s, in 17 or 18 faults | the longest, s | small joins answered | the main job's answers | its 429s |
 | --- | --- | --- | --- | --- | --- |
 | e3d89e2 | 6 | 2.83 | 16,200 | 18,900 | 2,054 |
-| **`hexad load`, `dump` and `backup` lower their priority** | 5 | 2.24 | 23,600 | 19,500 | 1,468 |
+| **`hexad load`, `dump` and `backup` lower their priority** (1b0eb46) | 5 | 2.24 | 23,600 | 19,500 | 1,468 |
 | the same again | 7 | 4.32 | 20,700 | 18,800 | 1,802 |
-| **and a line that has stood for 1.5 s is kept to a quarter of a second** | 2 | 2.43 | 20,900 | 18,000 | 2,921 |
+| **and a line that has stood for 1.5 s is kept to a quarter of a second** (3113c7a) | 2 | 2.43 | 20,900 | 18,000 | 2,921 |
 
 The first was our own doing. Nodes [lower their priority](silent-machines.md#when-everything-is-late) for the voters' sake, so a loader beside them had nine times their share.
 The second is CoDel's idea: a queue is for bursts, and one that never empties only adds delay. It costs 4% of the main job's answers. Its worst stop was one reader being refused four times running, twice
