@@ -35,6 +35,24 @@ The job never inserts a triple twice, so the digest of the whole graph is a sum 
 triple in a million (seed 1101), which the oracle passed. On several machines the faults follow a timetable made from the seed, so that
 no machine needs to command another.
 
+## The promises that had been left out
+
+A third reviewer listed the promises afresh. The clients for those that were unchecked are behind `--also`, with random numbers of
+their own, so that every old seed is still the run that it was.
+
+| promise | what was built | what was not, and why |
+| --- | --- | --- |
+| Graph Store Protocol, `CLEAR`, `DROP` | A *shelf*: a named graph that is a function of its version. All shelves share their triples, so a `DROP` that reaches too far, or not far enough, shows. | A lane in a named graph. An emptied lane cannot say its version, so shelves are matched by commit alone, and a 404 by real time. |
+| A large load under faults | A shelf that takes turns at a load of three million triples and a `DROP`. | Timing faults to the main job's own load. It takes 5 to 25 s, and had mostly ended before the first kill. |
+| Dumps and backups are one snapshot | A copy is sorted into the answers that it implies, at the commit that it names. The checks for answers then need no new code. | Comparing it with an export: under writes, no export has the same commit. |
+| `timeout` | The client asks for `/health` every 100 ms while it waits, and judges only nodes that kept answering. | Excusing nodes by the list of faults. Storms and power cuts are in no list. |
+| A key's tenth minute | Writes that nothing reads, sent again after 590 s. | Resending draws. One that waits at a paused node past the tenth minute may rightly apply twice. |
+| A peer of another cluster | A node on a copy of a member's folder, with only the name changed. | An empty stranger, which would answer nothing even if it were let in. |
+
+As a control on a real cluster (seed 5003), a script stood in for the binary. It cut one line from each dump and large load, skipped
+`token revoke`, and gave the strangers the cluster's own name. The check reported 18 wrong answers, 28 doors that opened, and 426
+requests that strangers served.
+
 ## Bugs that it found
 
 None was a wrong row. The causes are inferred from the nodes' logs and the fixes' descriptions, not from the code.
@@ -100,6 +118,16 @@ two breaches against five, and 15,564 failed attempts against 23,622, but a wors
 **11. Keyed writes have a bound that no document gave.** Seed 2002. After about 195,000 in nine minutes, on voters of 256 MiB, every keyed write
 waited out its timeout and got a 429, for three minutes, until the oldest keys expired. Refusing is right, since forgetting a key would break a promise. The bound is now [7.6 times as high](idempotency-keys.md), and the refusal is immediate.
 
+**12. A paused node accepted a revoked token.** Seed 5004, on real machines: once in 1,056 tries. The token was revoked while the node was
+frozen, and a query with it was answered when the node woke. *Why:* the node looked in its own copy of the tokens, and only then caught up.
+Sixteen more pauses and cuts on the same build found nothing (seed 5007), so a pass by chance would have said nothing about a fix. The fault `revoke`
+aims at it: 20 doors opened on that build, for writes too, and none after `fa59e35` (seed 5008).
+
+**13. Damage stayed in replicas that had moved or split.** Seeds 5002 and 5006, twice each. Such a folder was kept for ten minutes, for queries
+that might still read it. It was not scrubbed, and every restart began the ten minutes again: one was still there after sixteen. Nothing wrong was served.
+*Why it was not seen:* it needs a corruption soon after a move, on the node that gave the replica up. The check was left as it was;
+since `98f548c` such a replica is scrubbed, and deleted early if it is damaged.
+
 **Seen, and not a broken promise:** with 30 nodes and all the clients on eight cores, the full main job is an overload. Writes
 then fell to 22,000 triples/s, and a storm with a split or a move took 117 and 152 s to settle (seed 2001).
 
@@ -112,7 +140,7 @@ loop. The differential test then passed with a load average of 60 to 100, on 12 
 
 ## The checker's own mistakes
 
-Somebody else reviewed the first two corrections. The third changes no check.
+Somebody else reviewed each correction but the third, which changes no check.
 
 - It counted a retired node as one that had stopped serving (seed 23; all 494 reads of that node had failed, and
   seven of some 3,700 to the others), and with every disk full it timed no node at all. `5b8e453` names the nodes that should
@@ -121,6 +149,9 @@ Somebody else reviewed the first two corrections. The third changes no check.
 - It took a 413 for an update of over 3 MB, at a budget of 128 MiB, as a violation (seed 14). The interface allows it.
   `d49fba2` allows it too, for those updates alone.
 - Its folder for copies of disks was too small for 30 nodes, which ended the first run of seed 1003. `741b10c` made it larger.
+- It charged a node for the time that it took to connect. In seed 5004 an update with a `timeout` of 64 ms was acknowledged after 1.11 s, and the
+  node's log of slow requests did not have it: probably a SYN was sent again. Since `919c7d5` the client connects first. The limit is the same. The
+  reviewer noted that a node which leaves connections waiting to be accepted is no longer seen.
 
 ## Do the faults bite?
 
