@@ -107,7 +107,7 @@ violation, because the checker's own timeouts are too short to demand success; t
 was still damaged three minutes later. Any election rewrites the file, which may be why earlier seeds passed. Fixed by `0c1e17b`, with
 the test `the_scrub_writes_a_damaged_ballot_or_layout_again`. The node's identity file is still read only at a start.
 
-**10. Under a backlog, a fault stops reads for more than 2 s. Not fixed.** Seeds 1003, 2002, 2003, 3001 and 3002. On 30 nodes it happens when a fault comes a second
+**10. Under a backlog, a fault stops reads for more than 2 s. [Lessened](backlog.md), but [not gone](../docs/checker.md#the-runs).** Seeds 1003, 2002, 2003, 3001 and 3002. On 30 nodes it happens when a fault comes a second
 or two after a storm or a cut of everything: all nodes say `ready`, but the median read already takes 1.6 to 7 s. In seed 2003 the nodes gave up 1,127 attempts in twelve
 seconds, most often for peers that were "silent" for about 140 ms, on saturated cores. On 96 nodes no earlier fault is needed. The checker's reader at each
 node comes on top of the main job, and its small joins waited 1.1 to 1.8 s before each fault. The earlier runs had spare cores, and never saw this. Waiting for calm
@@ -127,6 +127,14 @@ aims at it: 20 doors opened on that build, for writes too, and none after `fa59e
 that might still read it. It was not scrubbed, and every restart began the ten minutes again: one was still there after sixteen. Nothing wrong was served.
 *Why it was not seen:* it needs a corruption soon after a move, on the node that gave the replica up. The check was left as it was;
 since `98f548c` such a replica is scrubbed, and deleted early if it is damaged.
+
+**14. With every disk full, no read was served.** Seed 1007, which had passed before, on `d5fc52e`. The disks fill some milliseconds apart. The leader could not write, and
+handed over to a voter whose disk was about to fill; no election can be saved on full disks, so there was no leader until there was room. *Why it was not seen:* it is a race, and two runs of
+the same fault on that build passed. Since `312988d` the leader stays unless a majority of the others can write.
+
+**15. On saturated cores, long exports failed with no fault in force.** Seeds 1003, 5005 and 5009 on `d5fc52e`: six of nine exports. They got a 503 for a node that had been "silent for 600 ms", or broke off, or
+ran out their ten minutes. *Why:* that build had capped a query's patience, to keep the 2 s; an export of minutes then met one false alarm after another. Seed 5005 had exported from all three zones on `919c7d5`. Since
+`db11d38` patience grows with an attempt's age.
 
 **Seen, and not a broken promise:** with 30 nodes and all the clients on eight cores, the full main job is an overload. Writes
 then fell to 22,000 triples/s, and a storm with a split or a move took 117 and 152 s to settle (seed 2001).
