@@ -134,7 +134,7 @@ the same fault on that build passed. Since `312988d` the leader stays unless a m
 
 **15. On saturated cores, long exports failed with no fault in force.** Seeds 1003, 5005 and 5009 on `d5fc52e`: six of nine exports. They got a 503 for a node that had been "silent for 600 ms", or broke off, or
 ran out their ten minutes. *Why:* that build had capped a query's patience, to keep the 2 s; an export of minutes then met one false alarm after another. Seed 5005 had exported from all three zones on `919c7d5`. Since
-`db11d38` patience grows with an attempt's age.
+`db11d38` patience grows with an attempt's age, and all nine exports of seeds 1003, 5014 and 5015 ended, the slowest in 173 s.
 
 **Seen, and not a broken promise:** with 30 nodes and all the clients on eight cores, the full main job is an overload. Writes
 then fell to 22,000 triples/s, and a storm with a split or a move took 117 and 152 s to settle (seed 2001).
