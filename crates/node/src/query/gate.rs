@@ -201,6 +201,23 @@ mod tests {
     }
 
     #[test]
+    fn a_new_gate_bounds_a_flood_that_keeps_its_places_and_leaves_room_for_another_client() {
+        sim::run(1, async |world| {
+            let (take, began) = (visitor(&world), Instant::now());
+            let flood = join_all((0..1_100).map(async |_| (take("flood").await, began.elapsed())));
+            let other = async {
+                sleep(LEASE_MIN * 3 / 2).await;
+                take("other").await
+            };
+            let (flood, other) = tokio::join!(flood, other);
+            let refusals = flood.iter().filter(|(ticket, _)| matches!(ticket, Err(Error::Overloaded(_))));
+            let at_once = refusals.filter(|(_, after)| *after < LEASE_MIN).count();
+            assert_eq!(at_once, 1_100 - PLACES - 1_024);
+            assert!(other.is_ok());
+        });
+    }
+
+    #[test]
     fn a_flood_is_refused_at_once_and_leaves_room_for_another_client() {
         sim::run(1, async |world| {
             let (take, hold) = (visitor(&world), LEASE_MIN / 5);
@@ -220,7 +237,9 @@ mod tests {
             };
             let (flood, (other, waited)) = tokio::join!(join_all((0..100).map(|_| visit("flood"))), other);
             let refusals = flood.iter().filter(|(outcome, _)| matches!(outcome, Err(Error::Overloaded(_))));
-            assert!(refusals.clone().count() >= 70 && refusals.clone().all(|(_, waited)| *waited < hold));
+            assert!(refusals.clone().all(|(_, waited)| *waited < hold));
+            let served = flood.iter().filter(|(outcome, _)| outcome.is_ok()).count();
+            assert_eq!((served, refusals.count()), (23, 77), "a second's worth may wait");
             assert!(other.is_ok() && waited < 2 * hold);
         });
     }

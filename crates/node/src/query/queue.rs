@@ -34,7 +34,8 @@ impl Queue {
         self.places.grow_to(places);
     }
 
-    /// `None` if the client is refused. That comes late only if the queue has slowed to half its pace.
+    /// `None` if the client is refused. That comes late if the queue has slowed, has yet to learn its pace, or
+    /// has let older queries ahead.
     pub async fn enter(&self, client: ClientKey, age: Duration) -> Option<Place> {
         let rank = self.made_at.elapsed().saturating_sub(age).as_millis() as u64;
         let outlook = self.places.outlook(client, rank);
