@@ -26,7 +26,7 @@ A profile was flat: no function of ours had 2%. There was no factor of two to be
 
 A query should start within a second of its arrival, wherever it lost that time. An older one waits only a quarter of a second, or as long as a query takes, and otherwise gets a 429.
 So what piles up during an election is served, and most of what piles up during a longer outage is refused. **That is a price:** a busy cluster used to answer those queries,
-late. Over the five minutes of this run, which stop the whole cluster six times, the main job's 429s rose from about 100 to about 500, and its answers fell from 14,100 to 13,700.
+late. Over the five minutes of this run, which stop the whole cluster six times, the main job's 429s rose from about 100 to about 500, and its answers fell from 14,100 to 13,700, in runs that were not side by side.
 
 Two things go with it. A query gets its snapshot *before* it is admitted, so waiting for the log fills no places. And a stage is wide from 3√n tasks, so the gate works from nine shards up.
 
