@@ -1,11 +1,12 @@
 //! [Expressions](https://www.w3.org/TR/sparql11-query/#expressions) over column numbers, in the form that is
 //! sent to shards. Names are resolved and argument counts checked here, once for each query.
 
-use hexad_model::{Error, Id, Inline, Result, Term};
+use hexad_model::{Error, Id, Inline, Result, Term, TermParts};
 use oxrdf::Variable;
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::{self, Expression, GraphPattern};
 
+use crate::eval::check_regex;
 use crate::value::{Arithmetic, XSD};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -118,7 +119,13 @@ impl Expr {
     fn call(function: &algebra::Function, arguments: Vec<Self>) -> Result<Self> {
         let algebra::Function::Custom(name) = function else {
             let unsupported = || Error::Invalid(format!("{function} is not a SPARQL 1.1 function"));
-            return Ok(Self::Call(Function::built_in(function).ok_or_else(unsupported)?, arguments));
+            let function = Function::built_in(function).ok_or_else(unsupported)?;
+            match function {
+                Function::Regex => check_constant_regex(arguments.get(1), arguments.get(2))?,
+                Function::Replace => check_constant_regex(arguments.get(1), arguments.get(3))?,
+                _ => {}
+            }
+            return Ok(Self::Call(function, arguments));
         };
         match name.as_str().strip_prefix(XSD) {
             Some(datatype) if crate::eval::is_cast(datatype) && arguments.len() == 1 => {
@@ -201,9 +208,13 @@ impl Expr {
             && self.operands().all(Self::is_deterministic)
     }
 
-    /// Counts its operators and operands.
-    pub(crate) fn size(&self) -> usize {
-        1 + self.operands().map(Self::size).sum::<usize>()
+    /// Counts the operators and operands, at any depth, that pass a test.
+    pub(crate) fn count(&self, test: fn(&Self) -> bool) -> usize {
+        usize::from(test(self)) + self.operands().map(|operand| operand.count(test)).sum::<usize>()
+    }
+
+    pub(crate) fn is_regex_call(&self) -> bool {
+        matches!(self, Self::Call(Function::Regex | Function::Replace, _))
     }
 
     fn operands(&self) -> impl Iterator<Item = &Self> {
@@ -217,6 +228,27 @@ impl Expr {
             Self::If(operands) => (None, &**operands),
         };
         first.into_iter().chain(rest)
+    }
+}
+
+/// An invalid pattern is an error in each row, which gives an empty answer and no hint of the reason. So if the
+/// pattern or its flags are written in the query, and are invalid, the query is refused.
+fn check_constant_regex(pattern: Option<&Expr>, flags: Option<&Expr>) -> Result<()> {
+    let (pattern, constant_flags) = (constant_string(pattern)?, constant_string(flags)?);
+    match (pattern, constant_flags) {
+        // Flags that come from the row could include `q`, under which every pattern is valid.
+        (_, None) if flags.is_some() => Ok(()),
+        (pattern, flags) => check_regex(pattern.unwrap_or_default(), flags.unwrap_or_default()),
+    }
+}
+
+fn constant_string(argument: Option<&Expr>) -> Result<Option<&str>> {
+    match argument {
+        Some(Expr::Constant(term)) if let TermParts::Simple(text) = term.as_ref().parts() => Ok(Some(text)),
+        Some(Expr::Constant(_) | Expr::Inline(_)) => Err(Error::Invalid(
+            "a regular expression and its flags must be strings without a language".into(),
+        )),
+        _ => Ok(None),
     }
 }
 

@@ -157,7 +157,6 @@ fn strings_times_and_casts() {
         REGEX("a b", "a [ ] b", "x") => true boolean
         REGEX("ab", "a.", "q") => false boolean
         REGEX("aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa!", "^(a+)+$") => false boolean
-        REGEX("a", "(") => error
         MD5("abc") => "900150983cd24fb0d6963f7d28e17f72"
         NOW() => 1970-01-02T00:00:00.5Z dateTime
         HOURS("2020-01-01T23:00:00-05:00"^^xsd:dateTime) => 23 integer
@@ -174,8 +173,106 @@ fn strings_times_and_casts() {
         xsd:double(true) => 1 double
         xsd:string(?iri) => "http://e/a"
         UUID() = UUID() => false boolean
+        BNODE("a") = BNODE("a") && BNODE("a") != BNODE("b") && BNODE() != BNODE() => true boolean
         "#,
     );
+}
+
+#[test]
+fn a_labelled_blank_node_is_new_in_each_row() {
+    let mut evaluator = Evaluator::new(&compile("BNODE('a')").unwrap(), &Context::default()).unwrap();
+    assert_ne!(evaluator.value(&OneIri), evaluator.value(&OneIri));
+}
+
+/// Each backslash stands for itself in a pattern, and `¶` and `®` for a line feed and a carriage return.
+fn check_regexes(script: &str) {
+    for line in script.trim().lines() {
+        let (text, expected) = line.trim().split_once(" => ").unwrap();
+        let text = text.replace('\\', r"\\").replace('¶', r"\n").replace('®', r"\r");
+        let shown = show(evaluate(&text).unwrap());
+        assert_eq!(shown.trim_end_matches(" boolean"), expected, "{text}");
+    }
+}
+
+#[test]
+fn regular_expressions_mean_what_xpath_says() {
+    check_regexes(
+        r#"
+        REGEX("1", "[^a-z-[0-9]]") => false
+        REGEX("A", "[^a-z-[0-9]]") => true
+        REGEX("e", "[a-z-[a-m-[e]]]") && !REGEX("f", "[a-z-[a-m-[e]]]") => true
+        REGEX("-", "[a-]") && REGEX("-", "[-a]") && REGEX("-", "[\w-.]") && REGEX("&", "[a&&b]") => true
+        REGEX("a", "\p{IsBasicLatin}") && REGEX("é", "^\p{IsLatin-1Supplement}$") => true
+        REGEX("α", "\p{IsGreek}") && REGEX("α", "\p{IsGreekandCoptic}") && REGEX("a", "\P{IsGreek}") => true
+        REGEX("a", "[\p{IsLowSurrogates}\p{Zl}]") => false
+        REGEX("_", "\w") || REGEX("-", "\w") || REGEX("+", "\W") => false
+        REGEX("\u00A0", "\s") || REGEX("²", "\d") => false
+        REGEX("٣", "\d") && REGEX("a:b·1.-", "^\i\c*$") && REGEX("1", "\I") && REGEX("ª", "[\C]") => true
+        REGEX("®", ".") || REGEX("¶", ".") => false
+        REGEX("®¶", "^..$", "s") => true
+        REGEX("a¶b", "^b") || REGEX("a¶", "a$") || REGEX("a¶", "^$", "m") || REGEX("a®b", "a$", "m") => false
+        REGEX("a¶b¶", "^b$", "m") && REGEX("a¶¶b", "^$", "m") => true
+        REGEX("a", "\p{Lu}", "i") || REGEX("q", "[^Q]", "i") || REGEX("i", "[A-Z-[IO]]", "i") => false
+        REGEX("É", "é", "i") && REGEX("K", "[a-z]", "i") && REGEX("A.", "a.", "qi") => true
+        REGEX("a b", "a\ sb", "x") && REGEX("aa#", "^a{ 2 } #$", "x") && REGEX("a b", "a b", "qx") => true
+        REGEX("abab", "^(ab)\1$") && REGEX("Mum", "([md])[aeiou]\1", "i") && REGEX("b", "^(a)?b\1$") => true
+        REGEX("abba", "^(ab)\1$") => false
+        REGEX("aa0", "^(a)\10$") && REGEX("jj", "^()()()()()()()()()(j)\10$") => true
+        REGEX("aaab", "^(a*)*\1b$") => true
+        REGEX("a b/c", "\bb\/c\b") && REGEX("A", "(?i)a") => true
+        REGEX("Zoë", "^\w{1,50}$") && REGEX("é-é", "^[\p{L}\d-]{3,2000}$") && !REGEX("a b", "^\w{1,50}$") => true
+        REGEX("aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa!", "^(\w{1,50}\s?)+$") => false
+        REGEX("a", STR("(")) => error
+        REGEX("a", "a", STR("g")) => error
+        REGEX("(", "(", STR("q")) => true
+        REPLACE("abracadabra", "a.*?a", "*") => "*c*bra"
+        REPLACE("abcd", "(ab)|(a)", "[1=$1][2=$2]") => "[1=ab][2=]cd"
+        REPLACE("darted", "^(.*?)d(.*)$", "$1c$2") => "carted"
+        REPLACE("ab", "(a)", "$0$01$05$10") => "aaa0b"
+        REPLACE("aabbc", "(.)\1", "$1") => "abc"
+        REPLACE("één twee", "(\w{1,50}) (\w{1,50})", "$2 $1") => "twee één"
+        REPLACE("a¶b¶", "^.|¶$", "-", "m") => "-\n-\n"
+        REPLACE("a.b", ".", "$1", "q") => "a$1b"
+        REPLACE("é b", "\b", "|") => "|é| |b|"
+        REPLACE("a", "a", "$") => error
+        REPLACE("a", "a", "\n") => error
+        "#
+        .replace(r"\u00A0", "\u{A0}")
+        .as_str(),
+    );
+}
+
+#[test]
+fn an_invalid_constant_regular_expression_is_refused_with_the_reason() {
+    for (call, reason) in [
+        ("REGEX(?iri, 'a(b')", "a ( is not closed (at character 3)"),
+        ("REGEX(?iri, 'a)')", "has no ("),
+        ("REGEX(?iri, '[z-a]')", "runs backwards"),
+        ("REGEX(?iri, '[]')", "empty"),
+        ("REGEX(?iri, '[[:alpha:]]')", "needs a backslash"),
+        ("REGEX(?iri, '[a-[b]c]')", "must end its class"),
+        ("REGEX(?iri, '*a')", "nothing to repeat"),
+        ("REGEX(?iri, 'a++')", "nothing to repeat"),
+        ("REGEX(?iri, 'a{2,1}')", "minimum"),
+        ("REGEX(?iri, '(?=a)')", "look-arounds"),
+        (r"REGEX(?iri, '\\p{IsNowhere}')", "IsNowhere"),
+        (r"REGEX(?iri, '(a\\1)')", "not been closed"),
+        (r"REGEX(?iri, '\\y')", "not an escape"),
+        ("REGEX(?iri, ?iri, 'g')", "'g'"),
+        ("REGEX(?iri, 'a'@en)", "without a language"),
+        ("COALESCE(REPLACE(?iri, '[', ''), 1)", "not closed"),
+        ("REPLACE(?iri, 'a', '', 'G')", "'G'"),
+    ] {
+        let outcome = compile(call);
+        assert!(matches!(&outcome, Err(Error::Invalid(why)) if why.contains(reason)), "{call}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_long_pattern_on_a_long_text_is_charged_for_what_it_does() {
+    let text = "AB".repeat(500_000);
+    check(&format!("REGEX('{text}', '^[AB]{{1,5000}}$') => false boolean"));
+    check(&format!("STRLEN(REPLACE('{text}', 'B+', '')) => 500000 integer"));
 }
 
 #[test]
@@ -185,8 +282,9 @@ fn limits_end_the_query_even_where_errors_are_absorbed() {
     let wide_search = format!("REGEX('{long}', '[AB]{{5000}}C')");
     let many_searches = format!("REPLACE('{}', '.*[^A]|A', '')", &long[..50_000]);
     let many_copies = (0..20).fold(format!("'{long}'"), |text, _| format!("LCASE({text})"));
-    for text in
-        [&doubled, "REGEX('a', '((a{1000}){1000}){1000}')", &wide_search, &many_searches, &many_copies]
+    let exponential = format!(r"REGEX('{}', '^(A*)*\\1B')", &long[..100]);
+    let repeated = ["REGEX('a', '((a{1000}){1000}){1000}')", "REGEX('a', '((?:){99999}){99999}')"];
+    for text in [&doubled, repeated[0], repeated[1], &wide_search, &many_searches, &many_copies, &exponential]
     {
         assert!(matches!(evaluate(&format!("COALESCE({text}, 1)")), Err(Error::OverBudget(_))), "{text:.40}");
     }
@@ -196,9 +294,9 @@ fn limits_end_the_query_even_where_errors_are_absorbed() {
 #[test]
 fn a_compiled_pattern_is_reported_once() {
     let mut evaluator =
-        Evaluator::new(&compile(r"REGEX(STR(?iri), '\\w{20}')").unwrap(), &Context::default()).unwrap();
+        Evaluator::new(&compile(r"REGEX(STR(?iri), '\\w{4}!')").unwrap(), &Context::default()).unwrap();
     assert_eq!(evaluator.test(&OneIri), Ok(false));
-    assert!(evaluator.take_toll().is_some_and(|toll| toll.held_bytes > 500_000));
+    assert!(evaluator.take_toll().is_some_and(|toll| toll.held_bytes > 300_000));
     assert_eq!(evaluator.test(&OneIri), Ok(false));
     assert!(evaluator.take_toll().is_none());
 }

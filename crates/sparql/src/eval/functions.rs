@@ -31,7 +31,11 @@ impl State {
             (F::BNode, [label, solution]) => {
                 blank(xxh3_128_with_seed([label.as_simple()?, solution.as_simple()?].concat().as_bytes(), 0))
             }
-            (F::BNode, [label]) => label.as_simple().map(|_| blank(self.draw()))?,
+            (F::BNode, [label]) => {
+                let nonce = self.row_nonce.unwrap_or_else(|| self.draw());
+                self.row_nonce = Some(nonce);
+                blank(nonce ^ xxh3_128_with_seed(label.as_simple()?.as_bytes(), 0))
+            }
             (F::StrDt, [value, datatype]) => match datatype.meaning() {
                 Meaning::Iri(iri) if iri != rdf::LANG_STRING.as_str() => {
                     Value::Owned(Term::typed(value.as_simple()?, iri))

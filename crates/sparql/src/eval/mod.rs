@@ -6,7 +6,7 @@
 
 mod cast;
 mod functions;
-mod pattern;
+mod regex;
 mod strings;
 mod work;
 
@@ -18,6 +18,7 @@ use oxiri::Iri;
 use oxsdatatypes::{DateTime, DayTimeDuration, Decimal};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::regex::check as check_regex;
 pub use self::work::Toll;
 use crate::value::Value;
 use crate::{Comparison, Computed, Expr, Function};
@@ -49,7 +50,9 @@ struct State {
     base_iri: Option<Iri<String>>,
     seed: u64,
     draws: u64,
-    patterns: pattern::Cache,
+    /// What `BNODE("label")` derives its nodes from in the current row, once it has been called.
+    row_nonce: Option<u128>,
+    patterns: regex::Cache,
     work: work::Work,
     /// What a row costs even without text.
     fixed_steps: usize,
@@ -67,9 +70,10 @@ impl Evaluator {
                 .map_err(|error| Error::Invalid(format!("the base IRI is invalid: {error}")))?,
             seed: context.seed,
             draws: 0,
-            patterns: pattern::Cache::default(),
+            row_nonce: None,
+            patterns: regex::Cache::new(expr.count(Expr::is_regex_call)),
             work: work::Work::default(),
-            fixed_steps: STEPS_PER_OPERATOR * expr.size(),
+            fixed_steps: STEPS_PER_OPERATOR * expr.count(|_| true),
             exceeded: None,
         };
         Ok(Self { expr: expr.clone(), state })
@@ -106,6 +110,7 @@ impl State {
     #[inline]
     fn end_row<T>(&mut self, value: T) -> Result<T> {
         self.work.end_row(self.fixed_steps);
+        self.row_nonce = None;
         if self.exceeded.is_none() {
             return Ok(value);
         }

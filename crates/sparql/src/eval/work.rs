@@ -34,6 +34,17 @@ impl Work {
         if self.row_steps > ROW_STEPS_MAX { Err(too_much()) } else { Ok(()) }
     }
 
+    /// For work that cannot be interrupted, and may take `slowdown_max` times as long as its steps suggest.
+    /// Returns false, and spends nothing, if the row could not afford that.
+    pub fn try_spend(&mut self, steps: usize, slowdown_max: usize) -> bool {
+        let total = self.row_steps.saturating_add(steps);
+        let is_affordable = total <= ROW_STEPS_MAX / slowdown_max;
+        if is_affordable {
+            self.row_steps = total;
+        }
+        is_affordable
+    }
+
     /// For a string that has grown by `added_bytes` to `total_bytes`.
     pub fn build(&mut self, added_bytes: usize, total_bytes: usize) -> Result<()> {
         check_string_size(total_bytes)?;

@@ -1,0 +1,65 @@
+//! The fast path: a pattern as a finite automaton from `regex_automata`.
+//!
+//! The automaton reads bytes, so it holds a copy of a class's UTF-8 sequences for each repetition. It is built
+//! only where that is small.
+
+use regex_automata::meta::Regex;
+use regex_syntax::hir::{self, Hir, Look};
+
+use super::backtrack::Program;
+use super::class::{Class, Member};
+use super::syntax::{Anchor, Node, Pattern};
+
+/// About five times `\w`.
+const REPEATED_RANGES_MAX: usize = 4096;
+const AUTOMATON_BYTES_MAX: usize = 2 << 20;
+const SEARCH_CACHE_BYTES_MAX: usize = 256 << 10;
+
+/// Returns `None` if the automaton would be large, or if the pattern has back-references.
+pub(super) fn build(pattern: &Pattern, program: &Program) -> Option<Regex> {
+    if program.repeated_ranges() > REPEATED_RANGES_MAX {
+        return None;
+    }
+    let tree = translate(&pattern.root, pattern.flags.ignore_case, program)?;
+    let limits = Regex::config()
+        .nfa_size_limit(Some(AUTOMATON_BYTES_MAX))
+        .hybrid_cache_capacity(SEARCH_CACHE_BYTES_MAX);
+    let regex = Regex::builder().configure(limits).build_from_hir(&tree).ok()?;
+    (size_bytes(&regex) <= 2 * AUTOMATON_BYTES_MAX).then_some(regex)
+}
+
+/// Includes what a search needs: its cache, and the span of each group at each state.
+pub(super) fn size_bytes(regex: &Regex) -> usize {
+    regex.memory_usage() * (1 + regex.captures_len()) + SEARCH_CACHE_BYTES_MAX
+}
+
+fn translate(node: &Node, ignore_case: bool, program: &Program) -> Option<Hir> {
+    let one = |node: &Node| translate(node, ignore_case, program);
+    let all = |nodes: &[Node]| nodes.iter().map(one).collect::<Option<Vec<_>>>();
+    let set = |class: &Class| Some(Hir::class(hir::Class::Unicode(program.set(class)?.clone())));
+    Some(match node {
+        Node::Char(character) if ignore_case => set(&Class::of(Member::single(*character)))?,
+        Node::Char(character) => Hir::literal(character.to_string().into_bytes()),
+        Node::Class(class) => set(class)?,
+        Node::Anchor(anchor) => Hir::look(match anchor {
+            Anchor::TextStart => Look::Start,
+            Anchor::TextEnd => Look::End,
+            Anchor::LineStart => Look::StartLF,
+            Anchor::LineEnd => Look::EndLF,
+            Anchor::WordBoundary => Look::WordUnicode,
+            Anchor::NotWordBoundary => Look::WordUnicodeNegate,
+        }),
+        Node::BackReference(_) | Node::Repeat { max: Some(0), .. } => return None,
+        Node::Group(index, body) => {
+            Hir::capture(hir::Capture { index: *index, name: None, sub: Box::new(one(body)?) })
+        }
+        Node::Repeat { body, min, max, greedy } => Hir::repetition(hir::Repetition {
+            min: *min,
+            max: *max,
+            greedy: *greedy,
+            sub: Box::new(one(body)?),
+        }),
+        Node::Sequence(pieces) => Hir::concat(all(pieces)?),
+        Node::Alternatives(branches) => Hir::alternation(all(branches)?),
+    })
+}
