@@ -16,6 +16,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
 - [What a write costs among 325 shards](write-look-ups.md)
 - [What an update has read](update-conflicts.md), and [idempotency keys](idempotency-keys.md)
+- [Writes that did something other than what was sent](misread-writes.md): keys, conditions, names and parameters
 
 **Queries**
 - [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine

@@ -147,6 +147,46 @@ fn a_page_from_another_origin_may_read_but_not_write() {
 }
 
 #[test]
+fn a_cluster_without_tokens_answers_nothing_under_a_strangers_name() {
+    let cluster = Cluster::builder().nodes(1).set("http.allowed_hosts", "['rdf.example.org']").start();
+    for path in ["/admin/tokens", "/metrics", "/sparql?query=ASK%7B%7D", "/store?default", "/ready", "/"] {
+        let status = |host| cluster.request(1, "GET", path).header("Host", host).send().status;
+        for host in ["evil.test", "evil.test:7878", "localhost.evil.test", "127.0.0.1.evil.test", "evil"] {
+            assert_eq!(status(host), 403, "{path} at {host}");
+        }
+        for host in ["localhost:7878", "127.0.0.1", "[::1]:7878", "RDF.example.org"] {
+            assert_eq!(status(host), 200, "{path} at {host}");
+        }
+    }
+}
+
+#[test]
+fn under_a_strangers_name_only_a_token_administers() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).set("http.anonymous_role", "'admin'").start();
+    let list = || cluster.request(1, "GET", "/admin/tokens").header("Host", "evil.test");
+    assert_eq!(list().send().status, 403);
+    with(&admin, list()).send().ok();
+}
+
+#[test]
+fn an_idempotency_key_belongs_to_its_token() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    let send = |token: &str| {
+        let update = cluster.update_request(1, "INSERT DATA { [] <urn:p> 1 }");
+        with(token, update.header("Idempotency-Key", "k")).send().ok().commit()
+    };
+    let [ann, bob] = ["ann", "bob"].map(|name| create(&cluster, &admin, name, "write"));
+    let commits = [send(&ann), send(&bob)];
+    assert_ne!(commits[0], commits[1]);
+    assert_eq!([send(&ann), send(&bob)], commits);
+
+    assert!(cluster.hexad(&["token", "revoke", "ann", "--token", &admin]).status.success());
+    assert!(send(&create(&cluster, &admin, "ann", "write")) > commits[1], "a new token under an old name");
+}
+
+#[test]
 fn one_clients_limit_does_not_touch_another() {
     let (builder, admin) = locked();
     let cluster = builder.nodes(1).set("http.client_requests_per_second", "2").start();

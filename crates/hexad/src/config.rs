@@ -150,7 +150,10 @@ impl Config {
     }
 
     pub fn http_settings(&self) -> Result<hexad_server::Settings> {
-        self.http.clone().try_into().context("in [http]")
+        let mut settings: hexad_server::Settings = self.http.clone().try_into().context("in [http]")?;
+        let names = self.machines.iter().flat_map(|machine| [machine.host.as_str(), machine.http_host()]);
+        settings.allowed_hosts.extend(names.filter(|name| name.parse::<IpAddr>().is_err()).map(String::from));
+        Ok(settings)
     }
 
     /// The nodes that have not been retired.

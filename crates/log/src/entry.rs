@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::loads::LoadRecord;
 use crate::packed::PackedEvent;
-use crate::record::ShardEvent;
+use crate::record::{IdempotencyKey, ShardEvent};
 use crate::state::{Key, LayoutChange};
 
 const LENGTH_BYTES: usize = 4;
@@ -28,8 +28,8 @@ pub(crate) struct Effect {
     pub time_ms: u64,
     /// Names the append, which may be sent again.
     pub request: Option<Key>,
-    /// The hash of the client's idempotency key.
-    pub key: Option<Key>,
+    /// The client's idempotency key.
+    pub key: Option<IdempotencyKey>,
     /// Ids that were given to new terms.
     pub new_ids: Vec<Id>,
     pub load: Option<LoadRecord>,

@@ -37,4 +37,6 @@ pub use client::{Log, LogStatus, TermStarts};
 pub use config::LogConfig;
 pub use feed::Feed;
 pub use loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
-pub use record::{Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write};
+pub use record::{
+    IdempotencyKey, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write,
+};

@@ -46,10 +46,10 @@ pub enum Record {
 }
 
 impl Record {
-    /// The hash of the client's idempotency key.
-    pub(crate) fn key(&self) -> Option<Key> {
+    /// The client's idempotency key.
+    pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         let Self::Write(write) = self else { return None };
-        write.key.as_deref().map(Key::of_text)
+        write.key
     }
 
     /// About how much memory it takes.
@@ -75,7 +75,7 @@ impl Record {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Write {
     /// The client's idempotency key.
-    pub key: Option<String>,
+    pub key: Option<IdempotencyKey>,
     /// A commit at which the dictionary held none of `terms`.
     pub looked_up_at: Commit,
     /// Terms without an id. None of them is inline.
@@ -84,6 +84,26 @@ pub struct Write {
     pub deletes: Vec<Quad>,
     pub inserts: Vec<Quad>,
     pub reads: Option<Reads>,
+}
+
+/// What the log remembers of an `Idempotency-Key`: which key it is, and which request it came with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdempotencyKey {
+    pub(crate) name: Key,
+    pub(crate) fingerprint: u64,
+}
+
+impl IdempotencyKey {
+    /// `name` tells the key from all others, of all clients. `fingerprint` is a hash of the request: a write
+    /// with a known name is a repeat if it has the same fingerprint, and is refused if it has another.
+    pub fn new(name: impl AsRef<[u8]>, fingerprint: u64) -> Self {
+        Self { name: Key::of_bytes(name.as_ref()), fingerprint }
+    }
+
+    /// A number that is the same whenever the same request is sent with the same key, and otherwise differs.
+    pub fn unique_number(self) -> u128 {
+        self.name.bits() ^ u128::from(self.fingerprint)
+    }
 }
 
 /// What a write was computed from. It commits only if nothing that matches has changed since `snapshot`.
@@ -143,6 +163,10 @@ pub enum Outcome {
     /// It had been committed before: under the same key, or by a try whose answer was lost. A write that
     /// only numbers terms, and has no key, never gets this outcome.
     Repeated {
+        commit: Commit,
+    },
+    /// Another request was committed under the same idempotency key. Nothing changed.
+    KeyReused {
         commit: Commit,
     },
     /// The log no longer remembers all the terms that were numbered since the lookup. Look them up again,

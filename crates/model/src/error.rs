@@ -15,6 +15,14 @@ pub enum Error {
     /// What an update read was overwritten before it could commit.
     #[error("conflict: {0}")]
     Conflict(String),
+    /// The request's idempotency key came with another request before. Nothing changed.
+    #[error(
+        "this Idempotency-Key belongs to another request, which made commit {commit}; nothing was changed"
+    )]
+    KeyReused { commit: crate::Commit },
+    /// The graph is not in the state that a conditional request asked for. Nothing changed.
+    #[error("the graph does not meet the request's If-Match or If-None-Match; nothing was changed")]
+    PreconditionFailed,
     /// The request needs more memory or spill space than it can ever get.
     #[error("over budget: {0}")]
     OverBudget(String),

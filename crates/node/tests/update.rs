@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use hexad_log::IdempotencyKey;
 use hexad_model::{Commit, Error, Result};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{Node, UpdateRequest};
@@ -13,11 +14,13 @@ use tokio::time::Instant;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<Commit> {
-    let (update, key) = (hexad_sparql::parse_update(text, Some("x:/"))?, key.map(str::to_owned));
+    let (update, key) =
+        (hexad_sparql::parse_update(text, Some("x:/"))?, key.map(|key| IdempotencyKey::new(key, 0)));
     node.update(UpdateRequest {
         id: 0,
         update,
         key,
+        precondition: None,
         client: "test".into(),
         deadline: Instant::now() + TIMEOUT,
     })

@@ -10,7 +10,6 @@
 use std::net::IpAddr;
 
 use axum::http::request::Parts;
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hexad_model::{Error, Role};
@@ -18,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::admin::tokens;
 use crate::parameters::{Parameters, header_text};
-use crate::{Problem, Server};
+use crate::{Problem, Server, hosts};
 
 #[derive(Debug, Clone)]
 pub struct Client {
@@ -26,17 +25,29 @@ pub struct Client {
     pub name: String,
     /// Of its request.
     pub arrived: Instant,
+    /// The hash of its token, which unlike the name is never given to anybody else.
+    pub token_sha256: Option<String>,
     role: Option<Role>,
-    has_token: bool,
     is_foreign_page: bool,
+    /// Whether it has no token, and reached us by a name that [may be a stranger's](hosts).
+    may_be_rebound: bool,
 }
 
 impl Client {
     pub async fn identify(server: &Server, head: &Parts, address: IpAddr) -> Result<Self, Problem> {
         let (settings, headers, arrived) = (&server.settings, &head.headers, Instant::now());
         let anonymous = |role| {
-            let is_foreign_page = is_foreign(headers) || is_rebound(headers);
-            Ok(Self { name: address.to_string(), arrived, role, has_token: false, is_foreign_page })
+            let may_be_rebound = !hosts::is_trusted(server, headers);
+            let is_foreign_page =
+                is_foreign(headers) || (may_be_rebound && headers.contains_key(header::ORIGIN));
+            Ok(Self {
+                name: address.to_string(),
+                arrived,
+                role,
+                token_sha256: None,
+                is_foreign_page,
+                may_be_rebound,
+            })
         };
         let Some(admin_hash) = &settings.admin_token_sha256 else {
             return anonymous(settings.anonymous_role.or(Some(Role::Admin)));
@@ -61,15 +72,21 @@ impl Client {
             name,
             arrived,
             role: Some(role).max(settings.anonymous_role),
-            has_token: true,
+            token_sha256: Some(hash),
+            may_be_rebound: false,
             is_foreign_page,
         })
     }
 
     pub fn require(&self, role: Role) -> Result<(), Problem> {
         if self.role < Some(role) {
-            let status = if self.has_token { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
+            let status =
+                if self.token_sha256.is_some() { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
             return Err(Problem::new(status, format!("this needs a token with the {role} role")));
+        }
+        // A page's own GET carries no `Origin`, and an administrator's GET shows more than the data.
+        if self.may_be_rebound && role == Role::Admin {
+            return Err(hosts::refusal());
         }
         if self.is_foreign_page && role > Role::Read {
             let detail = "a web page from another origin may only read, unless it sends a Bearer token";
@@ -96,12 +113,4 @@ fn is_foreign(headers: &HeaderMap) -> bool {
     let Some(origin) = headers.get(header::ORIGIN) else { return false };
     let authority = origin.to_str().ok().and_then(|origin| Some(origin.split_once("://")?.1));
     authority.is_none() || authority != header_text(headers, header::HOST)
-}
-
-/// A page can point its own domain name at our address, and is then our origin as far as the browser knows.
-/// So without a token, only a page that reached us by address, or as `localhost`, counts as ours.
-fn is_rebound(headers: &HeaderMap) -> bool {
-    let host = header_text(headers, header::HOST).and_then(|host| host.parse::<Authority>().ok());
-    let is_ours = |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    headers.contains_key(header::ORIGIN) && !host.is_some_and(|host| is_ours(host.host()))
 }

@@ -8,13 +8,14 @@ use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use hexad_model::{Commit, Error};
-use hexad_node::{Explain, QueryRequest, UpdateRequest};
+use hexad_log::IdempotencyKey;
+use hexad_model::{AnswerRows, Commit, Error};
+use hexad_node::{AnswerSink, Explain, GraphDigest, Precondition, QueryRequest, UpdateRequest};
 use spargebra::{Query, Update};
 use tokio::sync::mpsc;
 
 use crate::gzip::Gzip;
-use crate::parameters::{self, Parameters, header_text};
+use crate::parameters::{Parameters, header_text};
 use crate::patience::HangUp;
 use crate::results::{Format, Shape, invalid_line};
 use crate::room::Room;
@@ -34,11 +35,13 @@ pub struct Question {
     shape: Shape,
     format: Format,
     may_gzip: bool,
+    wants_digest: bool,
     hang_up: HangUp,
     _room: Option<Room>,
 }
 
 impl Question {
+    /// Takes the last of the `parameters` that apply to a query, and refuses what is left if it matters.
     pub fn new(
         server: &Server,
         job: Job,
@@ -67,6 +70,7 @@ impl Question {
         let format =
             Format::negotiate(&shape, accept.unwrap_or_default()).ok_or_else(|| not_acceptable(&shape))?;
         let union = parameters.take_flag("union-default-graph")?;
+        parameters.refuse_unsupported("a query")?;
         let request = QueryRequest {
             id: job.id,
             query: Arc::new(query),
@@ -79,22 +83,37 @@ impl Question {
             overlay: None,
         };
         let (may_gzip, hang_up) = (Gzip::is_accepted(&head.headers), head.extensions.get().cloned());
-        Ok(Self { job, request, shape, format, may_gzip, hang_up: hang_up.unwrap_or_default(), _room: room })
+        Ok(Self {
+            job,
+            request,
+            shape,
+            format,
+            may_gzip,
+            wants_digest: false,
+            hang_up: hang_up.unwrap_or_default(),
+            _room: room,
+        })
     }
 
-    /// The response, and the number of rows in it unless it is streamed.
-    pub async fn answer(self, server: &Arc<Server>) -> (Response, Option<u64>) {
+    /// Has the triples of the answer hashed. Returns false if it is streamed or explained, and so cannot be.
+    pub fn ask_for_digest(&mut self) -> bool {
+        self.wants_digest = self.request.restartable && self.request.explain == Explain::No;
+        self.wants_digest
+    }
+
+    /// The response, and its digest if that was asked for.
+    pub async fn answer(self, server: &Arc<Server>) -> (Response, Option<GraphDigest>) {
         let job = self.job.clone();
         let outcome = if self.request.restartable {
             job.supervise(server, self.spooled(server)).await
         } else {
             self.streamed(server).await.map(|response| (response, None))
         };
-        let (response, rows) = outcome.unwrap_or_else(|problem| (problem.into_response(), None));
-        (([(QUERY_ID, job.id_text())], response).into_response(), rows)
+        let (response, digest) = outcome.unwrap_or_else(|problem| (problem.into_response(), None));
+        (([(QUERY_ID, job.id_text())], response).into_response(), digest)
     }
 
-    async fn spooled(self, server: &Server) -> Result<(Response, Option<u64>), Problem> {
+    async fn spooled(self, server: &Server) -> Result<(Response, Option<GraphDigest>), Problem> {
         let explains = self.request.explain != Explain::No;
         let new_sink = || {
             let destination = match explains {
@@ -103,16 +122,17 @@ impl Question {
                     Destination::Spool { spool: server.spools.open(), may_gzip: self.may_gzip, gzip: None }
                 }
             };
-            Ok(Sink::new(self.format, &self.shape, destination, &server.node.env().memory))
+            let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
+            Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
         let answer = server.node.query(self.request, new_sink).await?;
-        let rows = answer.sink.rows_written();
-        let Destination::Spool { spool, gzip, .. } = answer.sink.finish().await? else {
+        let Digesting { sink, digest } = answer.sink;
+        let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
             return Ok((([(COMMIT, answer.commit)], axum::Json(answer.explain)).into_response(), None));
         };
         let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
         let response = respond(self.format, answer.commit, gzip.is_some(), spool.into_body());
-        Ok(((length, response).into_response(), Some(rows)))
+        Ok(((length, response).into_response(), digest))
     }
 
     /// The status line waits for the first chunk, so a query that fails early still gets its proper status.
@@ -180,11 +200,43 @@ fn not_acceptable(shape: &Shape) -> Problem {
     Problem::new(StatusCode::NOT_ACCEPTABLE, format!("this answer can be had as {}", offers.join(", ")))
 }
 
-pub async fn commit(server: &Server, job: Job, update: Update, head: &Parts) -> Result<Response, Problem> {
-    let key = parameters::idempotency_key(&head.headers)?;
-    let request =
-        UpdateRequest { id: job.id, update, key, client: job.client.clone(), deadline: job.deadline };
-    let committed = job.supervise(server, async { Ok(server.node.update(request).await?) }).await;
-    let response = committed.map(|commit| (StatusCode::NO_CONTENT, [(COMMIT, commit)]));
-    Ok(([(QUERY_ID, job.id_text())], response).into_response())
+/// Runs an update, if its `precondition` holds and its `key` is new.
+pub async fn commit(
+    server: &Server,
+    job: Job,
+    update: Update,
+    key: Option<IdempotencyKey>,
+    precondition: Option<Precondition>,
+) -> Response {
+    let request = UpdateRequest {
+        id: job.id,
+        update,
+        key,
+        precondition,
+        client: job.client.clone(),
+        deadline: job.deadline,
+    };
+    let outcome = job.supervise(server, async { Ok(server.node.update(request).await?) }).await;
+    committed(&job, outcome)
+}
+
+/// The response to an update that had this outcome.
+pub fn committed(job: &Job, outcome: Result<Commit, Problem>) -> Response {
+    let response = outcome.map(|commit| (StatusCode::NO_CONTENT, [(COMMIT, commit)]));
+    ([(QUERY_ID, job.id_text())], response).into_response()
+}
+
+/// Passes rows on to `sink`, and hashes them if there is a `digest`.
+struct Digesting<S> {
+    sink: S,
+    digest: Option<GraphDigest>,
+}
+
+impl<S: AnswerSink> AnswerSink for Digesting<S> {
+    async fn rows(&mut self, batch: AnswerRows) -> Result<(), Error> {
+        if let Some(digest) = &mut self.digest {
+            digest.add(&batch);
+        }
+        self.sink.rows(batch).await
+    }
 }

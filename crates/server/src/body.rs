@@ -102,6 +102,16 @@ impl Text<'_> {
     }
 }
 
+/// Fails if `bytes` are none, unless the client said so. Without a length, HTTP takes a body to be absent whatever
+/// follows the head, and a pipe whose producer failed ends like an empty document.
+pub fn refuse_missing(headers: &HeaderMap, bytes: &[u8]) -> Result<(), Problem> {
+    if bytes.is_empty() && header_text(headers, header::CONTENT_LENGTH) != Some("0") {
+        let detail = "no document came; send its Content-Length, which must be 0 if it is meant to be empty";
+        return Err(Problem::new(StatusCode::LENGTH_REQUIRED, detail));
+    }
+    Ok(())
+}
+
 /// Reads a refused body for a while. Most clients write all of it before they read anything, and would see a
 /// broken pipe in place of our reason. One that sent `Expect` is waiting to hear from us first.
 pub async fn discard(headers: &HeaderMap, mut body: Body) {

@@ -2,7 +2,9 @@
 //!
 //! Each request becomes the query or update that the specification says it is equal to, and so has the same
 //! promises. Empty graphs are not recorded: a named graph exists while it holds a triple. Whether it existed
-//! is asked just before a write, and chooses only the status.
+//! is asked just before a write, and chooses only the status. [Conditions](conditions) are part of the commit.
+//!
+//! A `PUT` or a `DELETE` destroys a whole graph, so a write that holds anything we do not understand is refused.
 
 use std::sync::Arc;
 
@@ -13,18 +15,22 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Extension, Router};
+use bytes::Bytes;
+use hexad_log::IdempotencyKey;
 use hexad_model::{AnswerRows, Error};
 use hexad_node::{AnswerSink, Explain, QueryRequest};
 use oxrdf::NamedNode;
+use oxrdfio::RdfFormat;
 use spargebra::term::GraphName;
 use spargebra::{GraphUpdateOperation, Update};
 
 use crate::access::Client;
 use crate::answer::{self, Question};
+use crate::idempotency::ClientKey;
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, body, documents, routes};
+use crate::{Problem, Role, Server, body, conditions, documents, routes};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new().route("/store", any(handle)).route("/store/{*graph}", any(handle))
@@ -35,8 +41,6 @@ struct Operation<'a> {
     head: &'a Parts,
     job: Job,
     graph: GraphName,
-    /// Whether we chose the graph's name.
-    is_minted: bool,
 }
 
 async fn handle(
@@ -44,48 +48,105 @@ async fn handle(
     Extension(client): Extension<Client>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let arrived = client.arrived;
     let (head, body) = request.into_parts();
-    let kind = match head.method {
-        Method::GET | Method::HEAD => Kind::Query,
-        Method::PUT | Method::POST | Method::DELETE => Kind::Update,
-        _ => return Err(routes::method_not_allowed(&head.method)),
-    };
-    if kind == Kind::Update {
-        client.require(Role::Write)?;
-    }
-    let mut parameters = Parameters::of_url(&head)?;
-    let deadline = server.deadline(arrived, parameters.take_timeout()?);
-    let (graph, is_minted) = identify(&server, &head, &mut parameters)?;
-    let job = Job::new(&server, kind, &client.name, &format!("{} {graph}", head.method), arrived, deadline);
-    let operation = Operation { server: &server, head: &head, job, graph, is_minted };
     match head.method {
-        Method::GET | Method::HEAD => operation.get(parameters).await,
-        Method::DELETE => operation.delete().await,
-        _ => operation.put_or_post(body).await,
+        Method::GET | Method::HEAD => read(&server, &client, &head).await,
+        Method::PUT | Method::POST | Method::DELETE => write(&server, &client, &head, body).await,
+        _ => Err(routes::method_not_allowed(&head.method)),
     }
 }
 
-fn identify(
+async fn read(server: &Arc<Server>, client: &Client, head: &Parts) -> Result<Response, Problem> {
+    let mut parameters = Parameters::of_url(head)?;
+    let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
+    let graph = named_graph(server, head, &mut parameters)?.ok_or_else(no_graph_named)?;
+    let job = Job::new(
+        server,
+        Kind::Query,
+        &client.name,
+        &format!("{} {graph}", head.method),
+        client.arrived,
+        deadline,
+    );
+    Operation { server, head, job, graph }.get(parameters).await
+}
+
+async fn write(server: &Arc<Server>, client: &Client, head: &Parts, body: Body) -> Result<Response, Problem> {
+    client.require(Role::Write)?;
+    let mut parameters = Parameters::of_url(head)?;
+    let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
+    // Most clients do not hear a refusal until they have sent their body, so that is read first.
+    let (bytes, room) = body::read(server, &head.headers, body, deadline).await?;
+    let named = named_graph(server, head, &mut parameters)?;
+    parameters.refuse_unknown("a write to /store")?;
+    conditions::refuse_unsupported(&head.headers)?;
+    let documents = if head.method != Method::DELETE {
+        body::refuse_missing(&head.headers, &bytes)?;
+        documents::in_body(&head.headers, bytes.into()).await?
+    } else if bytes.is_empty() {
+        Vec::new()
+    } else {
+        let detail =
+            "DELETE removes a whole graph and takes no body; to remove triples, use DELETE DATA at /sparql";
+        return Err(Problem::bad_request(detail));
+    };
+    let key = idempotency_key(client, head, named.as_ref(), &documents)?;
+
+    let is_minted = named.is_none();
+    let graph = match named {
+        Some(graph) => graph,
+        None if head.method == Method::POST => {
+            // Made from the key, so that a request that is sent again is told the same name.
+            let number = key.map_or_else(|| server.node.env().random.u128(), IdempotencyKey::unique_number);
+            NamedNode::new_unchecked(format!("urn:hexad:graph:{number:032x}")).into()
+        }
+        None => return Err(no_graph_named()),
+    };
+    let text = format!("{} {graph}", head.method);
+    let job = Job::new(server, Kind::Update, &client.name, &text, client.arrived, deadline);
+    let operation = Operation { server, head, job, graph };
+    if head.method == Method::DELETE {
+        operation.delete(key).await
+    } else {
+        operation.put_or_post(documents, room, key, is_minted).await
+    }
+}
+
+/// The graph that the URL names, if it names one.
+fn named_graph(
     server: &Server,
     head: &Parts,
     parameters: &mut Parameters,
-) -> Result<(GraphName, bool), Problem> {
-    let own = |path: &str| parameters::own_url(server, &head.headers, path).map(GraphName::from);
+) -> Result<Option<GraphName>, Problem> {
     let is_direct = head.uri.path() != "/store";
-    match (parameters.take("graph")?, parameters.take("default")?, is_direct) {
-        (Some(iri), None, false) => Ok((parameters::iri("graph", iri)?.into(), false)),
-        (None, Some(_), false) => Ok((GraphName::DefaultGraph, false)),
-        (None, None, true) => Ok((own(head.uri.path())?, false)),
-        (None, None, false) if head.method == Method::POST => {
-            // Made from the key, so that a request that is sent again is told the same name.
-            let key = parameters::idempotency_key(&head.headers)?;
-            let seed = key.unwrap_or_else(|| server.node.env().random.u128().to_string());
-            let name = format!("urn:hexad:graph:{}", &crate::token_hash(&seed)[..32]);
-            Ok((NamedNode::new_unchecked(name).into(), true))
-        }
-        _ => Err(Problem::bad_request("name one graph: /store?default, /store?graph=IRI or /store/PATH")),
+    match (parameters.take("graph")?, parameters.take_flag("default")?.unwrap_or(false), is_direct) {
+        (Some(iri), false, false) => Ok(Some(parameters::iri("graph", iri)?.into())),
+        (None, true, false) => Ok(Some(GraphName::DefaultGraph)),
+        (None, false, true) => Ok(Some(parameters::stable_iri(server, head.uri.path())?.into())),
+        (None, false, false) => Ok(None),
+        _ => Err(no_graph_named()),
     }
+}
+
+fn no_graph_named() -> Problem {
+    Problem::bad_request("name one graph: /store?default, /store?graph=IRI or /store/PATH")
+}
+
+/// The fingerprint covers the documents and not the body, since a form gets a new boundary each time it is sent.
+fn idempotency_key(
+    client: &Client,
+    head: &Parts,
+    graph: Option<&GraphName>,
+    documents: &[(RdfFormat, Bytes)],
+) -> Result<Option<IdempotencyKey>, Problem> {
+    let Some(key) = ClientKey::of(client, &head.headers)? else { return Ok(None) };
+    let graph = graph.map(ToString::to_string).unwrap_or_default();
+    let mut parts = vec![head.method.as_str().as_bytes(), graph.as_bytes()];
+    for name in ["if-match", "if-none-match"] {
+        parts.extend(head.headers.get_all(name).iter().flat_map(|value| [name.as_bytes(), value.as_bytes()]));
+    }
+    parts.extend(documents.iter().flat_map(|(format, document)| [format.media_type().as_bytes(), document]));
+    Ok(Some(key.for_request(parts)))
 }
 
 impl Operation<'_> {
@@ -104,46 +165,64 @@ impl Operation<'_> {
     async fn get(self, mut parameters: Parameters) -> Result<Response, Problem> {
         let query = hexad_sparql::parse_query(&format!("CONSTRUCT {{ ?s ?p ?o }} {}", self.pattern()), None)?;
         // What PUT and DELETE replace is the real default graph, so that is what GET shows.
-        parameters.take("union-default-graph")?;
+        if parameters.take_flag("union-default-graph")? == Some(true) {
+            return Err(Problem::bad_request("/store shows one graph; union-default-graph is for /sparql"));
+        }
         parameters.add("union-default-graph", "false".into());
-        if !self.exists().await? {
-            return Err(self.not_found());
+        let mut question =
+            Question::new(self.server, self.job.clone(), query, None, self.head, &mut parameters)?;
+        if !question.ask_for_digest() {
+            conditions::refuse_conditional(&self.head.headers, "a streamed or explained answer")?;
+            if !self.exists().await? {
+                return Err(self.not_found());
+            }
         }
-        let question = Question::new(self.server, self.job.clone(), query, None, self.head, &mut parameters)?;
         match question.answer(self.server).await {
-            (_, Some(0)) if self.graph != GraphName::DefaultGraph => Err(self.not_found()),
-            (response, _) => Ok(response),
+            (_, Some(digest)) if digest.triples == 0 && self.graph != GraphName::DefaultGraph => {
+                Err(self.not_found())
+            }
+            (response, Some(digest)) => {
+                conditions::tag_answer(&self.head.headers, &self.graph, &digest, response)
+            }
+            (response, None) => Ok(response),
         }
     }
 
-    async fn delete(self) -> Result<Response, Problem> {
+    async fn delete(self, key: Option<IdempotencyKey>) -> Result<Response, Problem> {
+        let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
         // With a key this may be a second sending, which must get the first one's answer.
-        if parameters::idempotency_key(&self.head.headers)?.is_none() && !self.exists().await? {
+        if key.is_none() && precondition.is_none() && !self.exists().await? {
             return Err(self.not_found());
         }
-        let operations = vec![self.drop_graph()];
-        answer::commit(self.server, self.job, Update { base_iri: None, operations }, self.head).await
+        let update = Update { base_iri: None, operations: vec![self.drop_graph()] };
+        Ok(answer::commit(self.server, self.job, update, key, precondition).await)
     }
 
-    async fn put_or_post(self, body: Body) -> Result<Response, Problem> {
-        let (bytes, room) = body::read(self.server, &self.head.headers, body, self.job.deadline).await?;
-        let documents = documents::in_body(&self.head.headers, bytes.into()).await?;
+    /// `is_minted` says that we chose the graph's name.
+    async fn put_or_post(
+        self,
+        documents: Vec<(RdfFormat, Bytes)>,
+        room: Room,
+        key: Option<IdempotencyKey>,
+        is_minted: bool,
+    ) -> Result<Response, Problem> {
+        let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
         let base = match &self.graph {
-            GraphName::NamedNode(iri) if !self.is_minted => iri.clone(),
-            _ => parameters::own_url(self.server, &self.head.headers, "/store")?,
+            GraphName::NamedNode(iri) if !is_minted => iri.clone(),
+            _ => parameters::stable_iri(self.server, "/store")?,
         };
         let graph = self.graph.clone();
         let parse = move |room: &mut Room| documents::parse(&documents, &base, &graph, room);
         let (data, _room) = body::parse(self.server, room, parse).await?;
 
-        let is_new = self.is_minted || !self.exists().await?;
+        let is_new = is_minted || !self.exists().await?;
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
         let operations = replaced.into_iter().chain([GraphUpdateOperation::InsertData { data }]).collect();
         let update = Update { base_iri: None, operations };
-        let mut response = answer::commit(self.server, self.job, update, self.head).await?;
+        let mut response = answer::commit(self.server, self.job, update, key, precondition).await;
         if is_new && response.status().is_success() {
             *response.status_mut() = StatusCode::CREATED;
-            if let (true, GraphName::NamedNode(iri)) = (self.is_minted, &self.graph) {
+            if let (true, GraphName::NamedNode(iri)) = (is_minted, &self.graph) {
                 response
                     .headers_mut()
                     .extend(HeaderValue::from_str(iri.as_str()).map(|iri| (header::LOCATION, iri)));

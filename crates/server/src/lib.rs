@@ -9,11 +9,14 @@ mod access;
 mod admin;
 mod answer;
 mod body;
+mod conditions;
 mod description;
 mod documents;
 mod graph_store;
 mod guard;
 mod gzip;
+mod hosts;
+mod idempotency;
 mod limits;
 mod listen;
 mod metrics;
@@ -31,6 +34,7 @@ mod running;
 mod settings;
 mod sink;
 mod spool;
+mod unsupported;
 mod workbench;
 
 use std::sync::Arc;
@@ -53,6 +57,8 @@ pub struct Server {
     settings: Settings,
     /// `http` or `https`.
     scheme: &'static str,
+    /// Whether only this machine can connect.
+    is_loopback: bool,
     rooms: room::Rooms,
     spools: Arc<spool::Spools>,
     limits: limits::Limits,
@@ -75,6 +81,7 @@ impl Server {
         node.federate(outbound::Endpoints::new(env, settings.services.clone()));
         let server = Arc::new(Self {
             scheme: listener.scheme(),
+            is_loopback: listener.is_loopback(),
             rooms: room::Rooms::new(&env.memory),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),

@@ -50,6 +50,10 @@ impl Listener {
         if self.tls.is_some() { "https" } else { "http" }
     }
 
+    pub(crate) fn is_loopback(&self) -> bool {
+        self.socket.local_addr().is_ok_and(|address| address.ip().is_loopback())
+    }
+
     pub(crate) async fn serve(self, server: &Arc<Server>, router: Router) {
         let env = server.node.env();
         let connections_max = env.memory.budget() / BUDGET_BYTES_PER_CONNECTION;

@@ -1,5 +1,5 @@
-//! A request's parameters, from its URL and its form. Those that we do not know are ignored, because clients
-//! add their own.
+//! A request's parameters, from its URL and its form. A handler takes those that apply to it. Of the rest, it
+//! refuses those that would [change the request's meaning](crate::unsupported), and ignores the others.
 
 use std::time::Duration;
 
@@ -9,10 +9,9 @@ use axum::http::{HeaderMap, StatusCode, header};
 use oxrdf::NamedNode;
 use percent_encoding::percent_decode;
 
-use crate::{Problem, Server};
+use crate::{Problem, Server, unsupported};
 
 const PARAMETERS_MAX: usize = 10_000;
-const KEY_BYTES_MAX: usize = 255;
 
 #[derive(Default)]
 pub struct Parameters(Vec<(String, String)>);
@@ -77,6 +76,25 @@ impl Parameters {
         }
     }
 
+    /// Fails if a parameter that is left would change the meaning of `request`, which is a noun for the message.
+    pub fn refuse_unsupported(&self, request: &str) -> Result<(), Problem> {
+        self.refuse_if(request, unsupported::changes_meaning)
+    }
+
+    /// Fails if any parameter is left that is not known to be harmless.
+    pub fn refuse_unknown(&self, request: &str) -> Result<(), Problem> {
+        self.refuse_if(request, |name, value| !unsupported::is_harmless(name, value))
+    }
+
+    fn refuse_if(&self, request: &str, is_refused: impl Fn(&str, &str) -> bool) -> Result<(), Problem> {
+        match self.0.iter().find(|(name, value)| is_refused(name, value)) {
+            Some((name, _)) => Err(Problem::bad_request(format!(
+                "hexad does not support the parameter `{name}` in {request}, so the request was not run"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// `timeout=SECONDS`.
     pub fn take_timeout(&mut self) -> Result<Option<Duration>, Problem> {
         let Some(text) = self.take("timeout")? else { return Ok(None) };
@@ -124,17 +142,14 @@ pub fn media_type(headers: &HeaderMap) -> Result<String, Problem> {
     }
 }
 
-pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
-    let Some(key) = headers.get("idempotency-key") else { return Ok(None) };
-    match key.to_str() {
-        Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) => Ok(Some(key.to_owned())),
-        _ => {
-            Err(Problem::bad_request(format!("an Idempotency-Key is 1 to {KEY_BYTES_MAX} ASCII characters")))
-        }
-    }
+/// The IRI of `path` below `http.base_iri`. Unlike [`own_url`] it is the same on every node and for every client,
+/// so it is what names graphs and resolves relative IRIs.
+pub fn stable_iri(server: &Server, path: &str) -> Result<NamedNode, Problem> {
+    let path = path.strip_prefix('/').unwrap_or(path);
+    iri("the request's URL", format!("{}{path}", server.settings.base_iri.as_str()))
 }
 
-/// The URL of `path` as the client knows this node; the base of relative IRIs.
+/// The URL of `path` as the client knows this node, for descriptions of the service.
 pub fn own_url(server: &Server, headers: &HeaderMap, path: &str) -> Result<NamedNode, Problem> {
     let host = header_text(headers, header::HOST).unwrap_or("localhost");
     iri("the request's URL", format!("{}://{host}{path}", server.scheme))

@@ -41,7 +41,8 @@ impl From<Error> for Problem {
         let status = match &error {
             Error::Syntax { .. } | Error::Invalid(_) => StatusCode::BAD_REQUEST,
             Error::Conflict(_) => StatusCode::CONFLICT,
-            Error::OverBudget(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            Error::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
+            Error::OverBudget(_) | Error::KeyReused { .. } => StatusCode::UNPROCESSABLE_ENTITY,
             Error::Overloaded(_) | Error::Exhausted(_) => StatusCode::TOO_MANY_REQUESTS,
             Error::Unreachable { .. } | Error::Unavailable(_) | Error::Corrupt(_) | Error::Disk(_) => {
                 StatusCode::SERVICE_UNAVAILABLE

@@ -16,10 +16,11 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
+use crate::idempotency::ClientKey;
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, body, description, outbound};
+use crate::{Problem, Role, Server, body, conditions, description, outbound};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new().route("/sparql", get(handle).post(handle)).route("/sparql/", get(handle).post(handle))
@@ -35,9 +36,12 @@ async fn handle(
     let mut parameters = Parameters::of_url(&head)?;
     let timeout = parameters.take_timeout()?;
     let room = read_body(&server, &head, body, &mut parameters, server.deadline(arrived, timeout)).await?;
-    // A form may hold a timeout too.
-    let deadline = server.deadline(arrived, parameters.take_timeout()?.or(timeout));
-    let base = parameters::own_url(&server, &head.headers, "/sparql")?;
+    let timeout = match (timeout, parameters.take_timeout()?) {
+        (Some(_), Some(_)) => return Err(Problem::bad_request("`timeout` is given more than once")),
+        (in_url, in_form) => in_url.or(in_form),
+    };
+    let deadline = server.deadline(arrived, timeout);
+    let base = parameters::stable_iri(&server, "/sparql")?;
     let job = |kind, text: &str| Job::new(&server, kind, &client.name, text, arrived, deadline);
 
     match (parameters.take("query")?, parameters.take("update")?) {
@@ -51,14 +55,19 @@ async fn handle(
             let (mut query, room) = body::parse(&server, room, parse).await?;
             set_query_dataset(&mut query, &mut parameters)?;
             let question = Question::new(&server, job, query, Some(room), &head, &mut parameters)?;
-            let (response, _rows) = question.answer(&server).await;
+            let (response, _digest) = question.answer(&server).await;
             Ok(response)
         }
         (None, Some(text)) if head.method == Method::POST => {
             client.require(Role::Write)?;
-            if parameters.take("explain")?.is_some() {
-                return Err(Problem::bad_request("only queries can be explained; the update was not run"));
-            }
+            let dataset = take_dataset(&mut parameters, "using-graph-uri", "using-named-graph-uri")?;
+            parameters.refuse_unsupported("an update")?;
+            conditions::refuse_unsupported(&head.headers)?;
+            conditions::refuse_conditional(&head.headers, "an update")?;
+            let key = ClientKey::of(&client, &head.headers)?.map(|key| {
+                let dataset = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
+                key.for_request(["update", &dataset, &text].map(str::as_bytes))
+            });
             let job = job(Kind::Update, &text);
             let parse = move |room: &mut Room| {
                 Ok(parse_update_within(&text, Some(base.as_str()), &mut |bytes| {
@@ -66,9 +75,17 @@ async fn handle(
                 })?)
             };
             let (mut update, _room) = body::parse(&server, room, parse).await?;
-            set_update_dataset(&mut update, &mut parameters)?;
-            let _rooms = outbound::load_documents(&server, &mut update, job.deadline).await?;
-            answer::commit(&server, job, update, &head).await
+            if let Some(dataset) = &dataset {
+                set_update_dataset(&mut update, dataset)?;
+            }
+            match outbound::load_documents(&server, &mut update, deadline).await {
+                Ok(_rooms) => Ok(answer::commit(&server, job, update, key, None).await),
+                // The request may have been committed before, when its documents could still be read.
+                Err(problem) => {
+                    let earlier = server.node.earlier_commit(key, deadline).await?;
+                    Ok(answer::committed(&job, earlier.ok_or(problem)))
+                }
+            }
         }
         (None, Some(_)) => Err(Problem::bad_request("an update must be sent by POST")),
         (Some(_), Some(_)) => Err(Problem::bad_request("a request holds a query or an update, not both")),
@@ -94,7 +111,10 @@ async fn read_body(
     match parameters::media_type(&head.headers)?.as_str() {
         "application/x-www-form-urlencoded" => parameters.add_form(&bytes)?,
         "application/sparql-query" => parameters.add("query", parameters::utf8(bytes)?),
-        "application/sparql-update" => parameters.add("update", parameters::utf8(bytes)?),
+        "application/sparql-update" => {
+            body::refuse_missing(&head.headers, &bytes)?;
+            parameters.add("update", parameters::utf8(bytes)?);
+        }
         _ => {
             let detail = "the Content-Type must be application/sparql-query, application/sparql-update \
                           or application/x-www-form-urlencoded";
@@ -126,10 +146,7 @@ fn set_query_dataset(query: &mut Query, parameters: &mut Parameters) -> Result<(
 }
 
 /// For an update, [giving both](https://www.w3.org/TR/sparql11-protocol/#update-dataset) is an error.
-fn set_update_dataset(update: &mut Update, parameters: &mut Parameters) -> Result<(), Problem> {
-    let Some(given) = take_dataset(parameters, "using-graph-uri", "using-named-graph-uri")? else {
-        return Ok(());
-    };
+fn set_update_dataset(update: &mut Update, given: &QueryDataset) -> Result<(), Problem> {
     for operation in &mut update.operations {
         if let GraphUpdateOperation::DeleteInsert { using, .. } = operation
             && using.replace(given.clone()).is_some()

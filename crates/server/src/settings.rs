@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use hexad_model::Role;
-use serde::Deserialize;
+use oxrdf::NamedNode;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
 
 use crate::outbound::Places;
 
@@ -30,6 +32,12 @@ pub struct Settings {
     pub admin_token_sha256: Option<String>,
     /// What clients without a token may do. By default everything, or nothing once there is an administrator.
     pub anonymous_role: Option<Role>,
+    /// The domain names by which clients without a token may reach a node, besides those of the cluster's
+    /// machines. `*` allows any, and so lets a web page take over a cluster that asks for no tokens.
+    pub allowed_hosts: Vec<String>,
+    /// What relative IRIs in requests are resolved against. `/store/NAME` is the graph `store/NAME` below it.
+    #[serde(deserialize_with = "base_iri")]
+    pub base_iri: NamedNode,
     /// How many requests one client may have under way on one node. A client is a token, or else an address.
     pub client_requests_max: Option<u32>,
     /// How many requests one client may start on one node in a second.
@@ -38,6 +46,14 @@ pub struct Settings {
     pub load_from: Places,
     /// The endpoints that SPARQL's `SERVICE` may call, such as `https://sparql.uniprot.org/sparql`.
     pub services: Places,
+}
+
+fn base_iri<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NamedNode, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    if !text.ends_with('/') || text.contains(['?', '#']) {
+        return Err(D::Error::custom("a base IRI ends with `/`, and has no `?` or `#`"));
+    }
+    NamedNode::new(text).map_err(D::Error::custom)
 }
 
 impl Default for Settings {
@@ -51,6 +67,8 @@ impl Default for Settings {
             spool_bytes_max: 8 << 30,
             admin_token_sha256: None,
             anonymous_role: None,
+            allowed_hosts: Vec::new(),
+            base_iri: NamedNode::new_unchecked("http://localhost/"),
             client_requests_max: None,
             client_requests_per_second: None,
             load_from: Places::default(),

@@ -51,10 +51,6 @@ impl Sink {
         Self { writer, chunk, destination, scratch: memory.empty(Pool::Client) }
     }
 
-    pub fn rows_written(&self) -> u64 {
-        self.writer.rows_written()
-    }
-
     pub async fn finish(mut self) -> Result<Destination> {
         self.writer.end(&mut self.chunk)?;
         self.destination.push(self.chunk, true).await?;

@@ -46,11 +46,15 @@ pub fn new_write(cluster: &Cluster) -> usize {
 pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
     let text = cluster.history.borrow().writes[number].text.clone();
     let exchange = exchange(cluster, id, async move |node| {
-        let (update, key) = (hexad_sparql::parse_update(&text, Some(BASE))?, Some(number.to_string()));
+        let (update, key) = (
+            hexad_sparql::parse_update(&text, Some(BASE))?,
+            Some(hexad_log::IdempotencyKey::new(number.to_string(), 0)),
+        );
         node.update(UpdateRequest {
             id: 0,
             update,
             key,
+            precondition: None,
             client: "writer".into(),
             deadline: Instant::now() + TIMEOUT,
         })

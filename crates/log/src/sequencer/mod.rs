@@ -21,7 +21,7 @@ use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::record::{Outcome, Record, ShardEvent};
-use crate::state::{Key, State};
+use crate::state::{Key, KeyUse, State};
 
 pub(crate) struct Sequencer {
     state: State,
@@ -35,7 +35,7 @@ pub(crate) struct Sequencer {
 /// What the files of idempotency keys said of a write's key.
 #[derive(Clone, Copy)]
 pub(crate) enum Filed {
-    At(Commit),
+    At(KeyUse),
     /// No commit up to this one has it.
     NotThrough(Commit),
 }
@@ -93,11 +93,26 @@ impl Sequencer {
         self.terms.size_bytes() + self.window.size_bytes()
     }
 
-    /// The commit that this request, or one with the same key, has made. It may not be committed yet.
-    pub fn earlier_commit(&self, request: Key, record: &Record, filed: Option<Filed>) -> Option<Commit> {
-        match filed {
-            Some(Filed::At(commit)) => Some(commit),
-            _ => self.state.requests.get(request).or_else(|| self.state.keys.recent.get(record.key()?)),
+    /// The commit that this request, or one with the same key, has made, and the outcome that follows from
+    /// it. It may not be committed yet, and the outcome holds only once it is.
+    pub fn earlier_commit(
+        &self,
+        request: Key,
+        record: &Record,
+        filed: Option<Filed>,
+    ) -> Option<(Commit, Outcome)> {
+        if let Some(KeyUse { commit, .. }) = self.state.requests.get(request) {
+            return Some((commit, Outcome::Repeated { commit }));
+        }
+        let key = record.key()?;
+        let KeyUse { commit, fingerprint } = match filed {
+            Some(Filed::At(first_use)) => first_use,
+            _ => self.state.keys.recent.get(key.name)?,
+        };
+        if fingerprint == key.fingerprint {
+            Some((commit, Outcome::Repeated { commit }))
+        } else {
+            Some((commit, Outcome::KeyReused { commit }))
         }
     }
 

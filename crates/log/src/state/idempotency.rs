@@ -10,7 +10,8 @@ use std::sync::Arc;
 use hexad_model::Commit;
 use serde::{Deserialize, Serialize};
 
-use super::recent::{GENERATION_KEYS, Generation, Key, OPEN_KEY_BYTES, RecentKeys, SEALED_KEY_BYTES};
+use super::recent::{GENERATION_KEYS, Generation, KeyUse, OPEN_KEY_BYTES, RecentKeys, SEALED_KEY_BYTES};
+use crate::record::IdempotencyKey;
 
 /// The promise is ten minutes; the rest allows for a leader whose clock runs fast.
 const KEY_LIFE_MS: u64 = 11 * 60 * 1000;
@@ -42,8 +43,15 @@ struct KeyFile {
 
 impl IdempotencyKeys {
     /// Takes one commit, and gives a generation if that is now to be filed.
-    pub fn apply(&mut self, key: Option<Key>, commit: Commit, time_ms: u64) -> Option<Arc<Generation>> {
-        let sealed = key.and_then(|key| self.recent.insert(key, commit, time_ms));
+    pub fn apply(
+        &mut self,
+        key: Option<IdempotencyKey>,
+        commit: Commit,
+        time_ms: u64,
+    ) -> Option<Arc<Generation>> {
+        let sealed = key.and_then(|IdempotencyKey { name, fingerprint }| {
+            self.recent.insert(name, KeyUse { commit, fingerprint }, time_ms)
+        });
         let file = |it: &Generation| KeyFile { name: it.last, newest_ms: it.newest_ms, keys: it.keys.len() };
         self.files.extend(sealed.as_deref().map(file));
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::idempotency::{IdempotencyKeys, RECENT_BYTES_MAX};
 pub(crate) use self::layout_change::LayoutChange;
 use self::recent::RecentKeys;
-pub(crate) use self::recent::{Generation, Key};
+pub(crate) use self::recent::{Generation, Key, KeyUse};
 use crate::entry::Effect;
 use crate::loads::{LoadContext, LoadEffects, LoadOutcome, LoadRecord, Loads};
 use crate::record::Counters;
@@ -73,7 +73,7 @@ impl State {
 
         self.time_ms = self.time_ms.max(effect.time_ms);
         if let Some(request) = effect.request {
-            self.requests.insert(request, commit, self.time_ms);
+            self.requests.insert(request, KeyUse { commit, fingerprint: 0 }, self.time_ms);
             self.requests.keep(REQUEST_GENERATIONS, 0);
         }
         self.keys.apply(effect.key, commit, self.time_ms)

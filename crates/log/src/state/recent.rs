@@ -1,6 +1,6 @@
 //! The keys of the latest commits, by which one that is sent again is known.
 //!
-//! All but the newest are in sorted, immutable generations: 24 bytes a key, and shared between copies.
+//! All but the newest are in sorted, immutable generations: 32 bytes a key, and shared between copies.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const GENERATION_KEYS: usize = 4096;
 const GENERATION_MS: u64 = 60_000;
 
-pub(super) const SEALED_KEY_BYTES: usize = size_of::<(Key, Commit)>();
+pub(super) const SEALED_KEY_BYTES: usize = size_of::<(Key, KeyUse)>();
 /// The nodes of a B-tree may be half empty.
 pub(super) const OPEN_KEY_BYTES: usize = 2 * SEALED_KEY_BYTES;
 
@@ -25,19 +25,31 @@ impl Key {
         Self(bits.to_le_bytes())
     }
 
-    pub fn of_text(text: &str) -> Self {
-        Self::new(xxhash_rust::xxh3::xxh3_128(text.as_bytes()))
+    pub fn of_bytes(bytes: &[u8]) -> Self {
+        Self::new(xxhash_rust::xxh3::xxh3_128(bytes))
+    }
+
+    pub fn bits(self) -> u128 {
+        u128::from_le_bytes(self.0)
     }
 
     pub fn short_hash(self) -> u64 {
-        u128::from_le_bytes(self.0) as u64
+        self.bits() as u64
     }
+}
+
+/// The first use of a key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyUse {
+    pub commit: Commit,
+    /// The hash of the request that made the commit. The random name of an append needs none, and has 0.
+    pub fingerprint: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RecentKeys {
     sealed: VecDeque<Arc<Generation>>,
-    open: BTreeMap<Key, Commit>,
+    open: BTreeMap<Key, KeyUse>,
     opened_ms: u64,
     newest_ms: u64,
     forgotten_through: Commit,
@@ -46,35 +58,35 @@ pub(crate) struct RecentKeys {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Generation {
     /// Sorted.
-    pub keys: Vec<(Key, Commit)>,
+    pub keys: Vec<(Key, KeyUse)>,
     /// The last of their commits, and its time.
     pub last: Commit,
     pub newest_ms: u64,
 }
 
 impl Generation {
-    pub fn get(&self, key: Key) -> Option<Commit> {
+    pub fn get(&self, key: Key) -> Option<KeyUse> {
         let position = self.keys.binary_search_by_key(&key, |&(key, _)| key).ok()?;
         Some(self.keys[position].1)
     }
 }
 
 impl RecentKeys {
-    pub fn get(&self, key: Key) -> Option<Commit> {
+    pub fn get(&self, key: Key) -> Option<KeyUse> {
         self.open.get(&key).copied().or_else(|| self.sealed.iter().find_map(|generation| generation.get(key)))
     }
 
     /// Gives the generation before `key`, if it is the first of a new one.
-    pub fn insert(&mut self, key: Key, commit: Commit, time_ms: u64) -> Option<Arc<Generation>> {
+    pub fn insert(&mut self, key: Key, first_use: KeyUse, time_ms: u64) -> Option<Arc<Generation>> {
         let mut sealed = None;
         if self.open.len() >= GENERATION_KEYS || time_ms >= self.opened_ms + GENERATION_MS {
             let keys: Vec<_> = std::mem::take(&mut self.open).into_iter().collect();
-            let last = keys.iter().map(|&(_, commit)| commit).max();
+            let last = keys.iter().map(|(_, first_use)| first_use.commit).max();
             sealed = last.map(|last| Arc::new(Generation { keys, last, newest_ms: self.newest_ms }));
             self.sealed.extend(sealed.clone());
             self.opened_ms = time_ms;
         }
-        self.open.insert(key, commit);
+        self.open.insert(key, first_use);
         self.newest_ms = time_ms;
         sealed
     }

@@ -62,8 +62,8 @@ impl Keys {
             let unreadable =
                 |error| Error::Unavailable(format!("the commit log's idempotency keys: {error}"));
             let generation = self.read(voter, name).await.map_err(unreadable)?;
-            if let Some(commit) = generation.and_then(|generation| generation.get(key)) {
-                return Ok(Filed::At(commit));
+            if let Some(first_use) = generation.and_then(|generation| generation.get(key)) {
+                return Ok(Filed::At(first_use));
             }
         }
         Ok(Filed::NotThrough(through))

@@ -178,8 +178,8 @@ impl Voter {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
         let (sequencer, news) = (&self.leader.as_ref().expect("it can propose").sequencer, self.news());
-        if let Some(commit) = sequencer.earlier_commit(*request, record, filed) {
-            return Ok(Answer::After(commit, Outcome::Repeated { commit }));
+        if let Some((commit, outcome)) = sequencer.earlier_commit(*request, record, filed) {
+            return Ok(Answer::After(commit, outcome));
         }
         if filed.is_some_and(|filed| sequencer.is_out_of_date(filed)) {
             return Ok(Answer::Now(AppendReply::NotTaken));

@@ -231,7 +231,7 @@ async fn answer_append(shared: &Shared, keys: &Keys, append: Append) -> Result<A
     let Ok(voter) = shared.voter() else { return Ok(AppendReply::NotTaken) };
     // Even a key that is found goes to the leader's task: no snapshot may yet hold what a follower has applied.
     let filed = match append.record.key() {
-        Some(key) => Some(keys.look_up(&voter, key).await?),
+        Some(key) => Some(keys.look_up(&voter, key.name).await?),
         None => None,
     };
     let (reply, answer) = oneshot::channel();

@@ -1,7 +1,7 @@
 //! Disks that are damaged, failing, slow or full.
 
 use futures::future::join_all;
-use hexad_log::{LogConfig, Record, Write};
+use hexad_log::{IdempotencyKey, LogConfig, Record, Write};
 use hexad_model::{Error, NodeId};
 use hexad_runtime::sim;
 use tokio::time::{Instant, sleep};
@@ -93,7 +93,7 @@ fn a_write_is_not_acknowledged_while_a_majority_cannot_sync() {
         let (leader, followers) = (cluster.leader(), followers(&cluster));
         let before = cluster.now(leader).await;
         followers.iter().for_each(|&node| cluster.world.disk(node).fail_syncs(true));
-        let keyed = Write { key: Some("k".into()), ..insert(1) };
+        let keyed = Write { key: Some(IdempotencyKey::new("k", 0)), ..insert(1) };
         assert!(matches!(cluster.append(leader, Record::Write(keyed.clone())).await, Err(Error::Timeout(_))));
         assert_eq!(cluster.now(followers[0]).await, before, "reads go on");
 
@@ -180,7 +180,7 @@ fn what_a_failed_sync_left_readable_is_written_again_after_a_restart() {
     sim::run(1, async |world| {
         let mut cluster = Cluster::start(world, 1, 1).await;
         cluster.world.disk(0).fail_syncs(true);
-        let keyed = Write { key: Some("k".into()), ..insert(1) };
+        let keyed = Write { key: Some(IdempotencyKey::new("k", 0)), ..insert(1) };
         let outcome = cluster.log(0).append(Record::Write(keyed.clone()), Instant::now() + SECOND / 10).await;
         assert!(matches!(outcome, Err(Error::Timeout(_))));
         cluster.world.kill(0);

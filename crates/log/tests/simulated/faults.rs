@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_log::{Log, LogConfig, Outcome, Record, Trimmed, Write};
+use hexad_log::{IdempotencyKey, Log, LogConfig, Outcome, Record, Trimmed, Write};
 use hexad_model::{Error, NodeId, ShardId, Term};
 use hexad_runtime::Env;
 use hexad_runtime::sim::{self, DiskImage, World};
@@ -246,7 +246,7 @@ async fn write(env: Env, log: Log, shards: Vec<ShardId>, history: Shared) {
             )
         };
         let write = Write {
-            key: env.random.chance(0.5).then(|| number.to_string()),
+            key: env.random.chance(0.5).then(|| IdempotencyKey::new(number.to_string(), 0)),
             looked_up_at,
             terms: [term.as_ref()].into_iter().filter(|_| !is_known).collect(),
             ..insert(number)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::{LogConfig, Outcome, Record, Write};
+use hexad_log::{IdempotencyKey, LogConfig, Outcome, Record, Write};
 use hexad_model::{Commit, Error, NodeId};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -16,7 +16,10 @@ const PROMISED: Duration = Duration::from_secs(600);
 fn a_key_holds_for_ten_minutes_across_restarts() {
     sim::run(1, async |world| {
         let mut cluster = Cluster::start(world, 3, 3).await;
-        let keyed = |number: u64| Write { key: Some(number.to_string()), ..insert(number) };
+        let keyed = |number: u64| Write {
+            key: Some(IdempotencyKey::new(number.to_string(), number)),
+            ..insert(number)
+        };
         let commit = cluster.write(0, keyed(1)).await;
         sleep(590 * SECOND).await;
         cluster.write(0, keyed(2)).await;
@@ -36,7 +39,12 @@ fn a_key_holds_for_ten_minutes_across_restarts() {
 fn keys_beyond_the_memory_budget_are_refused_and_not_forgotten() {
     sim::run(1, async |world| {
         let cluster = Cluster::start_with(world, LogConfig::new(placement(1, 1)), 8 << 20).await;
-        let keyed = |number: u64| Record::Write(Write { key: Some(number.to_string()), ..insert(number) });
+        let keyed = |number: u64| {
+            Record::Write(Write {
+                key: Some(IdempotencyKey::new(number.to_string(), number)),
+                ..insert(number)
+            })
+        };
         let (first, mut number) = (cluster.commit(0, keyed(0)).await, 1);
         let refusal = loop {
             assert!(number < 10_000);
@@ -54,12 +62,15 @@ fn keys_beyond_the_memory_budget_are_refused_and_not_forgotten() {
 }
 
 fn keyed(number: u64) -> Write {
-    Write { key: Some(number.to_string()), ..insert(number) }
+    Write { key: Some(IdempotencyKey::new(number.to_string(), number)), ..insert(number) }
 }
 
 async fn assert_remembered(cluster: &Cluster, node: NodeId, number: u64, commit: Commit) {
     let outcome = cluster.append(node, Record::Write(keyed(number))).await;
     assert_eq!(outcome, Ok(Outcome::Repeated { commit }), "key {number}");
+    let other = Write { key: Some(IdempotencyKey::new(number.to_string(), number + 1)), ..insert(number) };
+    let outcome = cluster.append(node, Record::Write(other)).await;
+    assert_eq!(outcome, Ok(Outcome::KeyReused { commit }), "key {number}");
 }
 
 async fn with_short_log(world: World, memory_bytes: usize, segment_bytes: u64) -> Cluster {

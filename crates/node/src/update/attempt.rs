@@ -7,12 +7,12 @@ use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Pool;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::GraphPattern;
-use spargebra::term::{NamedNode, TriplePattern, Variable};
+use spargebra::term::{GraphName, TriplePattern, Variable};
 
 use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
-use super::{UpdateRequest, reads};
+use super::{GraphDigest, UpdateRequest, reads};
 use crate::{Node, WriteRequest};
 
 /// Up to this many quads are converted without a change of thread.
@@ -34,6 +34,21 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
     let pool = if operations.iter().all(is_small) { Pool::Client } else { Pool::Query };
     let mut changes = Changes::new(Allowance::new(&node.env().memory, pool), node.env().random.u128());
     let (mut seen, deadline) = (Seen::default(), request.deadline);
+
+    if let Some(precondition) = &request.precondition {
+        // The graph counts as read, so the commit goes through only if it is still as it was found here.
+        let pattern = any_triple_of(&precondition.graph);
+        let reads = reads::reads_of(&pattern, None);
+        let view = View::open(node, request, None, &reads, &mut changes).await?;
+        let limit = (!precondition.needs_digest()).then_some(1);
+        let new_digest = || Ok(GraphDigest::default());
+        let digest = view.select_into(&pattern, &triple_variables(), false, limit, new_digest).await?;
+        if !precondition.holds(&digest) {
+            return Err(Error::PreconditionFailed);
+        }
+        seen.snapshot = Some(view.commit());
+        seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
+    }
 
     for (index, operation) in operations.iter().enumerate() {
         match operation {
@@ -60,7 +75,7 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 return Err(Error::Invalid(format!("{source} may not be loaded")));
             }
             Operation::Create { graph, .. } => {
-                let pattern = any_triple_of(graph);
+                let pattern = any_triple_of(&graph.clone().into());
                 let reads = reads::reads_of(&pattern, None);
                 let view = View::open(node, request, None, &reads, &mut changes).await?;
                 if view.select(&pattern, &[], true, Some(1)).await?.rows() > 0 {
@@ -90,7 +105,7 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
 
     let Changes { terms, clears, deletes, inserts, allowance: _held_until_committed, .. } = changes;
     let write = WriteRequest {
-        key: request.key.clone(),
+        key: request.key,
         terms,
         clears,
         deletes: deletes.into_iter().collect(),
@@ -117,8 +132,12 @@ async fn off_thread(
     node.env().tasks.blocking(move || work(&mut changes).map(|()| changes)).await
 }
 
-fn any_triple_of(graph: &NamedNode) -> GraphPattern {
-    let [subject, predicate, object] = ["s", "p", "o"].map(Variable::new_unchecked);
+fn triple_variables() -> [Variable; 3] {
+    ["s", "p", "o"].map(Variable::new_unchecked)
+}
+
+fn any_triple_of(graph: &GraphName) -> GraphPattern {
+    let [subject, predicate, object] = triple_variables();
     let inner = GraphPattern::Bgp {
         patterns: vec![TriplePattern {
             subject: subject.into(),
@@ -126,5 +145,8 @@ fn any_triple_of(graph: &NamedNode) -> GraphPattern {
             object: object.into(),
         }],
     };
-    GraphPattern::Graph { name: graph.clone().into(), inner: Box::new(inner) }
+    match graph {
+        GraphName::NamedNode(iri) => GraphPattern::Graph { name: iri.clone().into(), inner: Box::new(inner) },
+        GraphName::DefaultGraph => inner,
+    }
 }

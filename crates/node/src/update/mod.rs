@@ -11,6 +11,7 @@
 
 mod attempt;
 mod changes;
+mod precondition;
 mod reads;
 mod template;
 mod view;
@@ -18,11 +19,12 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_log::{ReadPattern, Reads};
+use hexad_log::{IdempotencyKey, ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Result};
 use spargebra::Update;
 use tokio::time::{Instant, sleep};
 
+pub use self::precondition::{GraphDigest, GraphVersions, Precondition};
 use crate::{Node, WriteRequest};
 
 const ATTEMPTS_MAX: u32 = 40;
@@ -35,7 +37,9 @@ pub struct UpdateRequest {
     /// Its `LOAD`s must have been replaced by the data that they load; a node reads no documents itself.
     pub update: Update,
     /// The client's idempotency key.
-    pub key: Option<String>,
+    pub key: Option<IdempotencyKey>,
+    /// What must be true at the moment of the commit.
+    pub precondition: Option<Precondition>,
     /// Whose share of the query capacity its `WHERE` clauses count against.
     pub client: String,
     pub deadline: Instant,
@@ -56,8 +60,8 @@ impl Node {
                 // Writers are slowed, not dropped.
                 Err(error @ Error::Overloaded(_)) => refusal = error,
                 // Its own first sending may be what makes it fail now, as with `CREATE` and then `INSERT`.
-                Err(error @ (Error::Invalid(_) | Error::OverBudget(_))) if request.key.is_some() => {
-                    return self.earlier_commit(&request).await?.ok_or(error);
+                Err(error @ (Error::Invalid(_) | Error::OverBudget(_) | Error::PreconditionFailed)) => {
+                    return self.earlier_commit(request.key, request.deadline).await?.ok_or(error);
                 }
                 outcome => return outcome,
             }
@@ -72,16 +76,21 @@ impl Node {
         Err(refusal)
     }
 
-    /// The commit that was made under the request's key, if any. We ask with a write that the log cannot
-    /// take, since it claims to have read everything before the first commit.
-    async fn earlier_commit(&self, request: &UpdateRequest) -> Result<Option<Commit>> {
+    /// The commit that was made under `key`, if any. It is an error if another request made it.
+    pub async fn earlier_commit(
+        &self,
+        key: Option<IdempotencyKey>,
+        deadline: Instant,
+    ) -> Result<Option<Commit>> {
+        if key.is_none() {
+            return Ok(None);
+        }
+        // We ask with a write that the log cannot take, since it claims to have read everything before the
+        // first commit.
         let everything =
             ReadPattern { subject: None, predicate: None, object: None, graph: GraphTarget::All };
         let reads = Some(Reads { snapshot: 0, patterns: vec![everything] });
-        match self
-            .write(WriteRequest { key: request.key.clone(), reads, ..WriteRequest::new(request.deadline) })
-            .await
-        {
+        match self.write(WriteRequest { key, reads, ..WriteRequest::new(deadline) }).await {
             Err(Error::Conflict(_)) => Ok(None),
             outcome => outcome.map(Some),
         }

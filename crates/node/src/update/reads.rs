@@ -32,6 +32,8 @@ pub(super) struct Read {
     pub graphs: Graphs,
     /// Of those quads, only the ones with this end in the domain matter.
     pub narrowed: Option<(End, Arc<Domain>)>,
+    /// Whether it is a triple pattern as the request wrote it. Other reads are inferred, from paths and `GRAPH`.
+    pub is_written: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -135,9 +137,14 @@ impl Walk {
             | GraphPattern::Graph { .. }
             | GraphPattern::Values { .. } => self.conjunction(pattern, graph, given),
             GraphPattern::Path { subject, path, object } => {
-                // A path of no steps matches every node of the graph, unless a constant pins it down.
-                let is_free = name(subject).is_some() && name(object).is_some();
-                if may_be_empty(path) && (is_free || matches!(path, Path::Sequence(..))) {
+                // Zero steps match every node of the graph, so any triple can matter. The one exception that
+                // we make is for zero steps of the whole path, which start from a constant.
+                let has_constant_end = name(subject).is_none() || name(object).is_none();
+                let unpinned = match path {
+                    Path::ZeroOrMore(step) | Path::ZeroOrOne(step) if has_constant_end => step,
+                    _ => path,
+                };
+                if has_zero_steps(unpinned) {
                     self.whole_graph(None, graph);
                 }
                 self.path(path, graph);
@@ -275,7 +282,14 @@ impl Walk {
         };
         let (subject, object) = (constant(&triple.subject), constant(&triple.object));
         let narrowed = narrowed.filter(|_| subject.is_none());
-        self.reads.push(Read { subject, predicate, object, graphs: self.graphs(graph), narrowed });
+        self.reads.push(Read {
+            subject,
+            predicate,
+            object,
+            graphs: self.graphs(graph),
+            narrowed,
+            is_written: true,
+        });
         found
     }
 
@@ -314,7 +328,14 @@ impl Walk {
 
     fn whole_graph(&mut self, predicate: Option<&NamedNode>, graph: Graph<'_>) {
         let (predicate, graphs) = (predicate.cloned(), self.graphs(graph));
-        self.reads.push(Read { subject: None, predicate, object: None, graphs, narrowed: None });
+        self.reads.push(Read {
+            subject: None,
+            predicate,
+            object: None,
+            graphs,
+            narrowed: None,
+            is_written: false,
+        });
     }
 
     fn graphs(&self, graph: Graph<'_>) -> Graphs {
@@ -385,13 +406,15 @@ fn add_equalities(filter: &Expression, domains: &mut Domains) {
     }
 }
 
-fn may_be_empty(path: &Path) -> bool {
+/// Whether there is a `*` or a `?` anywhere in `path`.
+fn has_zero_steps(path: &Path) -> bool {
     match path {
         Path::NamedNode(_) | Path::NegatedPropertySet(_) => false,
         Path::ZeroOrMore(_) | Path::ZeroOrOne(_) => true,
-        Path::Reverse(inner) | Path::OneOrMore(inner) => may_be_empty(inner),
-        Path::Sequence(left, right) => may_be_empty(left) && may_be_empty(right),
-        Path::Alternative(left, right) => may_be_empty(left) || may_be_empty(right),
+        Path::Reverse(inner) | Path::OneOrMore(inner) => has_zero_steps(inner),
+        Path::Sequence(left, right) | Path::Alternative(left, right) => {
+            has_zero_steps(left) || has_zero_steps(right)
+        }
     }
 }
 
@@ -399,7 +422,7 @@ fn may_be_empty(path: &Path) -> bool {
 fn needs_a_triple(pattern: &GraphPattern) -> bool {
     match pattern {
         GraphPattern::Bgp { patterns } => !patterns.is_empty(),
-        GraphPattern::Path { path, .. } => !may_be_empty(path),
+        GraphPattern::Path { path, .. } => !has_zero_steps(path),
         GraphPattern::Join { left, right } => needs_a_triple(left) || needs_a_triple(right),
         GraphPattern::Union { left, right } => needs_a_triple(left) && needs_a_triple(right),
         GraphPattern::LeftJoin { left: inner, .. }

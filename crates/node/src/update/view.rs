@@ -16,7 +16,7 @@ use super::reads::{Domain, End, Read};
 use crate::{AnswerSink, Explain, Node, Overlay, Placeholders, QueryRequest};
 
 /// With more reads than this, all changes go into the overlay without being tested against each.
-const SIFTED_READS_MAX: usize = 32;
+const FILTERED_READS_MAX: usize = 32;
 /// A read is left as wide as it is if its domain has more values than this, or if it comes after this many
 /// others that were narrowed.
 const DOMAIN_VALUES_MAX: usize = 1000;
@@ -51,6 +51,7 @@ impl<'a> View<'a> {
         self.at.commit
     }
 
+    /// The solutions of `pattern`, in memory.
     pub async fn select(
         &self,
         pattern: &GraphPattern,
@@ -58,6 +59,22 @@ impl<'a> View<'a> {
         is_distinct: bool,
         limit: Option<usize>,
     ) -> Result<Solutions> {
+        let memory = &self.node.env().memory;
+        let new_sink = || {
+            Ok(Solutions { batches: Vec::new(), bytes: 0, allowance: Allowance::new(memory, Pool::Query) })
+        };
+        self.select_into(pattern, variables, is_distinct, limit, new_sink).await
+    }
+
+    /// Gives the solutions of `pattern` to a sink. A query that is run again gets a new one.
+    pub async fn select_into<S: AnswerSink>(
+        &self,
+        pattern: &GraphPattern,
+        variables: &[Variable],
+        is_distinct: bool,
+        limit: Option<usize>,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<S> {
         let mut pattern =
             GraphPattern::Project { inner: Box::new(pattern.clone()), variables: variables.to_vec() };
         // Without variables, there is at most one distinct solution.
@@ -80,10 +97,6 @@ impl<'a> View<'a> {
             client: format!("{} (updates)", self.request.client),
             at: Some(self.at),
             overlay: self.overlay.clone(),
-        };
-        let memory = &self.node.env().memory;
-        let new_sink = || {
-            Ok(Solutions { batches: Vec::new(), bytes: 0, allowance: Allowance::new(memory, Pool::Query) })
         };
         Ok(self.node.query(request, new_sink).await?.sink)
     }
@@ -160,8 +173,10 @@ async fn overlay(
     changes: &mut Changes,
 ) -> Result<Option<Arc<Overlay>>> {
     let patterns: Vec<_> = reads.iter().map(|read| changes.pattern(read)).collect();
-    let is_seen =
-        |quad: &&Quad| patterns.len() > SIFTED_READS_MAX || patterns.iter().any(|read| matches(read, quad));
+    // A clause of plain triple patterns can see only the quads that match one. Any other clause is shown every
+    // change, so that its answer never rests on what we infer about paths or graphs.
+    let is_plain = reads.len() <= FILTERED_READS_MAX && reads.iter().all(|read| read.is_written);
+    let is_seen = |quad: &&Quad| !is_plain || patterns.iter().any(|read| matches(read, quad));
     let mut overlay = Overlay {
         clears: changes.clears.clone(),
         deletes: changes.deletes.iter().filter(is_seen).copied().collect(),

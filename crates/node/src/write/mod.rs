@@ -54,6 +54,7 @@ impl Node {
                     return Ok((commit, self.dictionary.remember(terms, found, numbered)));
                 }
                 Outcome::Repeated { commit } => return Ok((commit, Vec::new())),
+                Outcome::KeyReused { commit } => return Err(Error::KeyReused { commit }),
                 Outcome::StaleLookup { at_least: commit } => at_least = commit,
                 Outcome::Conflict => return Err(Error::Conflict("what the update read has changed".into())),
                 Outcome::Refused(reason) => return Err(Error::Unavailable(reason)),
@@ -80,7 +81,7 @@ fn record(request: &WriteRequest, found: &Found) -> Write {
         *pattern = pattern.map_ids(resolved);
     }
     Write {
-        key: request.key.clone(),
+        key: request.key,
         looked_up_at: found.absent_at,
         clears: request.clears.iter().map(|target| target.map_ids(resolved)).collect(),
         deletes: quads(&request.deletes),

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
-use hexad_log::Reads;
+use hexad_log::{IdempotencyKey, Reads};
 use hexad_model::{GraphTarget, Id, Inline, Quad, TermList, TermRef};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 #[derive(Debug, Clone)]
 pub struct WriteRequest {
     /// The client's idempotency key.
-    pub key: Option<String>,
+    pub key: Option<IdempotencyKey>,
     pub terms: Placeholders,
     pub clears: Vec<GraphTarget>,
     pub deletes: Vec<Quad>,

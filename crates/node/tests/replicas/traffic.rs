@@ -239,6 +239,6 @@ fn request(number: u64, change: &Change) -> WriteRequest {
     };
     request.deletes = change.deletes.iter().map(&mut quad).collect();
     request.inserts = change.inserts.iter().map(&mut quad).collect();
-    request.key = Some(format!("write {number}"));
+    request.key = Some(hexad_log::IdempotencyKey::new(format!("write {number}"), 0));
     request
 }

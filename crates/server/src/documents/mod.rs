@@ -44,6 +44,10 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat,
             by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
         documents.push((format, field.bytes().await.map_err(malformed)?));
     }
+    // This is what a browser sends when no file was chosen.
+    if documents.iter().all(|(_, document)| document.is_empty()) {
+        return Err(Problem::bad_request("the form holds no document"));
+    }
     Ok(documents)
 }
 

@@ -130,10 +130,6 @@ impl ResultWriter {
         Ok(())
     }
 
-    pub fn rows_written(&self) -> u64 {
-        self.rows_written
-    }
-
     /// The memory that it holds between batches.
     pub fn size_bytes(&self) -> usize {
         self.escaped.text.capacity() + self.escaped.starts.capacity() * size_of::<usize>()

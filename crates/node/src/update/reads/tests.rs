@@ -60,6 +60,19 @@ fn random_quad(random: &Random) -> Quad {
     quad(node(), pick(&["p", "q"]), node(), pick(&["", "", "", "", "g", "h"]))
 }
 
+fn random_path(random: &Random, depth: u32) -> String {
+    let inner = || random_path(random, depth - 1);
+    match if depth == 0 { 0 } else { random.below(9) } {
+        0 => random.choose(&["<p>", "<p>", "<none>", "<none>", "<q>", "!<p>"]).unwrap().to_string(),
+        1 => format!("({})+", inner()),
+        2 => format!("({})*", inner()),
+        3 | 4 => format!("({})?", inner()),
+        5 => format!("^({})", inner()),
+        6 => format!("({}|{})", inner(), inner()),
+        _ => format!("({}/{})", inner(), inner()),
+    }
+}
+
 fn random_pattern(random: &Random, depth: u32) -> String {
     let pick = |names: &[&'static str]| *random.choose(names).unwrap();
     let variable = || pick(&["?x", "?y", "?z"]);
@@ -67,7 +80,7 @@ fn random_pattern(random: &Random, depth: u32) -> String {
     let inner = || random_pattern(random, depth - 1);
     match if depth == 0 { random.below(6) } else { random.below(20) } {
         0..=3 => format!("{} {} {} .", term(), pick(&["<p>", "<q>", "<p>", "<q>", "?v"]), term()),
-        4 => format!("{} {} {} .", term(), pick(&["<p>+", "<p>*", "<p>/^<q>", "!<p>", "<p>?/<q>?"]), term()),
+        4 => format!("{} {} {} .", term(), random_path(random, 3), term()),
         5 => format!("VALUES {} {{ <a> {} }}", variable(), pick(&["", "<c>", "UNDEF"])),
         6..=9 => format!("{{ {} }} {{ {} }}", inner(), inner()),
         10 | 11 => format!("{} OPTIONAL {{ {} }}", inner(), inner()),

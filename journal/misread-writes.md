@@ -1,0 +1,27 @@
+# Writes that did something other than what was sent
+
+Tried as a curator would use it, the store answered 204 to writes that it had dropped or misread. Each case was a part of the request that
+nothing looked at. [docs/protocols.md](../docs/protocols.md) has the rules that came of it.
+
+**Idempotency keys.** The log kept a hash of the key and its commit, so a second request under the same key was "repeated" and lost.
+
+| option | verdict |
+| --- | --- |
+| hash the request into the key | Both requests would be applied. A client that changed its text between tries would write twice, and never hear of it. |
+| keep a 64-bit fingerprint beside each key | Chosen. A key takes 32 bytes in a file instead of 24. The Bloom filters, which bound the rate, are unchanged. |
+
+The key's name includes the token's hash and not its name, because a name can be given out again. The refusal waits until the first
+commit is durable, as the repeat always did: a leader that is deposed must not refuse a request for a commit that never happened.
+
+**Entity tags.** A commit number would be free, and the log can already check that a graph is unchanged since a commit. But it remembers
+only recent writes, so under traffic a tag a minute old would get a false 412, and after a restore the same number means other data. A hash of the
+triples has neither fault. It costs a scan of the graph for each write that names a tag, and nothing for other writes.
+
+**Names.** `/store/NAME` took its IRI from the `Host` header, and so did every relative IRI in an update. The cluster's name is no better
+a base, since a restore changes it. It is now a setting with a constant default.
+
+**Parameters.** Refusing all unknown parameters would break SPARQLWrapper, which sends `format`, `output` and `results`, and whatever gateways add.
+So `/sparql` has a list of what is refused, which can never be complete. Writes to `/store` can destroy a graph, and have a list of what is allowed.
+
+**Empty bodies.** An empty Turtle document is valid, and the specification says that putting it empties the graph. We keep that when the client
+says `Content-Length: 0`, and refuse every other way in which a body can turn out to be empty.

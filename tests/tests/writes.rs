@@ -1,0 +1,270 @@
+//! A write does what was sent or is refused: idempotency keys, conditions, parameters, and bodies that are missing.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use hexad_tests::{Cluster, NodeId, Request};
+
+const TURTLE: &str = "text/turtle";
+const GRAPH: &str = "/store?graph=urn:g";
+
+fn put(cluster: &Cluster, node: NodeId, value: u32) -> Request {
+    cluster.request(node, "PUT", GRAPH).body(TURTLE, format!("<urn:s> <urn:p> {value} ."))
+}
+
+fn values(cluster: &Cluster) -> Vec<String> {
+    cluster.select(1, "SELECT (STR(?o) AS ?v) { GRAPH ?g { ?s ?p ?o } } ORDER BY ?o").concat()
+}
+
+fn form(boundary: &str, document: &str) -> (String, String) {
+    let head = "Content-Disposition: form-data; name=\"file\"; filename=\"a.ttl\"";
+    let body = format!("--{boundary}\r\n{head}\r\n\r\n{document}\r\n--{boundary}--\r\n");
+    (format!("multipart/form-data; boundary={boundary}"), body)
+}
+
+/// Sends these very bytes and then ends the stream. The status is `None` if the node hung up without one.
+fn raw_status(cluster: &Cluster, request: &str, ends: bool) -> Option<u16> {
+    let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    if ends {
+        socket.shutdown(Shutdown::Write).unwrap();
+    }
+    let mut status_line = [0; 12];
+    socket.read_exact(&mut status_line).ok()?;
+    String::from_utf8_lossy(&status_line[9..]).parse().ok()
+}
+
+#[test]
+fn a_key_repeats_its_own_request_and_refuses_any_other() {
+    let cluster = Cluster::start(3);
+    let keyed = |request: Request, key: &str| request.header("Idempotency-Key", key).send();
+    let text = "INSERT { GRAPH <urn:u> { [] <p> 1 } } WHERE {}";
+    let update = keyed(cluster.update_request(1, text), "update").ok().commit();
+    let replace = keyed(put(&cluster, 1, 2), "put").ok().commit();
+    let upload = |node, boundary| {
+        let (content_type, body) = form(boundary, "[] <urn:p> 3 .");
+        let reply = keyed(cluster.request(node, "POST", "/store").body(&content_type, body), "post").ok();
+        (reply.commit(), reply.header("Location").unwrap().to_owned())
+    };
+    let uploaded = upload(1, "one");
+
+    for has_restarted in [false, true] {
+        if has_restarted {
+            cluster.kill_all(&cluster.ids());
+            cluster.up();
+        }
+        assert_eq!(
+            keyed(cluster.update_request(2, text).parameter("timeout", "30"), "update").commit(),
+            update
+        );
+        assert_eq!(keyed(put(&cluster, 3, 2), "put").commit(), replace);
+        assert_eq!(upload(2, "two"), uploaded);
+        let same_body = |method, path| cluster.request(2, method, path).body(TURTLE, "<urn:s> <urn:p> 2 .");
+        let others = [
+            ("update", cluster.update_request(2, "DROP ALL")),
+            ("update", cluster.update_request(2, "CREATE GRAPH <urn:u>")),
+            ("update", cluster.update_request(2, "LOAD <file:///nowhere.ttl>")),
+            ("update", cluster.update_request(2, text).parameter("using-graph-uri", "urn:g")),
+            ("update", put(&cluster, 2, 2)),
+            ("put", put(&cluster, 2, 4)),
+            ("put", put(&cluster, 2, 2).header("If-Match", "*")),
+            ("put", same_body("POST", GRAPH)),
+            ("put", same_body("PUT", "/store?graph=urn:other")),
+            ("put", cluster.request(2, "DELETE", GRAPH)),
+            ("post", same_body("POST", "/store")),
+        ];
+        for (index, (key, request)) in others.into_iter().enumerate() {
+            let reply = keyed(request, key);
+            assert_eq!(reply.status, 422, "case {index}: {}", reply.text());
+        }
+        assert_eq!(values(&cluster), ["\"1\"", "\"2\"", "\"3\""]);
+    }
+}
+
+#[test]
+fn a_request_that_is_incomplete_or_not_understood_destroys_nothing() {
+    let cluster = Cluster::start(1);
+    put(&cluster, 1, 1).send().ok();
+    let replace = |content_type: &str, body: &str| cluster.request(1, "PUT", GRAPH).body(content_type, body);
+    let delete = |path: &str| cluster.request(1, "DELETE", path);
+    let (form_type, empty_file) = form("b", "");
+    let whole_form = form("b", "<urn:s> <urn:p> 2 .").1;
+    let requests = [
+        replace(&form_type, "--b--\r\n"),
+        replace(&form_type, ""),
+        replace(&form_type, &empty_file),
+        replace(&form_type, whole_form.trim_end_matches("\r\n--b--\r\n")),
+        replace(TURTLE, "").header("Content-Encoding", "gzip"),
+        put(&cluster, 1, 2).header("Content-Range", "bytes 0-18/100"),
+        put(&cluster, 1, 2).header("If-Unmodified-Since", "Sat, 29 Oct 1994 19:43:31 GMT"),
+        put(&cluster, 1, 2).header("If-Match", "unquoted"),
+        put(&cluster, 1, 2).parameter("explain", "plan"),
+        put(&cluster, 1, 2).parameter("append", "true"),
+        cluster
+            .request(1, "POST", GRAPH)
+            .body(TURTLE, "<urn:s> <urn:p> 2 .")
+            .header("X-HTTP-Method-Override", "DELETE"),
+        delete(GRAPH).parameter("explain", "plan"),
+        delete(GRAPH).parameter("s", "urn:other"),
+        delete(GRAPH).parameter("graph", "urn:g"),
+        delete(GRAPH).body(TURTLE, "<urn:other> <urn:p> 1 ."),
+        delete("/store?default=false"),
+        cluster.update_request(1, "DROP ALL").header("If-Match", "\"old\""),
+    ];
+    for (index, request) in requests.into_iter().enumerate() {
+        let reply = request.send();
+        assert_eq!(reply.status, 400, "case {index}: {}", reply.text());
+    }
+
+    let head =
+        |version| format!("PUT {GRAPH} HTTP/{version}\r\nHost: localhost\r\nContent-Type: {TURTLE}\r\n");
+    let update =
+        "POST /sparql HTTP/1.0\r\nContent-Type: application/sparql-update\r\n\r\nDROP ALL".to_owned();
+    let no_chunks = head("1.1") + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n";
+    for request in [head("1.0") + "\r\n<urn:s> <urn:p> 2 .", head("1.1") + "\r\n", no_chunks, update] {
+        assert_eq!(raw_status(&cluster, &request, false), Some(411), "{request}");
+    }
+    for rest in
+        ["Content-Length: 99\r\n\r\n<urn:s> <urn:p> 2 .", "Transfer-Encoding: chunked\r\n\r\n1\r\n \r\n"]
+    {
+        assert!(matches!(raw_status(&cluster, &(head("1.1") + rest), true), None | Some(400)), "{rest}");
+    }
+    assert_eq!(values(&cluster), ["\"1\""]);
+
+    assert_eq!(raw_status(&cluster, &(head("1.1") + "Content-Length: 0\r\n\r\n"), false), Some(204));
+    assert!(values(&cluster).is_empty(), "a document that says that it is empty is taken at its word");
+}
+
+#[test]
+fn a_conditional_request_goes_by_the_graphs_contents() {
+    let cluster = Cluster::start(3);
+    let get = |node| cluster.request(node, "GET", GRAPH);
+    let tag = |node| get(node).send().ok().header("ETag").unwrap().to_owned();
+    assert_eq!(put(&cluster, 1, 1).header("If-Match", "*").send().status, 412);
+    assert_eq!(put(&cluster, 1, 1).header("If-None-Match", "*").send().status, 201);
+    assert_eq!(put(&cluster, 2, 9).header("If-None-Match", "*").send().status, 412);
+
+    let first = tag(1);
+    cluster.update(1, "INSERT DATA { <urn:elsewhere> <urn:p> 0 }").ok();
+    assert_eq!(tag(2), first);
+    assert_eq!(get(3).header("If-None-Match", &first).send().status, 304);
+    assert_eq!(
+        get(3).header("If-None-Match", &first).header("Accept", "application/rdf+xml").send().status,
+        200
+    );
+    assert_eq!(put(&cluster, 2, 9).header("If-Match", &format!("W/{first}")).send().status, 412);
+    assert_eq!(put(&cluster, 2, 9).header("If-None-Match", &first).send().status, 412);
+
+    let second =
+        || put(&cluster, 3, 2).header("If-Match", &format!("\"x\", {first}")).header("Idempotency-Key", "k");
+    let commit = second().send().ok().commit();
+    assert_eq!(second().send().ok().commit(), commit, "its own commit does not fail its condition");
+    assert_eq!(get(1).header("If-Match", &first).send().status, 412);
+    assert_eq!(cluster.request(1, "DELETE", GRAPH).header("If-Match", &first).send().status, 412);
+    assert_eq!(values(&cluster), ["\"2\""]);
+    cluster.request(1, "DELETE", GRAPH).header("If-Match", &tag(1)).send().ok();
+    assert!(values(&cluster).is_empty());
+}
+
+#[test]
+fn of_rivals_with_one_condition_exactly_one_writes() {
+    let cluster = Cluster::start(3);
+    let mut condition = ("If-None-Match", "*".to_owned());
+    for round in 0..10 {
+        let statuses: Vec<u16> = std::thread::scope(|scope| {
+            let rival = |number: u32| {
+                let request =
+                    put(&cluster, 1 + number % 3, round * 10 + number).header(condition.0, &condition.1);
+                scope.spawn(|| request.send().status)
+            };
+            (0..8).map(rival).collect::<Vec<_>>().into_iter().map(|rival| rival.join().unwrap()).collect()
+        });
+        assert_eq!(statuses.iter().filter(|status| **status == 412).count(), 7, "{statuses:?}");
+        let winner = statuses.iter().position(|status| *status < 300).unwrap() as u32;
+        assert_eq!(values(&cluster), [format!("\"{}\"", round * 10 + winner)]);
+        let reply = cluster.request(1, "GET", GRAPH).send().ok();
+        condition = ("If-Match", reply.header("ETag").unwrap().to_owned());
+    }
+}
+
+#[test]
+fn names_do_not_depend_on_the_node_or_the_host_header() {
+    let cluster = Cluster::builder().nodes(3).set("http.base_iri", "'https://rdf.example.org/'").start();
+    cluster.request(1, "PUT", "/store/genes").body(TURTLE, "<#a> <p> 1 .").send().ok();
+    cluster.request(2, "GET", "/store/genes").header("Host", "localhost").send().ok();
+    cluster.request(2, "POST", "/store?default").body(TURTLE, "<a> <p> 1 .").send().ok();
+    cluster.update(3, "INSERT DATA { <a> <p> 1 }").ok();
+    assert_eq!(cluster.select(1, "SELECT ?s { ?s <p> 1 }"), [["<https://rdf.example.org/a>"]]);
+    assert_eq!(
+        cluster.select(3, "SELECT ?g { GRAPH ?g { ?s ?p ?o } }"),
+        [["<https://rdf.example.org/store/genes>"]]
+    );
+}
+
+#[test]
+fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored() {
+    let cluster = Cluster::start(1);
+    put(&cluster, 1, 1).send().ok();
+    let with = |parameter: &str, request: Request| {
+        let (name, value) = parameter.split_once('=').unwrap();
+        request.parameter(name, value).send().status
+    };
+    let query = || cluster.query_request(1, "ASK {}");
+    let update = || cluster.update_request(1, "INSERT DATA { <urn:s> <urn:p> 1 }");
+    let get = || cluster.request(1, "GET", GRAPH);
+    let meaningful = [
+        "infer=true",
+        "reasoning=1",
+        "includeInferred=true",
+        "at=1",
+        "limit=1",
+        "$s=<urn:s>",
+        "graph=urn:g",
+        "default_graph_uri=urn:g",
+        "baseURI=urn:b",
+        "queryLn=serql",
+        "dry-run=",
+        "query=ASK {}",
+    ];
+    for parameter in meaningful {
+        assert_eq!(
+            [query(), update(), get()].map(|request| with(parameter, request)),
+            [400; 3],
+            "{parameter}"
+        );
+    }
+    for parameter in ["using-graph-uri=urn:g", "using-named-graph-uri=urn:g"] {
+        assert_eq!([query(), update(), get()].map(|request| with(parameter, request)), [400, 204, 400]);
+    }
+    for parameter in ["default-graph-uri=urn:g", "named-graph-uri=urn:g", "union-default-graph=true"] {
+        assert_eq!([query(), update(), get()].map(|request| with(parameter, request)), [200, 400, 400]);
+    }
+    let twice = cluster.request(1, "POST", "/sparql?timeout=1");
+    assert_eq!(twice.body("application/x-www-form-urlencoded", "query=ASK{}&timeout=2").send().status, 400);
+
+    let harmless = ["format=json", "output=json", "results=json", "infer=false", "_=17"];
+    for parameter in
+        harmless.into_iter().chain(["default-graph-uri=", "queryLn=SPARQL", "limit=0", "app=mine"])
+    {
+        assert_eq!(
+            [query(), update(), get()].map(|request| with(parameter, request)),
+            [200, 204, 200],
+            "{parameter}"
+        );
+    }
+    for parameter in harmless {
+        assert_eq!(with(parameter, put(&cluster, 1, 1)), 204, "{parameter}");
+    }
+}
+
+#[test]
+fn a_path_sees_the_nodes_that_earlier_operations_add() {
+    let cluster = Cluster::start(1);
+    for path in ["(:p?/:q?|:zz)", "^(:p?/:q?)", "(:p?/:q?)+", "(:p*/:q*|:zz)"] {
+        let text = format!(
+            "PREFIX : <urn:> DROP ALL ; INSERT DATA {{ :new :k 1 }} ; INSERT {{ :r :z ?o }} WHERE {{ :new {path} ?o }}"
+        );
+        cluster.update(1, &text).ok();
+        assert_eq!(cluster.select(1, "SELECT ?o { <urn:r> <urn:z> ?o }"), [["<urn:new>"]], "{path}");
+    }
+}
