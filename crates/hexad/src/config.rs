@@ -32,7 +32,7 @@ const ADDRESSES_PER_OCTET: usize = 250;
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// A name of its own. A folder or a peer from a cluster of another name is refused.
+    /// A name for people. A folder or a peer of another name is refused, and so is one of another cluster id.
     pub cluster: String,
     /// Each node's budget.
     pub memory: Option<String>,
@@ -73,7 +73,7 @@ pub struct Machine {
     pub peer_port: Option<u16>,
     /// How many nodes it runs, if more than one.
     pub nodes: Option<u16>,
-    /// Whether it was added after the cluster was founded.
+    /// Whether it joins the cluster after the founding, and so has no shard and no vote at first.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joins: bool,
 }
@@ -114,7 +114,7 @@ impl Config {
 
     pub fn check(&self) -> Result<()> {
         ensure!(!self.cluster.is_empty(), "the cluster needs a name");
-        ensure!(self.machines.iter().any(|machine| !machine.joins), "the cluster needs a founding machine");
+        ensure!(!self.entries().is_empty(), "the cluster needs a machine");
         ensure!(self.threads != Some(0), "a node needs a thread");
         for machine in &self.machines {
             let (port, peer_port) = machine.first_ports();
@@ -161,12 +161,20 @@ impl Config {
         self.all_entries().into_iter().filter(|entry| !self.retired.contains(&entry.member.id)).collect()
     }
 
+    /// The first members of a cluster that is founded from this file.
     pub fn founders(&self) -> Vec<Member> {
-        self.all_entries()
-            .into_iter()
-            .filter(|entry| !entry.machine.joins)
-            .map(|entry| entry.member)
-            .collect()
+        let entries = self.entries();
+        let (mut founders, joiners): (Vec<_>, Vec<_>) = entries.iter().partition(|it| !it.machine.joins);
+        // Such a file has outlived one cluster, and may be used to found another to restore a backup into.
+        let has_history = founders.is_empty() || !self.retired.is_empty();
+        if has_history {
+            founders.extend(joiners);
+        }
+        let mut founders: Vec<Member> = founders.into_iter().map(|entry| entry.member.clone()).collect();
+        if has_history {
+            hexad_node::choose_voters(&mut founders);
+        }
+        founders
     }
 
     fn all_entries(&self) -> Vec<Entry<'_>> {

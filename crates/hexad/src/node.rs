@@ -4,13 +4,13 @@
 //! SIGINT stops it at once, which is as safe as any crash.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_model::NodeId;
-use hexad_node::{Node, NodeConfig};
+use hexad_node::{Bootstrap, NodeConfig};
 use hexad_runtime::{Env, EnvConfig};
 use hexad_server::{Listener, Server};
 use rustix::process::{Pid, test_kill_process};
@@ -27,10 +27,11 @@ const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  hexad node --dir data                                   a cluster of one, on 127.0.0.1:7878
+  hexad node --dir data                                   a single node, on 127.0.0.1:7878
   hexad node --dir data --config cluster.toml --id 2      the second node in the file
   hexad node --dir data --cluster genes --id 2 --insecure --peers a=10.0.1.1,b=10.0.2.1,c=10.0.3.1
 
+A node with an empty folder waits until it can join its cluster. `hexad cluster init` founds a new one.
 `hexad cluster up --config FILE --host HOST` starts all of one machine's nodes.")]
 pub struct Args {
     /// The folder for this node's data
@@ -42,7 +43,7 @@ pub struct Args {
     /// Which node this is, counting from 1 in the order of the file or of --peers
     #[arg(long, env = "HEXAD_ID")]
     id: Option<NodeId>,
-    /// Every founding node, this one included, in the same order everywhere; peers use PORT + 1000
+    /// Every node, this one included, in the same order everywhere; peers use PORT + 1000
     #[arg(long, value_name = "ZONE=HOST[:PORT],…", value_delimiter = ',', value_parser = parse_peer)]
     #[arg(conflicts_with = "config", requires = "cluster")]
     peers: Vec<Machine>,
@@ -57,6 +58,9 @@ pub struct Args {
     /// Stop when this process has gone
     #[arg(long, value_name = "PID", hide = true)]
     owner: Option<i32>,
+    /// Found the cluster if this file exists, and then remove the file
+    #[arg(long, value_name = "FILE", hide = true)]
+    found_if_exists: Option<PathBuf>,
 }
 
 /// Flags that take precedence over the cluster's file.
@@ -154,6 +158,8 @@ struct Plan {
     http_tls: Option<Arc<rustls::ServerConfig>>,
     threads: usize,
     gives_way: bool,
+    /// The launcher's permission to found a cluster, if it has given one.
+    founding_permit: Option<PathBuf>,
 }
 
 impl Plan {
@@ -201,6 +207,7 @@ impl Plan {
             node: NodeConfig {
                 cluster: config.cluster.clone(),
                 me: me.member.clone(),
+                seeds: entries.iter().map(|entry| entry.member.clone()).collect(),
                 founders: config.founders(),
                 shards: config.shards,
                 settings: config.node_settings()?,
@@ -209,6 +216,7 @@ impl Plan {
             http_address,
             http_tls,
             threads: config.threads.unwrap_or(process::worker_threads(here.len(), memory_bytes)),
+            founding_permit: args.found_if_exists.clone().filter(|path| path.exists()),
             gives_way: !me.member.voter
                 && here.len() >= CROWDED_NODES
                 && here.iter().any(|it| it.member.voter),
@@ -219,18 +227,37 @@ impl Plan {
         let listener = Listener::bind(self.http_address, self.http_tls)
             .with_context(|| format!("cannot listen on {}", self.http_address))?;
         let me = self.node.me.clone();
-        if self.node.founders.iter().all(|founder| founder.zone == me.zone) {
+        if self.node.seeds.iter().all(|seed| seed.zone == me.zone) {
             tracing::warn!("there is one zone, so this cluster keeps a single copy of its data");
         }
-        let env = Env::start(self.env).await?;
-        let Some(node) = stop.run_until_cancelled(Node::start(env, self.node)).await.transpose()? else {
-            return Ok(());
-        };
+        let is_first_founder = self.node.founders.first().is_some_and(|founder| founder.id == me.id);
+        let bootstrap = Bootstrap::new(Env::start(self.env).await?, self.node);
+        if self.founding_permit.is_some() && is_first_founder {
+            let founder = bootstrap.clone();
+            bootstrap.env().tasks.spawn(async move { founder.found_when_possible().await }).detach();
+        }
+        let starting = hexad_server::start_node(&bootstrap, &self.http, &listener);
+        let Some(node) = stop.run_until_cancelled(starting).await.transpose()? else { return Ok(()) };
+        // Before any write is taken. From then on, empty folders mean that data has been lost.
+        if let Some(path) = &self.founding_permit {
+            remove_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
         tracing::info!(node = me.id, zone = me.zone, http = me.http, threads = self.threads, "listening");
-        Server::run(node.clone(), self.http, listener, stop).await?;
+        tokio::select! {
+            biased;
+            reason = bootstrap.expelled() => return Err(reason.into()),
+            served = Server::run(node.clone(), self.http, listener, stop) => served?,
+        }
         node.hand_over().await;
         tracing::info!("drained");
         Ok(())
+    }
+}
+
+fn remove_durably(path: &Path) -> std::io::Result<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error),
+        _ => std::fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all(),
     }
 }
 

@@ -24,7 +24,7 @@ On several, write a report on each machine that survives, copy all the reports t
   hexad recover --dir D --report > $(hostname).json
   hexad recover --dir D *.json
 
-Then `hexad cluster up --dir D`. The cluster has a new name, which keeps the lost nodes out until they are
+Then `hexad cluster up --dir D`. The cluster is in a new epoch, which keeps the lost nodes out until they are
 emptied. Until nodes of another zone have joined, it keeps a single copy of what is written. Those
 nodes are ready once their zone has its vote and a copy of every shard.")]
 pub struct Args {
@@ -49,7 +49,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let folder = Folder::new(&args.dir)?;
-    let mut config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
+    let config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
     let _launcher = args.config.is_none().then(|| folder.lock()).transpose()?;
     let (survivors, lost) = sort_folders(&args, &folder, &config)?;
 
@@ -72,11 +72,9 @@ pub fn run(args: Args) -> Result<()> {
         reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
     }
 
-    let new_name = next_name(&config.cluster);
-    let is_ours = |report: &Report| [&config.cluster, &new_name].contains(&&report.identity.cluster);
+    let is_ours = |report: &Report| report.identity.cluster == config.cluster;
     ensure!(reports.iter().all(is_ours), "not every report is about the cluster {}", config.cluster);
-    let plan =
-        Plan::new(&reports, &hexad_node::initial_placement(&config.founders(), config.shards)?, &new_name)?;
+    let plan = Plan::new(&reports)?;
     ensure!(
         args.roll_back || plan.newest_seen == plan.commit,
         "all shards reach commit {}, and only some reach {}. Nothing was changed. Bring more folders if there \
@@ -90,16 +88,12 @@ pub fn run(args: Args) -> Result<()> {
         with_folder(path, |env| plan.apply(env))?;
     }
     for path in lost {
-        let aside = path.with_extension(format!("before-{new_name}"));
+        let aside = path.with_extension(format!("before-epoch-{}", plan.epoch.number));
         std::fs::rename(&path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
         eprintln!("Set aside as {}, which can be deleted.", aside.display());
     }
-    config.cluster = new_name;
-    if args.config.is_none() {
-        folder.save(&config, None)?;
-    }
     println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
-    println!("On every machine, the cluster's file must now say: cluster = {:?}", config.cluster);
+    println!("It is now {}.", plan.epoch);
     Ok(())
 }
 
@@ -131,12 +125,4 @@ fn with_folder<T>(path: &Path, work: impl FnOnce(&Env) -> hexad_model::Result<T>
 fn read_reports(path: &Path) -> Result<Vec<Report>> {
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&bytes).with_context(|| format!("{} is not a report", path.display()))
-}
-
-/// `genes`, `genes-r1`, `genes-r2`: every machine must come to the same name by itself.
-fn next_name(name: &str) -> String {
-    match name.rsplit_once("-r").and_then(|(stem, count)| Some((stem, count.parse::<u32>().ok()?))) {
-        Some((stem, count)) => format!("{stem}-r{}", count + 1),
-        None => format!("{name}-r1"),
-    }
 }

@@ -1,6 +1,6 @@
 //! What the log is told when it starts, and how it shares out its memory.
 
-use hexad_model::Placement;
+use hexad_model::{Commit, Placement};
 use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 
 use crate::state::RECENT_BYTES_MAX;
@@ -10,6 +10,8 @@ use crate::storage::FILTER_BITS_PER_KEY;
 pub struct LogConfig {
     /// The placement that the cluster was founded with; the same on every node, for ever.
     pub founding: Placement,
+    /// A commit that is known to have been made. The log is never begun again, or carried on, from before it.
+    pub known_commit: Commit,
     /// The log is trimmed a segment at a time.
     pub segment_bytes: u64,
     /// Up to this size, the log is kept for a replica that is behind even if two other zones are not.
@@ -26,6 +28,7 @@ impl LogConfig {
     pub fn new(founding: Placement) -> Self {
         Self {
             founding,
+            known_commit: 0,
             segment_bytes: 8 << 20,
             retained_bytes: 512 << 20,
             full_bytes: 8 << 30,

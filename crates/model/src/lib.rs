@@ -3,6 +3,7 @@
 
 mod answer;
 mod change;
+mod epoch;
 mod error;
 mod groups;
 mod hubs;
@@ -15,6 +16,7 @@ mod token;
 
 pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
+pub use epoch::{Epoch, RandomId};
 pub use error::{Error, Result};
 pub use groups::Group;
 pub use hubs::{Hub, HubState, Hubs};

@@ -84,9 +84,9 @@ impl Member {
         self.peer_address.rsplit_once(':').map_or(&self.peer_address, |(host, _port)| host)
     }
 
-    /// Whether both describe one node, whatever has become of its vote.
+    /// Whether both describe one node at the same addresses, whatever has become of its vote.
     pub fn is_same_node(&self, other: &Self) -> bool {
-        (self.id, &self.zone, &self.peer_address) == (other.id, &other.zone, &other.peer_address)
+        *self == Self { voter: self.voter, ..other.clone() }
     }
 }
 

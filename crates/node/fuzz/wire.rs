@@ -4,14 +4,14 @@
 use std::sync::LazyLock;
 
 use hexad_node::Node;
-use hexad_node::testing::TestConfig;
+use hexad_node::testing::TestCluster;
 use hexad_runtime::sim::World;
 use tokio::runtime::{Builder, Runtime};
 
 /// A node that has registered all its handlers, and is then frozen.
 static NODE: LazyLock<(Runtime, World, std::sync::Arc<Node>)> = LazyLock::new(|| {
     let (runtime, world) = (Builder::new_current_thread().enable_time().build().unwrap(), World::new(0));
-    let node = runtime.block_on(Node::start(world.start(1), TestConfig::new(1).node(1))).unwrap();
+    let node = runtime.block_on(TestCluster::start(&world, 1)).node(1);
     world.pause(1);
     (runtime, world, node)
 });

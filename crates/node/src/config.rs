@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone)]
 pub struct NodeConfig {
-    /// The cluster's name. It is written into the node's folder, and another cluster's folder is refused.
+    /// The cluster's name, which catches a node that was given the wrong file. Its identity is its random id.
     pub cluster: String,
-    /// This node. If it is not among the `founders`, it asks them to let it join.
+    /// This node.
     pub me: Member,
-    /// The members that the cluster was founded with; the same list on every node, for ever. Later changes
-    /// are records in the commit log.
+    /// Every node that the configuration lists. They are where to look for the cluster; who belongs to it is
+    /// in the commit log.
+    pub seeds: Vec<Member>,
+    /// The first members, if a cluster is founded from this configuration. After that it is not used.
     pub founders: Vec<Member>,
-    /// How many shards the cluster is founded with. By default, as many as its largest zone has nodes.
+    /// How many shards such a cluster is founded with. By default, as many as its largest zone has nodes.
     pub shards: Option<usize>,
     pub settings: Settings,
 }

@@ -1,6 +1,7 @@
 //! A running node. Every node is alike: it holds some shard replicas, and takes any request.
 //!
-//! - `node` starts the parts, after `identity` has checked that the folder is this node's.
+//! - `membership` finds out which cluster the node belongs to, and founds one when it is told to.
+//! - `node` then starts the parts.
 //! - `replicas` keeps this node's shards current, and rebuilds them when they are lost or corrupt.
 //! - `query` admits a query, picks its snapshot and replicas, and retries it.
 //! - `write` turns quads of terms into a commit.
@@ -15,8 +16,8 @@
 mod config;
 mod hand_over;
 mod hubs;
-mod identity;
 pub mod load;
+mod membership;
 mod node;
 mod placement;
 mod query;
@@ -29,7 +30,7 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use hexad_exec::{AnswerSink, Explain, Federation, Overlay};
-pub use identity::Identity;
+pub use membership::{Bootstrap, Founding, Identity};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement};
 pub use query::{Answer, QueryRequest};

@@ -5,22 +5,22 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_log::{Log, LogConfig, ReadPoint};
-use hexad_model::{Error, Layout, Result};
+use hexad_model::{Layout, Result};
 use hexad_runtime::{Env, Health, Probe};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::query::Queries;
 use crate::status::AskStatus;
 use crate::write::Dictionary;
-use crate::{Identity, NodeConfig, PlacementOrder, Replicas, Settings, hubs, initial_placement, placement};
+use crate::{Bootstrap, Identity, NodeConfig, Replicas, Settings, hubs, placement};
 
-const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_RETRY_GAP: Duration = Duration::from_millis(250);
 
 /// Its tasks keep it running until [`Env::shutdown`].
 pub struct Node {
     env: Env,
     config: NodeConfig,
+    identity: Identity,
     log: Log,
     health: Health,
     replicas: Replicas,
@@ -31,19 +31,17 @@ pub struct Node {
 }
 
 impl Node {
-    /// Returns as soon as the folder has been checked and opened, without waiting for any other node.
+    /// Starts a node as [`Bootstrap::start`] does. On an empty folder, that waits until there is a cluster to join.
     pub async fn start(env: Env, config: NodeConfig) -> Result<Arc<Self>> {
-        if config.me.id != env.node {
-            return Err(Error::Internal(format!(
-                "node {} was given the machine of {}",
-                config.me.id, env.node
-            )));
-        }
-        let founding = initial_placement(&config.founders, config.shards)?;
-        let (identity, disk) = (Identity::new(&config, &founding), env.disk.clone());
-        env.tasks.blocking(move || identity.claim(&disk)).await?;
+        Bootstrap::new(env, config).start().await
+    }
 
-        let log_config = LogConfig::new(founding);
+    /// Opens a folder whose identity has been checked, without waiting for any other node.
+    pub(crate) async fn open(env: Env, config: NodeConfig, identity: Identity) -> Result<Arc<Self>> {
+        let log_config = LogConfig {
+            known_commit: identity.known_commit,
+            ..LogConfig::new(identity.founding.placement()?)
+        };
         let retained_bytes = config.settings.log_retained_bytes;
         // The log is trimmed by whole segments, so a small log needs small ones.
         let segment_bytes = log_config.segment_bytes.min(retained_bytes / 4);
@@ -57,6 +55,7 @@ impl Node {
         let node = Arc::new(Self {
             env,
             config,
+            identity,
             log,
             health,
             replicas,
@@ -70,7 +69,6 @@ impl Node {
         net.handle(move |_, AskStatus| ready(Ok(this.status())));
         let this = node.clone();
         net.handle(move |_, Probe| ready(Ok(this.is_fit_to_serve())));
-        tasks.spawn(node.clone().arrive()).detach();
         tasks.spawn(placement::control(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
@@ -84,6 +82,11 @@ impl Node {
 
     pub fn config(&self) -> &NodeConfig {
         &self.config
+    }
+
+    /// Which cluster and epoch the node belongs to, as its folder said at the start.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
     }
 
     pub fn settings(&self) -> &Settings {
@@ -100,26 +103,6 @@ impl Node {
 
     pub fn replicas(&self) -> &Replicas {
         &self.replicas
-    }
-
-    /// Joins the cluster if need be, and learns how far this node must catch up before it is ready.
-    async fn arrive(self: Arc<Self>) {
-        let order = PlacementOrder::Add(self.config.me.clone());
-        loop {
-            let (point, layout) = confirmed_layout(&self.log).await;
-            if layout
-                .placement
-                .member(self.env.node)
-                .is_some_and(|member| member.is_same_node(&self.config.me))
-            {
-                self.arrival.get_or_init(|| point);
-                return;
-            }
-            if let Err(error) = self.order(&order, Instant::now() + LOG_TIMEOUT).await {
-                tracing::error!(%error, "cannot join the cluster");
-                sleep(LOG_TIMEOUT).await;
-            }
-        }
     }
 }
 

@@ -9,7 +9,7 @@
 //! newest commit that all shards have synced; a replica that is further on holds parts of writes, and is
 //! rolled back.
 //!
-//! The result is a cluster of the survivors, with one voter and a new name. The name keeps out old nodes,
+//! The result is a cluster of the survivors, with one voter, in a new epoch. That keeps out old nodes,
 //! whose later commits have numbers that are now used again. Empty nodes join it as they would any other.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,8 @@ use std::sync::Arc;
 
 use hexad_log::recovery::{self as log, Entries, Remains, Restart};
 use hexad_model::{
-    Commit, Error, Hub, Hubs, Id, Layout, Member, NodeId, Placement, Replica, Result, Shard, ShardId,
+    Commit, Epoch, Error, Hub, Hubs, Id, Layout, Member, NodeId, Placement, RandomId, Replica, Result, Shard,
+    ShardId,
 };
 use hexad_runtime::Env;
 use hexad_store::Cache;
@@ -30,6 +31,8 @@ use crate::replicas::folders::{self, Folder};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
     pub identity: Identity,
+    /// Drawn for this report. The new epoch is made from all of them, so no other recovery has the same.
+    nonce: RandomId,
     log: Remains,
     stores: Vec<StoreReport>,
 }
@@ -48,7 +51,8 @@ pub struct Plan {
     pub commit: Commit,
     /// The last commit of which some survivor holds a part. If it is later than `commit`, that part is lost.
     pub newest_seen: Commit,
-    new_name: String,
+    /// The epoch that the recovery begins.
+    pub epoch: Epoch,
     survivors: Vec<Identity>,
     restart: Restart,
 }
@@ -67,7 +71,7 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
             report => stores.push(report?),
         }
     }
-    Ok(Some(Report { identity, log: log::inspect(&env.disk)?, stores }))
+    Ok(Some(Report { identity, nonce: RandomId(env.random.u128()), log: log::inspect(&env.disk)?, stores }))
 }
 
 /// A commit to go on from, and the voter whose entries lead up to it, if any do.
@@ -85,15 +89,12 @@ impl Cut {
 }
 
 impl Plan {
-    /// `founding` stands in for a layout if the survivors have none.
-    pub fn new(reports: &[Report], founding: &Placement, new_name: &str) -> Result<Self> {
+    /// It fails if the reports are not of one cluster and epoch, or if some shard cannot be recovered.
+    pub fn new(reports: &[Report]) -> Result<Self> {
+        let epoch = Identity::epoch_after_recovery(reports.iter().map(|it| (&it.identity, it.nonce)))?;
+        // This stands in for a layout if the survivors have none.
+        let founding = Layout::new(0, reports[0].identity.founding.placement()?);
         let reports: BTreeMap<NodeId, &Report> = reports.iter().map(|it| (it.identity.node, it)).collect();
-        let mut names =
-            reports.values().map(|report| &report.identity.cluster).filter(|name| *name != new_name);
-        if names.next().is_some_and(|first| names.any(|name| name != first)) {
-            return Err(Error::Invalid("the folders belong to different clusters".into()));
-        }
-        let founding = Layout::new(0, founding.clone());
         let mut layouts: Vec<&Layout> =
             reports.values().flat_map(|it| &it.log.layouts).map(|it| &**it).collect();
         layouts.push(&founding);
@@ -127,7 +128,7 @@ impl Plan {
         Ok(Self {
             commit: cut.commit,
             newest_seen,
-            new_name: new_name.into(),
+            epoch,
             survivors: reports.values().map(|report| report.identity.clone()).collect(),
             restart: Restart {
                 voter: voter.expect("the layout was given a voter"),
@@ -149,19 +150,18 @@ impl Plan {
         let is_ours = |it: &Identity| {
             self.survivors
                 .iter()
-                .any(|ours| ours == it || (ours.node == it.node && it.cluster == self.new_name))
+                .any(|ours| ours.node == it.node && [ours.epoch, self.epoch].contains(&it.epoch))
         };
         let identity = Identity::read(&env.disk)?.filter(is_ours);
-        let mut identity = identity.ok_or_else(|| Error::Invalid("no report is about this folder".into()))?;
-        if identity.cluster == self.new_name {
+        let identity = identity.ok_or_else(|| Error::Invalid("no report is about this folder".into()))?;
+        if identity.epoch == self.epoch {
             return Ok(());
         }
         for folder in folders::recover(&env.disk)? {
             self.roll_back(env, folder)?;
         }
         log::restart(&env.disk, identity.node, &self.restart)?;
-        identity.cluster.clone_from(&self.new_name);
-        identity.write(&env.disk)
+        identity.recovered_into(self.epoch).write(&env.disk)
     }
 
     fn roll_back(&self, env: &Env, folder: Folder) -> Result<()> {

@@ -17,13 +17,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef};
 use hexad_runtime::sim::World;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    AnswerSink, Explain, Node, NodeConfig, NodeState, QueryRequest, Settings, WriteRequest, choose_voters,
+    AnswerSink, Bootstrap, Explain, Node, NodeConfig, NodeState, QueryRequest, Settings, WriteRequest,
+    choose_voters,
 };
 
 /// In simulated time, which costs little.
@@ -69,6 +71,7 @@ impl TestConfig {
         let mut founders: Vec<Member> = (1..=self.nodes).map(|id| self.member(id)).collect();
         choose_voters(&mut founders);
         NodeConfig {
+            seeds: (1..=self.nodes.max(id)).map(|id| self.member(id)).collect(),
             cluster: World::CLUSTER.into(),
             me: founders.get(id as usize - 1).cloned().unwrap_or_else(|| self.member(id)),
             founders,
@@ -101,20 +104,34 @@ impl TestCluster {
         Self::start_with(world, TestConfig::new(nodes)).await
     }
 
-    /// Returns once every node is ready.
+    /// Founds a cluster, and returns once every node is ready.
     pub async fn start_with(world: &World, config: TestConfig) -> Self {
         let cluster = Self { world: world.clone(), config, nodes: Arc::default() };
-        for id in 1..=cluster.config.nodes {
-            cluster.restart(id).await.expect("a node starts on an empty disk");
-        }
+        let nodes: Vec<Bootstrap> = (1..=cluster.config.nodes).map(|id| cluster.boot(id)).collect();
+        let starts = try_join_all(nodes.iter().map(|node| cluster.start_node(node)));
+        let (started, ()) = futures::join!(starts, nodes[0].found_when_possible());
+        started.expect("a node starts on an empty disk");
         cluster.wait_ready().await;
         cluster
     }
 
     /// Starts a node on whatever its disk holds, after killing it if it runs. A new id joins the cluster.
+    /// On an empty disk, this waits until some member can be reached.
     pub async fn restart(&self, id: NodeId) -> Result<Arc<Node>> {
-        let env = self.world.start_with_memory(id, self.config.memory_bytes);
-        let node = Node::start(env, self.config.node(id)).await.inspect_err(|_| self.world.kill(id))?;
+        self.start_node(&self.boot(id)).await
+    }
+
+    /// Starts a process on the node's machine, with a configuration that lists every node so far.
+    pub fn boot(&self, id: NodeId) -> Bootstrap {
+        let last = self.nodes.lock().keys().copied().fold(id, NodeId::max);
+        let config = NodeConfig { seeds: self.config.node(last).seeds, ..self.config.node(id) };
+        Bootstrap::new(self.world.start_with_memory(id, self.config.memory_bytes), config)
+    }
+
+    /// Starts the node of a process, and counts it among this cluster's.
+    pub async fn start_node(&self, bootstrap: &Bootstrap) -> Result<Arc<Node>> {
+        let id = bootstrap.env().node;
+        let node = bootstrap.start().await.inspect_err(|_| self.world.kill(id))?;
         self.nodes.lock().insert(id, node.clone());
         Ok(node)
     }

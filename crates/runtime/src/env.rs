@@ -61,6 +61,6 @@ impl Env {
     /// Ends every task and connection, and drops the message handlers with all that they keep alive.
     pub fn shutdown(&self) {
         self.tasks.shutdown();
-        self.net.close();
+        self.net.stop_handling();
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::admin::tokens;
 use crate::parameters::{Parameters, header_text};
-use crate::{Problem, Server, hosts};
+use crate::{Problem, Server, Settings, hosts};
 
 #[derive(Debug, Clone)]
 pub struct Client {
@@ -93,6 +93,19 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         Ok(())
+    }
+}
+
+/// Admits an administrator to a node that has no commit log yet, and so knows only the token in its file.
+pub fn require_first_admin(settings: &Settings, headers: &HeaderMap) -> Result<(), Problem> {
+    // A browser names the page behind every POST, and such a node serves no page of its own.
+    if headers.contains_key(header::ORIGIN) {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "a web page may not do this"));
+    }
+    let Some(admin_hash) = &settings.admin_token_sha256 else { return Ok(()) };
+    match header_text(headers, header::AUTHORIZATION).and_then(token_in) {
+        Some((token, _)) if tokens::token_hash(&token).eq_ignore_ascii_case(admin_hash) => Ok(()),
+        _ => Err(Problem::new(StatusCode::UNAUTHORIZED, "this needs the token from `hexad token first`")),
     }
 }
 

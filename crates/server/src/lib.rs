@@ -35,6 +35,7 @@ mod settings;
 mod sink;
 mod spool;
 mod unsupported;
+mod waiting;
 mod workbench;
 
 use std::sync::Arc;
@@ -51,6 +52,7 @@ pub use probes::Readiness;
 pub(crate) use problem::Problem;
 pub use resident::resident_bytes;
 pub use settings::Settings;
+pub use waiting::start_node;
 
 pub struct Server {
     node: Arc<Node>,

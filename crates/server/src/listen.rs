@@ -34,8 +34,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Bound before the node starts, so that a port in use is found before anything is touched.
 pub struct Listener {
-    socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    pub(crate) socket: TcpListener,
+    pub(crate) tls: Option<TlsAcceptor>,
 }
 
 impl Listener {

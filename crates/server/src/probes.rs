@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use hexad_model::{Commit, NodeId};
+use hexad_model::{Commit, Epoch, NodeId};
 use hexad_node::NodeState;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -19,6 +19,8 @@ use crate::Server;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Readiness {
     pub cluster: String,
+    /// `None` while the node waits for a cluster to join.
+    pub epoch: Option<Epoch>,
     pub id: NodeId,
     pub state: NodeState,
     pub voter: bool,
@@ -34,6 +36,7 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
     let status = server.node.status();
     let readiness = Readiness {
         cluster: server.node.env().net.cluster().to_owned(),
+        epoch: Some(server.node.identity().epoch),
         id: status.id,
         state: status.state,
         voter: status.voter,
@@ -45,6 +48,11 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         NodeState::CatchingUp => "this node is catching up",
         NodeState::Unreachable => "this node cannot reach the commit log",
     };
+    not_ready(&readiness, detail)
+}
+
+/// The 503 of `/ready`, which is both a problem and a [`Readiness`].
+pub fn not_ready(readiness: &Readiness, detail: &str) -> Response {
     let mut problem = json!(readiness);
     problem["title"] = "Service Unavailable".into();
     problem["status"] = 503.into();

@@ -3,13 +3,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use hexad_model::{Error, Layout, NodeId, Result};
 use hexad_node::testing::TestConfig;
-use hexad_node::{Node, Settings};
+use hexad_node::{Bootstrap, Node, NodeConfig, Settings};
 use hexad_runtime::sim::World;
 use hexad_runtime::{Pool, Random};
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ pub struct Cluster {
     pub random: Random,
     pub history: RefCell<History>,
     config: TestConfig,
+    is_founded: Arc<AtomicBool>,
     /// What a node that has just started holds of the memory for requests.
     standing_bytes: Arc<AtomicUsize>,
     /// The latest process of every machine that has been used.
@@ -64,6 +65,7 @@ impl Cluster {
             world,
             random,
             config,
+            is_founded: Arc::default(),
             standing_bytes: Arc::new(usize::MAX.into()),
             history: RefCell::default(),
             machines: RefCell::default(),
@@ -77,12 +79,22 @@ impl Cluster {
         if self.world.is_running(id) {
             return;
         }
-        let (env, config) = (self.world.start(id), self.config.node(id));
+        // The cluster's file lists every machine so far.
+        let seeds = self.config.node(self.ids().into_iter().fold(id, NodeId::max)).seeds;
+        let env = self.world.start(id);
+        let bootstrap = Bootstrap::new(env.clone(), NodeConfig { seeds, ..self.config.node(id) });
+        // The operator repeats `hexad cluster init` at the first node until another node has joined.
+        let is_founded = self.is_founded.clone();
+        if id == 1 && !is_founded.load(Relaxed) {
+            let founder = bootstrap.clone();
+            env.tasks.spawn(async move { founder.found_when_possible().await }).detach();
+        }
         let process = Arc::new(Mutex::new(Err(Error::Unavailable("it is starting".into()))));
         self.machines.borrow_mut().insert(id, process.clone());
         let standing_bytes = self.standing_bytes.clone();
         let starting = env.tasks.clone().spawn(async move {
-            let started = Node::start(env.clone(), config).await;
+            let started = bootstrap.start().await;
+            is_founded.fetch_or(started.is_ok() && id != 1, Relaxed);
             started.iter().for_each(|node| _ = standing_bytes.fetch_min(request_bytes(node), Relaxed));
             *process.lock() = started.inspect_err(|_| env.shutdown());
         });

@@ -7,6 +7,7 @@ mod timetable;
 
 use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -161,7 +162,10 @@ pub fn record(options: &Options) -> Result<()> {
         })
         .collect();
     let are_ready = || endpoints.iter().all(is_ready);
-    ensure!(eventually(PATIENCE, are_ready), "the cluster starts");
+    // Founding fails until every machine has started its nodes.
+    let mut init = Command::new(&options.clients.binary);
+    init.args(["cluster", "init", "--endpoint", &endpoints[0].url]);
+    ensure!(eventually(PATIENCE, || init.output().is_ok() && are_ready()), "the cluster starts");
 
     let clients = Clients::new(&recorder, &options.clients, &options.dir, endpoints.clone());
     let job = MainJob::new(&clients).context("--triples is needed")?;

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml    its settings
 //! host            which of the file's machines this is; missing if it is all of them
+//! unfounded       there from the making of this folder until its nodes have founded their cluster
 //! node-3/         a node's data and nothing else, so it can be wiped or swapped for a copy
 //! logs/3.log
 //! run/3.pid
@@ -24,6 +25,7 @@ use rustix::process::Pid;
 use crate::config::Config;
 
 const LOG_LINES_SHOWN: usize = 5;
+const UNFOUNDED_FILE: &str = "unfounded";
 
 pub struct Folder(PathBuf);
 
@@ -54,6 +56,24 @@ impl Folder {
             self.replace("host", host)?;
         }
         self.replace("cluster.toml", &toml::to_string(config)?)
+    }
+
+    /// Lets the nodes found a cluster by themselves. They take the permission away when they have.
+    pub fn allow_founding(&self) -> Result<()> {
+        self.replace(UNFOUNDED_FILE, "")
+    }
+
+    /// Whether the nodes have yet to found their cluster.
+    pub fn may_found(&self) -> bool {
+        self.0.join(UNFOUNDED_FILE).exists()
+    }
+
+    /// Whether anything is in the node's folder. One that cannot be read is left for its node to complain of.
+    pub fn has_data(&self, id: NodeId) -> bool {
+        match fs::read_dir(self.data_dir(id)) {
+            Ok(entries) => entries.flatten().any(|entry| entry.file_name() != "lost+found"),
+            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+        }
     }
 
     /// Durably, because the cluster's name is in there, and its nodes' folders are no use without it.
@@ -99,6 +119,8 @@ impl Folder {
             .arg(self.config_path())
             .arg("--dir")
             .arg(self.data_dir(id))
+            .arg("--found-if-exists")
+            .arg(self.0.join(UNFOUNDED_FILE))
             .args(owner.map(|pid| format!("--owner={pid}")))
             .stdin(pid_file.try_clone()?)
             .stdout(log.try_clone()?)

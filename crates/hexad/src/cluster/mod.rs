@@ -2,6 +2,7 @@
 //! is remembered is in the cluster's [`Folder`].
 
 mod folder;
+mod init;
 mod limits;
 mod retire;
 mod shards;
@@ -23,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub enum Command {
     /// Start whichever nodes are not running, and wait until the cluster answers
     Up(Box<up::Args>),
+    /// Found a cluster of several machines, once, when all its nodes are running
+    Init(crate::client::Endpoint),
     /// Show each node's state, within two seconds whatever is broken
     Status {
         /// The cluster's folder
@@ -55,6 +58,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Up(args) => up::run(*args).await,
+            Self::Init(endpoint) => init::run(&endpoint).await,
             Self::Status { dir, json } => status::print(&Folder::new(&dir)?, json).await,
             Self::Retire(args) => retire::run(args).await,
             Self::Shards(endpoint) => shards::list(&endpoint).await,

@@ -79,7 +79,7 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
             pid,
             address: machine.host.clone(),
             data_dir: folder.data_dir(member.id),
-            voter: answer.map_or(member.voter, |answer| answer.voter),
+            voter: answer.filter(|answer| answer.epoch.is_some()).map_or(member.voter, |answer| answer.voter),
             leader: leader == Some(member.id),
             state,
             zone: member.zone,

@@ -20,6 +20,10 @@ const DEFAULT_NODES: usize = 6;
 const DEFAULT_ZONES: usize = 3;
 /// A node that is silent but holds its lock may be on its way out: killed a moment ago, or draining.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(5);
+/// On a new machine, nodes that have found no cluster after this long are taken to be waiting for its founding.
+const NEW_JOIN_TIME_MAX: Duration = Duration::from_secs(2);
+/// On a machine that has lost its folders, the others get this long to start too.
+const JOIN_TIME_MAX: Duration = Duration::from_secs(15);
 /// Asking a thousand starting nodes too often would be much of their work.
 const POLL_TIME_PER_NODE: Duration = Duration::from_millis(1);
 
@@ -93,6 +97,18 @@ pub async fn run(args: Args) -> Result<()> {
     if is_new {
         here.iter().try_for_each(|entry| check_ports(entry))?;
     }
+    let has_all_nodes = here.len() == entries.len();
+    if is_new && has_all_nodes {
+        folder.allow_founding()?;
+    }
+    let has_lost_all = !is_new && !folder.may_found() && !here.iter().any(|it| folder.has_data(it.member.id));
+    // One machine of several gets its data back from the others.
+    ensure!(
+        !(has_lost_all && has_all_nodes),
+        "the cluster in {} has lost every node's folder, and only a new --dir founds a cluster. Is a disk not \
+         mounted? Put the folders back, or start a new cluster elsewhere and restore a backup into it",
+        args.dir.display()
+    );
     folder.save(&config, host.as_deref())?;
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
@@ -104,12 +120,30 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("warning: nodes {stuck:?} are running but do not answer, and are left as they are.");
     }
     let awaited = wanted.iter().copied().filter(|member| !stuck.contains(&member.id)).collect();
-    let waited = async { wait(&args, &folder, &prober, awaited, children?).await }.await;
+    // How long the nodes may go on finding no cluster to join.
+    let join_time_max = match (has_all_nodes, is_new) {
+        (false, true) => Some(NEW_JOIN_TIME_MAX),
+        (false, false) if has_lost_all => Some(JOIN_TIME_MAX),
+        _ => None,
+    };
+    let waited = async { wait(&args, &folder, &prober, awaited, children?, join_time_max).await }.await;
     if waited.is_err() && is_new {
         super::down(&folder).await?;
     }
-    waited?;
-    report(&args, &entries, &wanted[0].http, missing.len());
+    let url = &wanted[0].http;
+    match waited? {
+        Waited::Started => report(&args, &entries, url, missing.len()),
+        Waited::NoCluster if is_new => println!(
+            "This machine's nodes are waiting for their cluster. If it is a new one, start its other machines, \
+             and then run: hexad cluster init --endpoint {url}"
+        ),
+        Waited::NoCluster => bail!(
+            "every node's folder in {} is empty, and no other machine answers as a member. The nodes keep \
+             waiting for one. Is a disk not mounted? If the cluster has never been founded, run: hexad cluster \
+             init --endpoint {url}",
+            args.dir.display()
+        ),
+    }
     Ok(())
 }
 
@@ -185,6 +219,12 @@ fn check_ports(entry: &Entry<'_>) -> Result<()> {
     Ok(())
 }
 
+enum Waited {
+    Started,
+    /// The nodes run, but have found no cluster to join.
+    NoCluster,
+}
+
 /// Until each node is ready; or with `--only`, until it listens. A node that exits is reported at once.
 async fn wait(
     args: &Args,
@@ -192,12 +232,21 @@ async fn wait(
     prober: &Prober,
     mut awaited: Vec<&Member>,
     mut children: BTreeMap<NodeId, Child>,
-) -> Result<()> {
+    join_time_max: Option<Duration>,
+) -> Result<Waited> {
     let is_brief = !args.only.is_empty();
     let deadline = Instant::now() + if is_brief { EXIT_TIME_MAX } else { Duration::from_secs(args.wait) };
     ensure!(is_brief || !awaited.is_empty(), "the nodes are running, but none answers; are they paused?");
+    let mut join_deadline = join_time_max.map(|time| Instant::now() + time);
     loop {
-        let mut answers = prober.ask(awaited.iter().copied()).await.into_iter();
+        let answers = prober.ask(awaited.iter().copied()).await;
+        if answers.iter().flatten().any(|answer| answer.epoch.is_some()) {
+            join_deadline = None;
+        }
+        if answers.iter().all(Option::is_some) && join_deadline.is_some_and(|at| Instant::now() > at) {
+            return Ok(Waited::NoCluster);
+        }
+        let mut answers = answers.into_iter();
         awaited
             .retain(|_| !answers.next().flatten().is_some_and(|it| is_brief || it.state == NodeState::Ready));
         for (&id, child) in &mut children {
@@ -214,10 +263,10 @@ async fn wait(
                 }
             }
         }
-        let Some(first) = awaited.first() else { return Ok(()) };
+        let Some(first) = awaited.first() else { return Ok(Waited::Started) };
         if Instant::now() > deadline {
             ensure!(is_brief, "{} nodes are not ready yet. {}", awaited.len(), folder.last_words(first.id));
-            return Ok(());
+            return Ok(Waited::Started);
         }
         tokio::time::sleep(POLL_INTERVAL + POLL_TIME_PER_NODE * awaited.len() as u32).await;
     }

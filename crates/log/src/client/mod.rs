@@ -85,12 +85,12 @@ impl Log {
             layouts: Layouts::open(&env, &config.founding).await?,
             term_starts: term_starts::open(&env).await,
             limits: Limits::of(&env.memory),
+            known_commit: watch::Sender::new(config.known_commit),
             env,
             config,
             voter: Mutex::default(),
             is_resigning: AtomicBool::new(false),
             relays: Relays::default(),
-            known_commit: watch::Sender::default(),
             heard: Mutex::default(),
             reader: Reader::default(),
             durable: Mutex::default(),
@@ -130,6 +130,11 @@ impl Log {
 
     pub async fn layout_at_least(&self, version: Commit) -> Result<Arc<Layout>> {
         self.0.layouts.at_least(version).await
+    }
+
+    /// Says that `node` has the layout of this version, which is fetched from there if it is newer.
+    pub fn hear_of_layout(&self, version: Commit, node: NodeId) {
+        self.0.layouts.hear_of(version, node);
     }
 
     pub fn watch_layout(&self) -> watch::Receiver<Arc<Layout>> {

@@ -172,9 +172,6 @@ fn serve(shared: &Arc<Shared>) {
     let (net, keys) = (&shared.env.net, Keys::serve(shared));
     let node = shared.clone();
     net.handle(move |from, signal: RaftSignal| {
-        if let Some(address) = signal.address.filter(|_| node.env.net.address(from).is_none()) {
-            node.env.net.set_address(from, &address);
-        }
         if !node.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
             node.layouts.hear_of(signal.layout_version, from);
         }

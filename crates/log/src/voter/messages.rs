@@ -17,9 +17,8 @@ pub(crate) struct RaftSignal {
     pub message: Bytes,
     /// Whether the sender's disk takes writes, and promptly.
     pub can_write: bool,
-    /// The sender's layout and address, for a receiver whose disk is older than the sender's membership.
+    /// The sender's layout, for a receiver whose disk is older than the sender's membership.
     pub layout_version: Commit,
-    pub address: Option<String>,
 }
 
 impl Message for RaftSignal {

@@ -283,9 +283,8 @@ impl Voter {
             }
             _ => {
                 let can_write = self.disk_problem().is_none() && self.syncs.busy_ticks < FRESH_TICKS;
-                let address = net.address(self.shared.env.node);
                 let layout_version = self.shared.layouts.current().version;
-                net.send(to, RaftSignal { message: bytes, can_write, layout_version, address });
+                net.send(to, RaftSignal { message: bytes, can_write, layout_version });
             }
         }
     }

@@ -36,7 +36,8 @@ impl Message for Silences {
 }
 
 pub(crate) async fn control(node: Arc<Node>) {
-    let founders: BTreeSet<NodeId> = node.config().founders.iter().map(|member| member.id).collect();
+    let founders: BTreeSet<NodeId> =
+        node.identity().founding.members.iter().map(|member| member.id).collect();
     let silences = Arc::new(Mutex::new(Silences::default()));
     let (told, log) = (silences.clone(), node.log().clone());
     node.env().net.handle(move |from, silences: Silences| {
@@ -65,7 +66,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         let review = Review {
             observations: &observations,
             founders: &founders,
-            founding_voters: node.config().founders.iter().filter(|member| member.voter).count(),
+            founding_voters: node.identity().founding.members.iter().filter(|member| member.voter).count(),
             shard_bytes_max: node.settings().shard_bytes_max,
             splits_from: layout.allows_splits().then_some(layout.version),
         };

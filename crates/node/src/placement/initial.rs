@@ -1,4 +1,4 @@
-//! The placement that a cluster is founded with. Every founder works it out alone, from the same list.
+//! The placement that a cluster is founded with. Every node works it out alone, from the same list.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -14,7 +14,8 @@ const RETRY_GAP_MAX: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum PlacementOrder {
-    /// Makes a node a member, without a vote. It gets shards once it answers.
+    /// Makes a node a member, without a vote. It gets shards once it answers. If it is a member already, this
+    /// records its addresses.
     Add(Member),
     /// Moves a node's replicas and vote to the rest of its zone, and then removes it.
     Drain(NodeId),
@@ -79,15 +80,20 @@ impl PlacementOrder {
 }
 
 fn add(draft: &mut Draft, new: &Member) -> Result<(), String> {
-    let clashes =
-        |old: &&Member| !old.is_same_node(new) && (old.id == new.id || old.peer_address == new.peer_address);
-    if let Some(old) = draft.members.values().find(clashes) {
+    let old = draft.members.get(&new.id);
+    if let Some(old) = old.filter(|old| old.zone != new.zone) {
         return Err(format!(
-            "node {} is already a member, at {} in zone {}",
-            old.id, old.peer_address, old.zone
+            "node {} is already a member, in zone {} and not {}. A node cannot change its zone: retire it first",
+            old.id, old.zone, new.zone
         ));
     }
-    draft.members.entry(new.id).or_insert_with(|| Member { voter: false, ..new.clone() });
+    let voter = old.is_some_and(|old| old.voter);
+    // Peers notice when another node answers at an address, but HTTP clients do not. So the member that had
+    // this URL has none until it says where it is now.
+    for other in draft.members.values_mut().filter(|other| other.http == new.http) {
+        other.http.clear();
+    }
+    draft.members.insert(new.id, Member { voter, ..new.clone() });
     Ok(())
 }
 
@@ -147,7 +153,7 @@ mod tests {
             refusal(PlacementOrder::Split(ShardId { start: 0, end: 5 }), &placement).contains("no shard")
         );
 
-        let impostor = Member { id: 0, peer_address: "elsewhere:1".into(), ..founders[0].clone() };
+        let impostor = Member { id: 0, zone: "elsewhere".into(), ..founders[0].clone() };
         assert!(refusal(PlacementOrder::Add(impostor), &placement).contains("already a member"));
         assert_eq!(PlacementOrder::Add(founders[0].clone()).applied_to(&placement).unwrap(), placement);
     }

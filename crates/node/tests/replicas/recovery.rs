@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{Node, NodeConfig, initial_placement, recovery};
+use hexad_node::{Node, recovery};
 use hexad_runtime::sim::World;
 use tokio::time::sleep;
 
@@ -117,10 +117,9 @@ async fn recover_from_a_deposed_leaders_zone(world: &World, twist: Twist) {
 
     let envs = survivors.map(|node| world.start(node));
     envs[1].disk.remove_dir(OBSTACLE).unwrap();
-    let founding = initial_placement(&cluster.config.node(1).founders, None).unwrap();
     let plan = || {
         let reports = envs.each_ref().map(|env| recovery::inspect(env).unwrap().unwrap());
-        recovery::Plan::new(&reports, &founding, "recovered").unwrap()
+        recovery::Plan::new(&reports).unwrap()
     };
     let first = plan();
     if twist == Twist::CutShort {
@@ -132,7 +131,7 @@ async fn recover_from_a_deposed_leaders_zone(world: &World, twist: Twist) {
     let mut nodes = Vec::new();
     for env in envs {
         plan.apply(&env).unwrap();
-        let config = NodeConfig { cluster: "recovered".into(), ..cluster.config.node(env.node) };
+        let config = cluster.config.node(env.node);
         nodes.push(Node::start(env, config).await.unwrap());
     }
     sleep(Duration::from_secs(10)).await;

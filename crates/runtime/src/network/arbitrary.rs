@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use super::frame::{KINDS, encode, seal};
-use super::{Network, Stream, handshake, inbound};
+use super::{Lane, Network, Stream, handshake, inbound};
 
 impl Network {
     /// Decodes `bytes` as a request or reply of a type that has a handler, or reads them as a connection.
@@ -15,8 +15,11 @@ impl Network {
         }
         // A fuzzer would never guess a checksum, so it gets some frames with true ones before its own bytes.
         let stranger = Self::offline(self.0.node, &self.0.tasks);
-        let mut stream =
-            if choice % 2 == 0 { handshake::hello(&stranger.0, self.0.node) } else { Vec::new() };
+        let mut stream = if choice % 2 == 0 {
+            handshake::hello(&stranger.0, self.0.node, Lane::Control)
+        } else {
+            Vec::new()
+        };
         let mut rest = bytes;
         while let Some((&[kind, number, len], tail)) = rest.split_first_chunk()
             && let (Some(&kind), Some((payload, tail))) =

@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Message;
 use super::frame::{Frame, decode, encode};
+use super::{Lane, Message};
 use crate::Tasks;
 
 pub(super) fn message_type<M: Message>() -> u32 {
@@ -22,6 +22,7 @@ pub(super) fn message_type<M: Message>() -> u32 {
 
 /// A handler, as the reader of a socket sees it.
 pub(super) trait AnyHandler: Any + Send + Sync {
+    fn lane(&self) -> Lane;
     fn is_cancellable(&self) -> bool;
     fn decode_only(&self, payload: &[u8]);
     /// The future gives the encoded reply.
@@ -53,6 +54,10 @@ impl<M: Message> Handler<M> {
 }
 
 impl<M: Message> AnyHandler for Handler<M> {
+    fn lane(&self) -> Lane {
+        M::LANE
+    }
+
     fn is_cancellable(&self) -> bool {
         M::CANCELLABLE
     }

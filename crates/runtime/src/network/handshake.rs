@@ -1,72 +1,125 @@
-//! The first frame each way. It keeps out nodes of another cluster or another format, and a node that has
-//! taken over the address of the one that was meant.
+//! The first frame each way. It keeps out nodes of another cluster, another epoch or another format, and a node
+//! that has taken over the address of the one that was meant.
 
 use std::io;
 
-use hexad_model::NodeId;
+use hexad_model::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use super::Shared;
+use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
+use super::{Lane, Shared};
 
 /// Travels in the header, where every later format can find it.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct Hello {
     cluster: String,
+    epoch: Option<Epoch>,
     from: NodeId,
     to: NodeId,
+    /// Where the sender listens, for a receiver that has only an old address for it, or none.
+    address: Option<String>,
+    is_discovery: bool,
 }
 
-/// The reason for refusing, if any.
-type Verdict = Result<(), String>;
+#[derive(Clone, Serialize, Deserialize)]
+struct Refusal {
+    reason: String,
+    /// The refusing node's, if that is the reason.
+    epoch: Option<Epoch>,
+}
+
+type Verdict = Result<(), Refusal>;
+
+/// A peer whose connection has been accepted.
+#[derive(Clone, Copy)]
+pub(super) struct Peer {
+    pub id: NodeId,
+    /// It may be of any epoch, so it may send only the messages of [`Lane::Discovery`].
+    pub is_discovery: bool,
+}
 
 pub(super) async fn greet(
     network: &Shared,
     to: NodeId,
+    lane: Lane,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    write(writer, &hello(network, to)).await?;
+    write(writer, &hello(network, to, lane)).await?;
     let verdict: Verdict = decode(&read(reader).await?).map_err(io::Error::other)?;
-    verdict.map_err(|reason| malformed(format!("refused: {reason}")))
+    let Err(refusal) = verdict else { return Ok(()) };
+    // Only a peer that this node chose to dial is believed. Otherwise a copy of the cluster that was recovered
+    // as a drill could stop the real one by connecting to it.
+    if let (Some(theirs), Some(&ours)) = (refusal.epoch, network.epoch.get())
+        && theirs.supersedes(ours)
+    {
+        network.handlers.clear();
+        let _ = network.superseded_by.set(theirs);
+    }
+    Err(malformed(format!("refused: {}", refusal.reason)))
 }
 
-/// Gives the peer's id.
 pub(super) async fn answer(
     network: &Shared,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
-) -> io::Result<NodeId> {
+) -> io::Result<Peer> {
     let peer = check(network, &read(reader).await?);
     let verdict: Verdict = peer.clone().map(drop);
     write(writer, &frame(&verdict)).await?;
-    peer.map_err(malformed)
+    peer.map_err(|refusal| malformed(refusal.reason))
 }
 
-pub(super) fn hello(network: &Shared, to: NodeId) -> Vec<u8> {
-    frame(&Hello { cluster: network.cluster.clone(), from: network.node, to })
+pub(super) fn hello(network: &Shared, to: NodeId, lane: Lane) -> Vec<u8> {
+    frame(&Hello {
+        cluster: network.cluster.clone(),
+        epoch: network.epoch.get().copied(),
+        from: network.node,
+        to,
+        address: network.addresses.candidates(network.node).into_iter().next(),
+        is_discovery: lane == Lane::Discovery,
+    })
 }
 
 fn frame(payload: &impl Serialize) -> Vec<u8> {
     seal(encode(payload).expect("a greeting is short"), Kind::Hello, FORMAT_VERSION, 0)
 }
 
-fn check(network: &Shared, frame: &Frame) -> Result<NodeId, String> {
+fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
+    let refuse = |reason| Err(Refusal { reason, epoch: None });
     if frame.message_type != FORMAT_VERSION {
-        return Err(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
+        return refuse(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
     }
-    let hello: Hello = decode(frame).map_err(|error| error.to_string())?;
+    let hello: Hello = match decode(frame) {
+        Ok(hello) => hello,
+        Err(error) => return refuse(error.to_string()),
+    };
     if hello.cluster != network.cluster {
-        return Err(format!("this node belongs to cluster {:?}, not {:?}", network.cluster, hello.cluster));
+        return refuse(format!(
+            "this node belongs to cluster {:?}, not {:?}",
+            network.cluster, hello.cluster
+        ));
     }
     if hello.to != network.node {
-        return Err(format!("this is node {}, not node {}", network.node, hello.to));
+        return refuse(format!("this is node {}, not node {}", network.node, hello.to));
     }
-    Ok(hello.from)
+    let epoch = network.epoch.get().copied();
+    if hello.epoch == epoch {
+        if let Some(address) = &hello.address {
+            network.addresses.set(hello.from, Source::Handshake, address);
+        }
+    } else if !hello.is_discovery {
+        let name = |epoch: Option<Epoch>| epoch.map_or("no cluster yet".to_owned(), |it| it.to_string());
+        let reason =
+            format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
+        return Err(Refusal { reason, epoch });
+    }
+    Ok(Peer { id: hello.from, is_discovery: hello.is_discovery })
 }
 
 async fn read(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<Frame> {

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Error, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
@@ -14,9 +14,10 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malformed, seal, signal};
+use super::handshake::Peer;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
-use super::{Shared, Stream, handshake};
+use super::{Lane, Shared, Stream, handshake};
 use crate::Task;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,7 +28,7 @@ const RUNNING_HANDLERS_MAX: usize = 16_384;
 
 struct Inbound {
     network: Arc<Shared>,
-    peer: NodeId,
+    peer: Peer,
     outbox: Outbox,
     /// The running handlers that end if their caller goes away, by call number.
     cancellable: Mutex<FxHashMap<u64, Task<()>>>,
@@ -66,7 +67,7 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
         () = connection.watch() => Ok(()),
     };
     if let Some(error) = outcome.err().filter(|error| error.kind() == io::ErrorKind::InvalidData) {
-        tracing::warn!(peer, %error, "dropped a connection");
+        tracing::warn!(peer = peer.id, %error, "dropped a connection");
     }
     connection.outbox.close();
     let _aborted = std::mem::take(&mut *connection.cancellable.lock());
@@ -105,10 +106,12 @@ impl Inbound {
         if Arc::strong_count(self) > RUNNING_HANDLERS_MAX {
             return self.reply(call, Err(Error::Overloaded("too many requests from one peer".to_owned())));
         }
-        let begun =
-            self.network.handlers.get(self.network.node, request.message_type).and_then(|handler| {
-                Ok((handler.begin_frame(self.peer, &request)?, handler.is_cancellable()))
-            });
+        let begun = self.network.handlers.get(self.network.node, request.message_type).and_then(|handler| {
+            if self.peer.is_discovery && handler.lane() != Lane::Discovery {
+                return Err(Error::Invalid("this connection is for discovery only".to_owned()));
+            }
+            Ok((handler.begin_frame(self.peer.id, &request)?, handler.is_cancellable()))
+        });
         let (handling, is_cancellable) = match begun {
             Ok(begun) => begun,
             Err(error) => return self.reply(call, Err(error)),

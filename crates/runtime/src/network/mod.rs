@@ -9,6 +9,7 @@
 //! Left out on purpose: retries and deadlines. A call fails when its connection does, and then the request may
 //! or may not have been handled.
 
+mod addresses;
 mod arbitrary;
 mod backlog;
 mod frame;
@@ -21,18 +22,20 @@ mod read_ahead;
 mod tcp;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Epoch, Error, NodeId, Result};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::SetOnce;
 
+use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{Kind, decode, encode};
@@ -61,6 +64,8 @@ pub enum Lane {
     Query,
     /// Large and patient: files and loads.
     Bulk,
+    /// Finding out which cluster a node belongs to. It is the only lane between nodes of different epochs.
+    Discovery,
 }
 
 /// What a node has exchanged with others since it started. Replies count as messages; bytes include headers.
@@ -99,10 +104,14 @@ pub struct Network(Arc<Shared>);
 struct Shared {
     node: NodeId,
     cluster: String,
+    /// Unset until the node knows which cluster it belongs to.
+    epoch: OnceLock<Epoch>,
+    /// A later epoch of this cluster, in which a peer that was dialled turned out to be.
+    superseded_by: SetOnce<Epoch>,
     tasks: Tasks,
     dialer: Box<dyn Dialer>,
     handlers: Handlers,
-    addresses: RwLock<FxHashMap<NodeId, String>>,
+    addresses: AddressBook,
     outbound: RwLock<FxHashMap<(NodeId, Lane), Arc<Outbound>>>,
     sent: Counter,
     received: Counter,
@@ -134,10 +143,12 @@ impl Network {
         Self(Arc::new(Shared {
             node,
             cluster: cluster.to_owned(),
+            epoch: OnceLock::new(),
+            superseded_by: SetOnce::new(),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
             handlers: Handlers::default(),
-            addresses: RwLock::default(),
+            addresses: AddressBook::default(),
             outbound: RwLock::default(),
             sent: Counter::default(),
             received: Counter::default(),
@@ -215,17 +226,36 @@ impl Network {
         self.0.handlers.insert(&self.0.tasks, handler);
     }
 
-    /// Says where later connections to `node` go.
+    /// Says where the cluster's membership has `node`. Later connections try that address among others.
     pub fn set_address(&self, node: NodeId, address: &str) {
-        self.0.addresses.write().insert(node, address.to_owned());
+        self.0.addresses.set(node, Source::Membership, address);
     }
 
+    /// Says where this node's own configuration has `node`.
+    pub fn set_configured_address(&self, node: NodeId, address: &str) {
+        self.0.addresses.set(node, Source::Configuration, address);
+    }
+
+    /// The address at which `node` would be tried first.
     pub fn address(&self, node: NodeId) -> Option<String> {
-        self.0.addresses.read().get(&node).cloned()
+        self.0.addresses.candidates(node).into_iter().next()
     }
 
+    /// The cluster's name.
     pub fn cluster(&self) -> &str {
         &self.0.cluster
+    }
+
+    /// From now on only peers of this epoch are connected to, except on [`Lane::Discovery`]. Call it once, before
+    /// any other lane is used.
+    pub fn set_epoch(&self, epoch: Epoch) {
+        assert_eq!(*self.0.epoch.get_or_init(|| epoch), epoch, "a process stays in one epoch");
+    }
+
+    /// Waits until a peer that this node dials is in a later epoch of the same cluster, and gives that epoch. By
+    /// then this node has stopped handling messages.
+    pub async fn superseded(&self) -> Epoch {
+        *self.0.superseded_by.wait().await
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -244,7 +274,8 @@ impl Network {
         self.0.tasks.spawn(inbound::serve(self.0.clone(), stream)).detach();
     }
 
-    pub(crate) fn close(&self) {
+    /// Drops every handler, with all that it keeps alive. Callers get [`Error::Unreachable`] from now on.
+    pub fn stop_handling(&self) {
         self.0.handlers.clear();
     }
 

@@ -18,6 +18,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
 use super::outbox::Outbox;
 use super::{Lane, NEVER_SENT, Shared, Stream, handshake};
@@ -183,14 +184,29 @@ struct Running {
 impl Running {
     async fn run(&mut self) {
         let (connection, network) = (&*self.connection, &*self.network);
-        let connect = async {
-            let address = network.addresses.read().get(&connection.peer).cloned();
-            let dialling = network.dialer.dial(connection.peer, address);
+        let connect_to = async |address: Option<String>| {
+            let dialling = network.dialer.dial(connection.peer, address.clone());
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
             let mut reader = FrameReader::new(reader, &network.arriving);
-            let greeting = handshake::greet(network, connection.peer, &mut reader, &mut writer);
+            let greeting =
+                handshake::greet(network, connection.peer, connection.lane, &mut reader, &mut writer);
             timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
+            if let Some(address) = address {
+                network.addresses.set(connection.peer, Source::LastConnection, &address);
+            }
             io::Result::Ok((reader, writer))
+        };
+        let connect = async {
+            let mut addresses = network.addresses.candidates(connection.peer).into_iter();
+            let first = connect_to(addresses.next()).await;
+            if first.is_err() {
+                for address in addresses {
+                    if let Ok(halves) = connect_to(Some(address)).await {
+                        return Ok(halves);
+                    }
+                }
+            }
+            first
         };
         let (mut reader, mut writer) = match connection.outbox.unless_stalled(connect).await {
             Ok(halves) => halves,

@@ -46,7 +46,8 @@ pub fn seeds(default: Range<u64>) -> Range<u64> {
     }
 }
 
-/// Machines, their disks and the network between them. Addresses are ignored: a node is found by its id.
+/// Machines, their disks and the network between them. A node is found by its id alone, unless it has been
+/// given an address with [`World::set_address`].
 #[derive(Clone)]
 pub struct World(Arc<Shared>);
 
@@ -130,6 +131,11 @@ impl World {
     pub fn disk(&self, node: NodeId) -> SimDisk {
         let mut machines = self.0.machines.lock();
         machines.disks.entry(node).or_insert_with(|| SimDisk::new(self.0.random.fork())).clone()
+    }
+
+    /// From now on, new connections reach the node only if they are dialled to this address.
+    pub fn set_address(&self, node: NodeId, address: &str) {
+        self.0.switch.set_address(node, address);
     }
 
     /// Holds up all that goes from one node to the other, in that direction only.

@@ -31,6 +31,8 @@ pub(super) struct Switch(Arc<Mutex<State>>);
 struct State {
     random: Random,
     listeners: BTreeMap<NodeId, Network>,
+    /// Of the nodes that must be dialled at the right address.
+    addresses: BTreeMap<NodeId, String>,
     cuts: BTreeSet<(NodeId, NodeId)>,
     isolated: BTreeSet<NodeId>,
     /// Readers whose bytes are behind a cut.
@@ -56,6 +58,7 @@ impl Switch {
         Self(Arc::new(Mutex::new(State {
             random,
             listeners: BTreeMap::new(),
+            addresses: BTreeMap::new(),
             cuts: BTreeSet::new(),
             isolated: BTreeSet::new(),
             held_up: Vec::new(),
@@ -74,6 +77,10 @@ impl Switch {
 
     pub fn unplug(&self, node: NodeId) {
         let _listener = self.0.lock().listeners.remove(&node);
+    }
+
+    pub fn set_address(&self, node: NodeId, address: &str) {
+        self.0.lock().addresses.insert(node, address.to_owned());
     }
 
     pub fn set_cut(&self, from: NodeId, to: NodeId, is_cut: bool) {
@@ -125,15 +132,16 @@ struct Port {
 }
 
 impl Dialer for Port {
-    fn dial(&self, to: NodeId, _: Option<String>) -> BoxFuture<'_, io::Result<Stream>> {
+    fn dial(&self, to: NodeId, address: Option<String>) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let delay = self.switch.0.lock().delay();
             sleep(delay).await;
             let (is_cut, listener) = {
                 let state = self.switch.0.lock();
+                let is_there = state.addresses.get(&to).is_none_or(|real| Some(real) == address.as_ref());
                 (
                     state.is_cut(self.node, to) || state.is_cut(to, self.node),
-                    state.listeners.get(&to).cloned(),
+                    state.listeners.get(&to).filter(|_| is_there).cloned(),
                 )
             };
             if is_cut {

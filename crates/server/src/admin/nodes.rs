@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::routing::{delete, get};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
 use hexad_model::{Error, Member, NodeId};
@@ -74,8 +74,18 @@ fn report(server: &Server) -> Report {
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route("/admin/cluster", get(cluster))
+        .route("/admin/init", post(init))
         .route("/admin/nodes/{node}", delete(retire))
         .route("/admin/nodes/{node}/requests/{id}", delete(cancel))
+}
+
+/// A node that serves this belongs to a cluster. One that does not is in [`crate::waiting`].
+async fn init(State(server): State<Arc<Server>>) -> Problem {
+    let epoch = server.node.identity().epoch;
+    Problem::new(
+        StatusCode::CONFLICT,
+        format!("the cluster has been founded already: this node belongs to {epoch}"),
+    )
 }
 
 /// A node that does not answer has a `report` of null.
@@ -89,7 +99,8 @@ async fn cluster(State(server): State<Arc<Server>>) -> Json<Value> {
     };
     let nodes = join_all(layout.placement.members().iter().map(ask)).await;
     let (shards, hubs) = (layout.placement.shards().len(), layout.hubs.iter().count());
-    Json(json!({ "cluster": net.cluster(), "shards": shards, "hubs": hubs, "nodes": nodes }))
+    let epoch = server.node.identity().epoch;
+    Json(json!({ "cluster": net.cluster(), "epoch": epoch, "shards": shards, "hubs": hubs, "nodes": nodes }))
 }
 
 fn node_id(text: &str) -> Result<NodeId, Problem> {

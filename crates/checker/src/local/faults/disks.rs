@@ -157,7 +157,7 @@ impl Nemesis<'_> {
         eprint!("{said}");
         lost.iter().try_for_each(|node| disk::mount(&node.data_dir))?;
         self.cluster.start(&blow.all)?;
-        // The cluster has a new name, and would rightly refuse the old images.
+        // The cluster is in a new epoch, and would rightly refuse the old images.
         self.take_images(&self.settle()?, "first")
     }
 }

@@ -1,0 +1,260 @@
+//! Asking the nodes that the configuration lists, its *seeds*, which cluster they belong to.
+//!
+//! The configuration only says where to look. Its seeds may be down, empty, retired or strangers, and it need not
+//! list every member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hexad_model::{Commit, Epoch, Error, NodeId, Result};
+use hexad_runtime::{Lane, Message};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::{Bootstrap, Founding, Identity};
+use crate::Node;
+
+/// If every node of a large cluster asked all the others, that would be most of its connections.
+const SAMPLE_SIZE: usize = 8;
+/// How long a silent seed holds up a node's start.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Long enough to try a seed's second address after its first has timed out.
+const FULL_TIMEOUT: Duration = Duration::from_secs(3);
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_PER_SEED: Duration = Duration::from_millis(2);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskPresence;
+
+impl Message for AskPresence {
+    const NAME: &'static str = "node.presence";
+    const LANE: Lane = Lane::Discovery;
+    type Reply = Presence;
+}
+
+/// What a node says that it belongs to.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Presence {
+    /// Its folder is empty.
+    Empty {
+        /// The node that its configuration would have found the cluster.
+        coordinator: Option<NodeId>,
+    },
+    Member {
+        epoch: Epoch,
+        /// The newest commit that it knows to have been made.
+        commit: Commit,
+        /// `None` while it is starting.
+        layout_version: Option<Commit>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskFounding;
+
+impl Message for AskFounding {
+    const NAME: &'static str = "node.founding";
+    const LANE: Lane = Lane::Discovery;
+    type Reply = Option<(Epoch, Founding)>;
+}
+
+/// What some seeds answered.
+pub(super) struct Census {
+    /// How many were asked. A node does not ask itself.
+    asked: usize,
+    pub answers: BTreeMap<NodeId, Presence>,
+}
+
+impl Census {
+    /// Asks every seed.
+    pub async fn of_all(bootstrap: &Bootstrap) -> Self {
+        Self::take(bootstrap, &bootstrap.other_seeds(), FULL_TIMEOUT, |_| false).await
+    }
+
+    /// Asks a few seeds at random, or all of them if those few are not of one history.
+    pub async fn of_sample(bootstrap: &Bootstrap) -> Self {
+        let mut seeds = bootstrap.other_seeds();
+        bootstrap.env().random.shuffle(&mut seeds);
+        // Just after a founding, the coordinator is the only member.
+        seeds.sort_by_key(|&seed| Some(seed) != bootstrap.coordinator());
+        let own = bootstrap.0.identity.get().map(|identity| identity.epoch);
+        // A node that has a majority on its side need not wait for the rest.
+        let has_majority = |census: &Self| own.is_some_and(|own| census.is_majority(census.count(own) + 1));
+        let sample = &seeds[..seeds.len().min(SAMPLE_SIZE)];
+        let census = Self::take(bootstrap, sample, SAMPLE_TIMEOUT, has_majority).await;
+        let expected = own.or(census.members().map(|(_, epoch)| epoch).next());
+        if sample.len() < seeds.len() && census.members().any(|(_, epoch)| Some(epoch) != expected) {
+            return Self::of_all(bootstrap).await;
+        }
+        census
+    }
+
+    async fn take(
+        bootstrap: &Bootstrap,
+        seeds: &[NodeId],
+        time_max: Duration,
+        is_enough: impl Fn(&Self) -> bool,
+    ) -> Self {
+        let mut census = Self { asked: seeds.len(), answers: BTreeMap::new() };
+        let net = &bootstrap.env().net;
+        let ask =
+            |&seed: &NodeId| async move { (seed, timeout(time_max, net.call(seed, AskPresence)).await) };
+        let mut calls: FuturesUnordered<_> = seeds.iter().map(ask).collect();
+        while !is_enough(&census)
+            && let Some((seed, answer)) = calls.next().await
+        {
+            if let Ok(Ok(presence)) = answer {
+                census.answers.insert(seed, presence);
+            }
+        }
+        census
+    }
+
+    /// The seeds that belong to some cluster.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, Epoch)> {
+        self.answers.iter().filter_map(|(&node, presence)| match presence {
+            Presence::Member { epoch, .. } => Some((node, *epoch)),
+            Presence::Empty { .. } => None,
+        })
+    }
+
+    fn count(&self, epoch: Epoch) -> usize {
+        self.members().filter(|&(_, other)| other == epoch).count()
+    }
+
+    fn count_in_cluster(&self, epoch: Epoch) -> usize {
+        self.members().filter(|(_, other)| other.cluster_id == epoch.cluster_id).count()
+    }
+
+    /// Whether so many nodes are most of those that were asked, and this one.
+    fn is_majority(&self, nodes: usize) -> bool {
+        nodes * 2 > self.asked + 1
+    }
+
+    /// A node in the latest epoch of the cluster that most of them belong to. One that runs is preferred.
+    pub fn member_to_join(&self) -> Option<(NodeId, Epoch)> {
+        let runs = |node| matches!(self.answers[&node], Presence::Member { layout_version: Some(_), .. });
+        self.members().max_by_key(|&(node, epoch)| (self.count_in_cluster(epoch), epoch, runs(node)))
+    }
+
+    /// The newest commit that any of them knows to have been made in `epoch`.
+    pub fn newest_commit(&self, epoch: Epoch) -> Commit {
+        let commits = self.answers.values().filter_map(|presence| match *presence {
+            Presence::Member { epoch: theirs, commit, .. } if theirs == epoch => Some(commit),
+            _ => None,
+        });
+        commits.max().unwrap_or(0)
+    }
+
+    /// Tells the node's log who has newer layouts. The members that it knows of may all have been replaced.
+    pub fn tell_layouts(&self, node: &Node) {
+        for (&seed, presence) in &self.answers {
+            if let Presence::Member { epoch, layout_version: Some(version), .. } = *presence
+                && epoch == node.identity().epoch
+            {
+                node.log().hear_of_layout(version, seed);
+            }
+        }
+    }
+
+    /// Whether one of `witnesses` runs in `epoch`, and so says how far that has come, or none has ever joined.
+    pub fn vouches_for(&self, epoch: Epoch, witnesses: &[NodeId]) -> bool {
+        let answers = || witnesses.iter().map(|witness| self.answers.get(witness));
+        let runs = |answer| match answer {
+            Some(&Presence::Member { epoch: theirs, layout_version: Some(_), .. }) => theirs == epoch,
+            _ => false,
+        };
+        answers().any(runs) || answers().all(|answer| matches!(answer, Some(Presence::Empty { .. })))
+    }
+}
+
+impl Bootstrap {
+    pub(super) fn presence(&self) -> Presence {
+        let Some(identity) = self.0.identity.get() else {
+            return Presence::Empty { coordinator: self.coordinator() };
+        };
+        let log = self.0.log.get();
+        let layout_version = log.map(|log| log.layout().version);
+        let commit = log.map_or(identity.known_commit, |log| log.known_commit());
+        Presence::Member {
+            epoch: identity.epoch,
+            commit: commit.max(layout_version.unwrap_or(0)),
+            layout_version,
+        }
+    }
+
+    /// A node that is still starting passes nothing on, since its own folder may yet be refused.
+    pub(super) fn founding_for_joiner(&self) -> Option<(Epoch, Founding)> {
+        let identity = self.0.identity.get().filter(|_| self.0.log.get().is_some())?;
+        Some((identity.epoch, identity.founding.clone()))
+    }
+
+    pub(super) async fn ask_founding(&self, member: NodeId, epoch: Epoch) -> Result<Founding> {
+        match timeout(FULL_TIMEOUT, self.env().net.call(member, AskFounding)).await {
+            Ok(Ok(Some((theirs, founding)))) if theirs == epoch => Ok(founding),
+            _ => Err(Error::Unavailable(format!(
+                "this node's folder is empty, and it waits for node {member}"
+            ))),
+        }
+    }
+
+    pub(super) fn other_seeds(&self) -> Vec<NodeId> {
+        self.0.config.seeds.iter().map(|seed| seed.id).filter(|&id| id != self.env().node).collect()
+    }
+
+    /// The more seeds there are to ask, the less often each node asks.
+    pub(super) fn discovery_pause(&self) -> Duration {
+        let pause = PAUSE_MIN + PAUSE_PER_SEED * self.0.config.seeds.len() as u32;
+        self.env().random.duration(pause / 2, pause)
+    }
+
+    /// The seeds that must be heard before this node may start.
+    ///
+    /// A cluster that was founded in one zone needed no other for a majority. Old folders of that zone still say
+    /// so, and would go on from where they were. Once the cluster has grown, it needs another zone anyway.
+    pub(super) fn witnesses(&self, identity: &Identity) -> Vec<NodeId> {
+        let zone = &identity.zone;
+        // After a recovery the other zones are known to be gone, and one zone has to work by itself.
+        if identity.epoch.is_recovered() || identity.founding.members.iter().any(|it| it.zone != *zone) {
+            return Vec::new();
+        }
+        self.0.config.seeds.iter().filter(|seed| seed.zone != *zone).map(|seed| seed.id).collect()
+    }
+
+    /// Fails if the seeds show that this node's folder holds another history than the cluster's.
+    pub(super) async fn check_belongs(&self, identity: &Identity, census: &Census) -> Result<()> {
+        let own = identity.epoch;
+        for (node, theirs) in census.members().filter(|&(_, theirs)| theirs != own) {
+            if theirs.supersedes(own) {
+                return Err(self.give_way_to(identity, theirs).await);
+            }
+            let is_same_cluster = theirs.cluster_id == own.cluster_id;
+            if is_same_cluster && theirs.number == own.number {
+                return Err(Error::Invalid(format!(
+                    "the cluster was recovered twice from different reports: this folder belongs to {own}, and \
+                     node {node} to {theirs}. Keep one of the two, and move the other's folders aside"
+                )));
+            }
+            // A majority, or else a stranger that happened to start first could keep every member out.
+            if !is_same_cluster && census.is_majority(census.count_in_cluster(theirs)) {
+                return Err(Error::Invalid(format!(
+                    "this folder belongs to {own}, but most nodes in the cluster's file belong to {theirs}. Is \
+                     the right disk mounted? With an empty folder, this node would join them"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes in the folder that a later epoch exists, and gives the error that stops the node.
+    pub(super) async fn give_way_to(&self, identity: &Identity, later: Epoch) -> Error {
+        self.env().net.stop_handling();
+        let disk = self.env().disk.clone();
+        if let Err(error) = self.env().tasks.blocking(move || Identity::mark_superseded(&disk, later)).await {
+            tracing::warn!(%error, "cannot note that the cluster has been recovered");
+        }
+        identity.superseded_error(later)
+    }
+}

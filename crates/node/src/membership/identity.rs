@@ -1,0 +1,240 @@
+//! The file that says whose folder this is.
+//!
+//! Data from another cluster has valid checksums and plausible commit numbers, so nothing else would notice
+//! it. The file is JSON, so that an operator can read it too.
+
+use hexad_model::{Commit, Epoch, Error, Member, NodeId, Placement, RandomId, Result};
+use hexad_runtime::Disk;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{NodeConfig, initial_placement};
+
+const FILE: &str = "identity.json";
+/// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
+const SUPERSEDED_FILE: &str = "superseded.json";
+/// The version of everything in the folder. A node reads only its own.
+const FORMAT: u32 = 3;
+
+/// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    /// The first members, at their addresses of that time.
+    pub members: Vec<Member>,
+    /// How many shards there were at first.
+    pub shards: usize,
+}
+
+impl Founding {
+    /// The cluster's first placement.
+    pub fn placement(&self) -> Result<Placement> {
+        initial_placement(&self.members, Some(self.shards))
+    }
+}
+
+/// Which node of which cluster a folder belongs to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The cluster's id, and the history of commits that this folder's data is from.
+    pub epoch: Epoch,
+    pub node: NodeId,
+    pub zone: String,
+    /// A commit that is known to have been made in this epoch. It keeps voters that have all lost their logs
+    /// from taking the cluster for one that has only just been founded.
+    pub known_commit: Commit,
+    /// Whether the commit log has confirmed, in this epoch, that the node is a member.
+    pub has_joined: bool,
+    pub founding: Founding,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    format: u32,
+    #[serde(flatten)]
+    identity: Identity,
+    checksum: String,
+}
+
+impl Identity {
+    /// The identity of a node that is about to use an empty folder.
+    pub(super) fn new(config: &NodeConfig, epoch: Epoch, founding: Founding, known_commit: Commit) -> Self {
+        Self {
+            cluster: config.cluster.clone(),
+            epoch,
+            node: config.me.id,
+            zone: config.me.zone.clone(),
+            known_commit,
+            has_joined: false,
+            founding,
+        }
+    }
+
+    /// `None` if no node has used the folder.
+    pub fn read(disk: &Disk) -> Result<Option<Self>> {
+        #[derive(Deserialize)]
+        struct Header {
+            format: u32,
+        }
+        let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
+        let damaged = |why: &dyn std::fmt::Display| {
+            Error::Corrupt(format!("{FILE}: {why}; move the folder aside, and the node rebuilds it"))
+        };
+        let Header { format } = serde_json::from_slice(&bytes).map_err(|error| damaged(&error))?;
+        if format != FORMAT {
+            return Err(Error::Invalid(format!(
+                "this folder is in format {format}, and this version of hexad reads only format {FORMAT}"
+            )));
+        }
+        let stored: Stored = serde_json::from_slice(&bytes).map_err(|error| damaged(&error))?;
+        if stored.checksum != stored.identity.checksum() {
+            return Err(damaged(&"its checksum is wrong"));
+        }
+        Ok(Some(stored.identity))
+    }
+
+    pub(crate) fn write(&self, disk: &Disk) -> Result<()> {
+        let stored = Stored { format: FORMAT, identity: self.clone(), checksum: self.checksum() };
+        disk.write_atomically(FILE, &serde_json::to_vec_pretty(&stored).expect("it is plain data"))
+    }
+
+    /// Covers the fields that are not compared with the configuration at every start.
+    fn checksum(&self) -> String {
+        let fields = (self.epoch, self.known_commit, self.has_joined, &self.founding);
+        format!("{:032x}", xxh3_128(&serde_json::to_vec(&fields).expect("it is plain data")))
+    }
+
+    /// Reads the folder of the node that `config` describes, and refuses one that is anybody else's. It writes
+    /// nothing. `None` if the folder is empty.
+    pub(super) fn read_own(disk: &Disk, config: &NodeConfig) -> Result<Option<Self>> {
+        let Some(found) = Self::read(disk)? else {
+            if disk.exists(crate::replicas::FOLDER) || disk.exists("log") {
+                return Err(Error::Invalid(format!("this folder holds data, but no {FILE} to say whose")));
+            }
+            return Ok(None);
+        };
+        let difference = if found.cluster != config.cluster {
+            format!("cluster {}, not {}", found.cluster, config.cluster)
+        } else if found.node != config.me.id {
+            format!("node {}, not {}", found.node, config.me.id)
+        } else if found.zone != config.me.zone {
+            format!("zone {}, not {}", found.zone, config.me.zone)
+        } else {
+            let later = disk.read(SUPERSEDED_FILE)?.map(|bytes| serde_json::from_slice::<Epoch>(&bytes));
+            return match later.transpose() {
+                Ok(Some(later)) if later.supersedes(found.epoch) => Err(found.superseded_error(later)),
+                Ok(_) => Ok(Some(found)),
+                Err(error) => Err(Error::Corrupt(format!("{SUPERSEDED_FILE}: {error}"))),
+            };
+        };
+        Err(Error::Invalid(format!("this folder belongs to {difference}")))
+    }
+
+    /// Records that a later epoch exists. The folder's own files stay as they are.
+    pub(super) fn mark_superseded(disk: &Disk, later: Epoch) -> Result<()> {
+        disk.write_atomically(SUPERSEDED_FILE, &serde_json::to_vec_pretty(&later).expect("it is plain data"))
+    }
+
+    pub(super) fn superseded_error(&self, later: Epoch) -> Error {
+        Error::Invalid(format!(
+            "this folder belongs to {}, and the cluster has since been recovered into epoch {}. Move the folder \
+             aside, and the node joins again",
+            self.epoch, later.number
+        ))
+    }
+
+    /// The epoch that a recovery from these folders begins, given the random number in each one's report.
+    pub(crate) fn epoch_after_recovery<'a>(
+        reports: impl Iterator<Item = (&'a Self, RandomId)>,
+    ) -> Result<Epoch> {
+        let (mut folders, mut nonces): (Vec<&Self>, Vec<RandomId>) = reports.unzip();
+        folders.sort_by_key(|folder| std::cmp::Reverse(folder.epoch.number));
+        let newest = *folders.first().ok_or_else(|| Error::Invalid("there is no report".into()))?;
+        // Folders that a recovery has rewritten, and that no node has run on since, are from one that was cut
+        // short. It is finished in the epoch that it began.
+        let is_unfinished = newest.epoch.is_recovered()
+            && folders.iter().all(|folder| folder.epoch != newest.epoch || folder.known_commit == 0);
+        let first_number = newest.epoch.number - u32::from(is_unfinished);
+        let oldest = folders.iter().find(|folder| folder.epoch.number == first_number).unwrap_or(&newest);
+        let fits = |epoch: Epoch| {
+            epoch.cluster_id == newest.epoch.cluster_id && (epoch == newest.epoch || epoch == oldest.epoch)
+        };
+        if let Some(other) = folders.iter().find(|folder| !fits(folder.epoch)) {
+            return Err(Error::Invalid(format!(
+                "the folders hold different histories: node {} belongs to {}, and node {} to {}",
+                newest.node, newest.epoch, other.node, other.epoch
+            )));
+        }
+        if is_unfinished {
+            return Ok(newest.epoch);
+        }
+        nonces.sort_unstable();
+        nonces.dedup();
+        Ok(newest.epoch.next(RandomId(nonces.iter().fold(0, |all, nonce| all ^ nonce.0))))
+    }
+
+    /// What the folder's identity becomes when a recovery has rewritten it.
+    pub(crate) fn recovered_into(self, epoch: Epoch) -> Self {
+        Self { epoch, known_commit: 0, has_joined: false, ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestConfig;
+
+    fn identity(node: NodeId, epoch: Epoch, known_commit: Commit) -> Identity {
+        let config = TestConfig::new(3).node(node);
+        Identity::new(&config, epoch, Founding { members: config.founders.clone(), shards: 2 }, known_commit)
+    }
+
+    #[test]
+    fn a_folder_is_refused_to_everybody_but_its_owner() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::new(folder.path()).unwrap();
+        let (config, epoch) = (TestConfig::new(3).node(1), Epoch::first(RandomId(7)));
+        let refusal = |config: &NodeConfig| Identity::read_own(&disk, config).unwrap_err().to_string();
+        assert_eq!(Identity::read_own(&disk, &config), Ok(None));
+
+        identity(1, epoch, 5).write(&disk).unwrap();
+        assert_eq!(Identity::read_own(&disk, &config), Ok(Some(identity(1, epoch, 5))));
+        assert!(refusal(&NodeConfig { cluster: "b".into(), ..config.clone() }).ends_with(", not b"));
+        assert!(refusal(&TestConfig::new(3).node(2)).ends_with("node 1, not 2"));
+
+        Identity::mark_superseded(&disk, epoch.next(RandomId(1))).unwrap();
+        assert!(refusal(&config).contains("recovered into epoch 2"));
+
+        let text = String::from_utf8(disk.read(FILE).unwrap().unwrap()).unwrap();
+        disk.write_atomically(FILE, text.replace(r#""number": 1"#, r#""number": 3"#).as_bytes()).unwrap();
+        assert!(refusal(&config).contains("checksum"));
+
+        disk.write_atomically(FILE, br#"{"format": 99}"#).unwrap();
+        assert!(refusal(&config).contains("format 99"));
+
+        disk.remove(FILE).unwrap();
+        disk.create_dir(crate::replicas::FOLDER).unwrap();
+        assert!(refusal(&config).contains("no identity.json"));
+    }
+
+    #[test]
+    fn a_recovery_takes_folders_of_one_history_and_begins_an_epoch_of_its_own() {
+        let after = |folders: &[(Epoch, Commit, u128)]| {
+            let identities: Vec<_> = (1..).zip(folders).map(|(id, it)| identity(id, it.0, it.1)).collect();
+            Identity::epoch_after_recovery(identities.iter().zip(folders.iter().map(|it| RandomId(it.2))))
+        };
+        let first = Epoch::first(RandomId(7));
+        let second = after(&[(first, 9, 1), (first, 9, 2)]).unwrap();
+        assert!(second.supersedes(first));
+        assert_eq!(after(&[(first, 9, 2), (first, 9, 1)]), Ok(second), "the order does not matter");
+        let rival = after(&[(first, 9, 4)]).unwrap();
+        assert_ne!(rival, second);
+
+        assert_eq!(after(&[(first, 9, 8), (second, 0, 9)]), Ok(second), "it was cut short");
+        assert!(after(&[(second, 20, 8)]).unwrap().supersedes(second));
+        assert!(after(&[(first, 9, 8), (second, 20, 9)]).is_err());
+        assert!(after(&[(rival, 0, 8), (second, 0, 9)]).is_err());
+        assert!(after(&[(first, 9, 8), (Epoch::first(RandomId(8)), 9, 9)]).is_err());
+    }
+}

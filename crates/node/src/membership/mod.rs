@@ -1,0 +1,197 @@
+//! Which cluster a node belongs to.
+//!
+//! A cluster is founded once, by an explicit act that draws its random id. The id and the current
+//! [`Epoch`](hexad_model::Epoch) are in every folder and in every connection's handshake, so nodes that hold
+//! different histories never exchange data. A node with an empty folder founds nothing: it waits until it can
+//! reach a member, and takes the cluster's identity from there.
+//!
+//! - `identity` is the file in each folder.
+//! - `discovery` asks the nodes that the configuration lists what they belong to.
+//! - `founding` is `hexad cluster init`.
+//! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
+//! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
+
+mod discovery;
+mod founding;
+mod identity;
+mod supervision;
+
+use std::future::ready;
+use std::sync::{Arc, OnceLock};
+
+use hexad_log::Log;
+use hexad_model::{Error, Result};
+use hexad_runtime::Env;
+use tokio::sync::{Mutex, SetOnce, watch};
+use tokio::time::{sleep, timeout};
+
+use self::discovery::{AskFounding, AskPresence, Census};
+use self::founding::Found;
+pub use self::identity::{Founding, Identity};
+use crate::{Node, NodeConfig};
+
+/// A node's process from its first moment, when it may not yet belong to any cluster.
+#[derive(Clone)]
+pub struct Bootstrap(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    config: NodeConfig,
+    /// Set once it is on the disk.
+    identity: SetOnce<Identity>,
+    /// Held while the empty folder is being given an identity, whether by founding or by joining.
+    claiming: Mutex<()>,
+    /// Set once the node runs.
+    log: OnceLock<Log>,
+    /// Why the node cannot start yet.
+    obstacle: watch::Sender<Option<String>>,
+    /// Why the running node has been stopped.
+    expulsion: SetOnce<Error>,
+}
+
+impl Bootstrap {
+    /// Touches neither the folder nor the network.
+    pub fn new(env: Env, config: NodeConfig) -> Self {
+        assert_eq!(config.me.id, env.node, "a node runs on its own machine");
+        for seed in config.seeds.iter().chain([&config.me]) {
+            env.net.set_configured_address(seed.id, &seed.peer_address);
+        }
+        Self(Arc::new(Shared {
+            env,
+            config,
+            identity: SetOnce::new(),
+            claiming: Mutex::default(),
+            log: OnceLock::new(),
+            obstacle: watch::Sender::default(),
+            expulsion: SetOnce::new(),
+        }))
+    }
+
+    /// The machine that it runs on.
+    pub fn env(&self) -> &Env {
+        &self.0.env
+    }
+
+    /// Checks the folder, and starts the node. Call it once.
+    ///
+    /// On an empty folder it first waits, for as long as it takes, until the cluster is founded or a member can
+    /// be reached. It fails, without changing the folder's files, if they are from another cluster or epoch.
+    pub async fn start(&self) -> Result<Arc<Node>> {
+        let Shared { env, config, .. } = &*self.0;
+        let (disk, own) = (env.disk.clone(), config.clone());
+        if let Some(identity) = env.tasks.blocking(move || Identity::read_own(&disk, &own)).await? {
+            self.adopt(identity);
+        }
+        // Not before the folder has been read: a node must never say that it is empty when it is not.
+        self.answer_peers();
+        let mut identity = self.join().await.clone();
+        let census = self.check_against_peers(&identity).await?;
+        identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
+
+        let node = Node::open(env.clone(), config.clone(), identity).await?;
+        census.tell_layouts(&node);
+        self.0.log.get_or_init(|| node.log().clone());
+        env.tasks.spawn(self.clone().supervise(node.clone())).detach();
+        Ok(node)
+    }
+
+    /// Why [`Bootstrap::start`] is waiting for other nodes, in words for an operator. This returns only once it is.
+    pub async fn obstacle(&self) -> String {
+        let mut obstacle = self.0.obstacle.subscribe();
+        let found = obstacle.wait_for(Option::is_some).await.expect("this holds the sender");
+        found.clone().unwrap_or_default()
+    }
+
+    /// Waits until the node has been shut down because it does not belong to the cluster, and gives the reason.
+    pub async fn expelled(&self) -> Error {
+        self.0.expulsion.wait().await.clone()
+    }
+
+    fn answer_peers(&self) {
+        let net = &self.0.env.net;
+        let this = self.clone();
+        net.handle(move |_, AskPresence| ready(Ok(this.presence())));
+        let this = self.clone();
+        net.handle(move |_, AskFounding| ready(Ok(this.founding_for_joiner())));
+        let this = self.clone();
+        net.handle(move |_, Found| {
+            let this = this.clone();
+            async move { this.found_here().await }
+        });
+    }
+
+    /// Waits until the folder has an identity: one that it had, a member's, or that of a cluster founded here.
+    async fn join(&self) -> &Identity {
+        loop {
+            if let Some(identity) = self.0.identity.get() {
+                return identity;
+            }
+            if let Err(error) = self.try_to_join().await {
+                self.report_obstacle(error.to_string());
+                let _ = timeout(self.discovery_pause(), self.0.identity.wait()).await;
+            }
+        }
+    }
+
+    async fn try_to_join(&self) -> Result<()> {
+        let census = Census::of_sample(self).await;
+        let Some((member, epoch)) = census.member_to_join() else {
+            return Err(Error::Unavailable(
+                "this node's folder is empty, and it can reach no member of the cluster. If the cluster is new, \
+                 found it with `hexad cluster init`; otherwise start a node that holds its data"
+                    .into(),
+            ));
+        };
+        let founding = self.ask_founding(member, epoch).await?;
+        let _claiming = self.0.claiming.lock().await;
+        if self.0.identity.get().is_none() {
+            self.claim(Identity::new(&self.0.config, epoch, founding, census.newest_commit(epoch))).await?;
+            tracing::info!(through = member, "joining {epoch}");
+        }
+        Ok(())
+    }
+
+    /// Gives the empty folder its identity. The caller holds `claiming`.
+    async fn claim(&self, identity: Identity) -> Result<()> {
+        self.save(identity.clone()).await?;
+        self.adopt(identity);
+        Ok(())
+    }
+
+    async fn save(&self, identity: Identity) -> Result<()> {
+        let disk = self.0.env.disk.clone();
+        self.0.env.tasks.blocking(move || identity.write(&disk)).await
+    }
+
+    fn adopt(&self, identity: Identity) {
+        self.0.env.net.set_epoch(identity.epoch);
+        self.0.identity.set(identity).expect("a folder is given one identity");
+    }
+
+    /// Asks the listed nodes whether this folder belongs among them, before anything in it is opened.
+    async fn check_against_peers(&self, identity: &Identity) -> Result<Census> {
+        loop {
+            let witnesses = self.witnesses(identity);
+            let census = match witnesses.is_empty() {
+                true => Census::of_sample(self).await,
+                false => Census::of_all(self).await,
+            };
+            self.check_belongs(identity, &census).await?;
+            if census.vouches_for(identity.epoch, &witnesses) {
+                return Ok(census);
+            }
+            self.report_obstacle(format!(
+                "the cluster was founded in this zone alone, and this folder may be from before other zones \
+                 joined. It waits for nodes {witnesses:?}: start them, or take them out of the cluster's file if \
+                 they never ran"
+            ));
+            sleep(self.discovery_pause()).await;
+        }
+    }
+
+    fn report_obstacle(&self, obstacle: String) {
+        if self.0.obstacle.send_replace(Some(obstacle.clone())).as_ref() != Some(&obstacle) {
+            tracing::warn!("{obstacle}");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A running node's standing in its cluster: it registers in the commit log, and stops if it does not belong.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Error, Result};
+use tokio::time::{Instant, sleep};
+
+use super::discovery::Census;
+use super::{Bootstrap, Identity};
+use crate::node::confirmed_layout;
+use crate::{Node, PlacementOrder};
+
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A running node asks its seeds this many times less often than one that waits to join.
+const PAUSES_PER_CENSUS: u32 = 10;
+
+impl Bootstrap {
+    /// Runs for as long as the node does.
+    pub(super) async fn supervise(self, node: Arc<Node>) {
+        let Err(reason) = tokio::select! {
+            biased;
+            later = self.env().net.superseded() => Err(self.give_way_to(node.identity(), later).await),
+            outcome = self.register(&node) => outcome,
+            outcome = self.watch_seeds(&node) => outcome,
+        };
+        tracing::error!("{reason}");
+        let _ = self.0.expulsion.set(reason);
+        self.env().shutdown();
+    }
+
+    /// Has the log list this node as a member at its present addresses, and learns how far it must catch up
+    /// before it is ready. Returns only if the log will not have it.
+    async fn register(&self, node: &Node) -> Result<Infallible> {
+        let me = &self.0.config.me;
+        let arrival = loop {
+            let (point, layout) = confirmed_layout(node.log()).await;
+            if layout.placement.member(me.id).is_some_and(|member| member.is_same_node(me)) {
+                break point;
+            }
+            match node.order(&PlacementOrder::Add(me.clone()), Instant::now() + LOG_TIMEOUT).await {
+                Ok(_) => {}
+                Err(refusal @ Error::Invalid(_)) => return Err(refusal),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot register in the commit log yet");
+                    sleep(self.discovery_pause()).await;
+                }
+            }
+        };
+        node.arrival.get_or_init(|| arrival);
+        if !node.identity().has_joined {
+            let joined =
+                Identity { known_commit: arrival.commit, has_joined: true, ..node.identity().clone() };
+            while let Err(error) = self.save(joined.clone()).await {
+                tracing::warn!(%error, "cannot note that this node has joined");
+                sleep(LOG_TIMEOUT).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Asks the seeds whenever they may know more than the log: when it is out of reach, or does not list them all.
+    /// Returns only if they show that this node holds another history than the cluster's.
+    async fn watch_seeds(&self, node: &Node) -> Result<Infallible> {
+        loop {
+            sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
+            let layout = node.log().layout();
+            let lists_all = self.other_seeds().iter().all(|&seed| layout.placement.member(seed).is_some());
+            if !lists_all || !node.log().status().is_in_touch {
+                let census = Census::of_sample(self).await;
+                self.check_belongs(node.identity(), &census).await?;
+                census.tell_layouts(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! What a node serves before it belongs to a cluster: its probes, `POST /admin/init`, and a 503 for the rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use hexad_model::{Epoch, Result};
+use hexad_node::{Bootstrap, Node, NodeState};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tower_service::Service;
+
+use crate::{Listener, Problem, Readiness, Settings, access, probes};
+
+const CONNECTIONS_MAX: usize = 128;
+/// A connection carries one request, and none takes longer than a founding.
+const CONNECTION_TIME_MAX: Duration = Duration::from_secs(40);
+const CONNECTION_BUFFER_BYTES_MAX: usize = 72 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+struct Waiting {
+    bootstrap: Bootstrap,
+    settings: Settings,
+}
+
+/// Runs [`Bootstrap::start`], and answers clients whenever that has to wait for other nodes.
+pub async fn start_node(
+    bootstrap: &Bootstrap,
+    settings: &Settings,
+    listener: &Listener,
+) -> Result<Arc<Node>> {
+    tokio::select! {
+        biased;
+        node = bootstrap.start() => node,
+        never = serve(bootstrap, settings, listener) => never,
+    }
+}
+
+async fn serve<Never>(bootstrap: &Bootstrap, settings: &Settings, listener: &Listener) -> Never {
+    // A node that starts at once leaves its first clients in the kernel's backlog, and so refuses none.
+    bootstrap.obstacle().await;
+    let router = Router::new()
+        .route("/health", get(async || "alive\n"))
+        .route("/ready", get(ready))
+        .route("/admin/init", post(init))
+        .fallback(unavailable)
+        .with_state(Arc::new(Waiting { bootstrap: bootstrap.clone(), settings: settings.clone() }));
+    let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    loop {
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let Ok((socket, _)) = listener.socket.accept().await else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let (router, tls) = (router.clone(), listener.tls.clone());
+        let connection = async move {
+            let _permit = permit;
+            match tls {
+                None => answer(socket, router).await,
+                Some(tls) => {
+                    if let Ok(stream) = tls.accept(socket).await {
+                        answer(stream, router).await;
+                    }
+                }
+            }
+        };
+        // It outlives this loop, which ends when the founding that it asked for succeeds.
+        bootstrap.env().tasks.spawn(timeout(CONNECTION_TIME_MAX, connection)).detach();
+    }
+}
+
+async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+    let service = service_fn(|request| router.clone().call(request));
+    let mut builder = http1::Builder::new();
+    builder.keep_alive(false).max_buf_size(CONNECTION_BUFFER_BYTES_MAX).title_case_headers(true);
+    // An error here is the client's hanging up.
+    let _ = builder.serve_connection(TokioIo::new(stream), service).await;
+}
+
+async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
+    let env = waiting.bootstrap.env();
+    let readiness = Readiness {
+        cluster: env.net.cluster().to_owned(),
+        epoch: None,
+        id: env.node,
+        state: NodeState::CatchingUp,
+        voter: false,
+        leader: false,
+        commit: 0,
+    };
+    probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
+}
+
+async fn init(State(waiting): State<Arc<Waiting>>, headers: HeaderMap) -> Result<Json<Epoch>, Problem> {
+    access::require_first_admin(&waiting.settings, &headers)?;
+    Ok(Json(waiting.bootstrap.found().await?))
+}
+
+async fn unavailable(State(waiting): State<Arc<Waiting>>) -> Problem {
+    Problem::new(StatusCode::SERVICE_UNAVAILABLE, waiting.bootstrap.obstacle().await)
+}
