@@ -11,7 +11,8 @@ use futures::{StreamExt, stream};
 use hexad_log::IdempotencyKey;
 use hexad_model::{AnswerRows, Commit, Error};
 use hexad_node::{AnswerSink, Explain, GraphDigest, Precondition, QueryRequest, UpdateRequest};
-use spargebra::{Query, Update};
+use hexad_sparql::Update;
+use spargebra::Query;
 use tokio::sync::mpsc;
 
 use crate::gzip::Gzip;

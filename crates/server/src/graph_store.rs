@@ -19,10 +19,10 @@ use bytes::Bytes;
 use hexad_log::IdempotencyKey;
 use hexad_model::{AnswerRows, Error};
 use hexad_node::{AnswerSink, Explain, QueryRequest};
+use hexad_sparql::Update;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
 use spargebra::term::GraphName;
-use spargebra::{GraphUpdateOperation, Update};
 
 use crate::access::Client;
 use crate::answer::{self, Question};
@@ -194,7 +194,7 @@ impl Operation<'_> {
         if key.is_none() && precondition.is_none() && !self.exists().await? {
             return Err(self.not_found());
         }
-        let update = Update { base_iri: None, operations: vec![self.drop_graph()] };
+        let update = Update { operations: vec![self.drop_graph()] };
         Ok(answer::commit(self.server, self.job, update, key, precondition).await)
     }
 
@@ -217,8 +217,8 @@ impl Operation<'_> {
 
         let is_new = is_minted || !self.exists().await?;
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
-        let operations = replaced.into_iter().chain([GraphUpdateOperation::InsertData { data }]).collect();
-        let update = Update { base_iri: None, operations };
+        let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
+        let update = Update { operations };
         let mut response = answer::commit(self.server, self.job, update, key, precondition).await;
         if is_new && response.status().is_success() {
             *response.status_mut() = StatusCode::CREATED;
@@ -231,8 +231,8 @@ impl Operation<'_> {
         Ok(response)
     }
 
-    fn drop_graph(&self) -> GraphUpdateOperation {
-        GraphUpdateOperation::Drop { silent: true, graph: self.graph.clone().into() }
+    fn drop_graph(&self) -> hexad_sparql::Operation {
+        hexad_sparql::Operation::Drop { silent: true, graph: self.graph.clone().into() }
     }
 
     async fn exists(&self) -> Result<bool, Problem> {

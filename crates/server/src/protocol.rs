@@ -9,9 +9,9 @@ use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Router};
-use hexad_sparql::{parse_query_within, parse_update_within};
+use hexad_sparql::{Operation, Update, parse_query_within, parse_update_within};
+use spargebra::Query;
 use spargebra::algebra::QueryDataset;
-use spargebra::{GraphUpdateOperation, Query, Update};
 use tokio::time::Instant;
 
 use crate::access::Client;
@@ -148,7 +148,7 @@ fn set_query_dataset(query: &mut Query, parameters: &mut Parameters) -> Result<(
 /// For an update, [giving both](https://www.w3.org/TR/sparql11-protocol/#update-dataset) is an error.
 fn set_update_dataset(update: &mut Update, given: &QueryDataset) -> Result<(), Problem> {
     for operation in &mut update.operations {
-        if let GraphUpdateOperation::DeleteInsert { using, .. } = operation
+        if let Operation::DeleteInsert { using, .. } = operation
             && using.replace(given.clone()).is_some()
         {
             return Err(Problem::bad_request("using-graph-uri cannot be combined with USING or WITH"));

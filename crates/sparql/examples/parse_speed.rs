@@ -1,4 +1,4 @@
-//! Times the parser against bare spargebra: `cargo run --release -p hexad-sparql --example parse_speed`.
+//! Times the parser against spargebra's: `cargo run --release -p hexad-sparql --example parse_speed`.
 
 use std::fmt::Write;
 use std::hint::black_box;
@@ -29,12 +29,7 @@ fn main() {
         |name: &str, time: Duration| println!("{name}: {:.0} triples/s", TRIPLES as f64 / time.as_secs_f64());
     per_triple("data, spargebra", fastest(|| SparqlParser::new().parse_update(&update).unwrap()));
     per_triple("data, oxttl", fastest(|| oxttl::TurtleParser::new().for_slice(&triples).collect::<Vec<_>>()));
-    per_triple("data, guarded", fastest(|| hexad_sparql::parse_update(&update, None).unwrap()));
-    let with_brackets = update.replacen('{', "{ [] a [] .", 1);
-    per_triple(
-        "data, guarded, full grammar",
-        fastest(|| hexad_sparql::parse_update(&with_brackets, None).unwrap()),
-    );
+    per_triple("data, ours", fastest(|| hexad_sparql::parse_update(&update, None).unwrap()));
 
     let star = "SELECT * { :c a :C; :label ?l; :f ?f; :m ?m; :t ?p . ?p :label ?pl OPTIONAL { :c :s ?s } }";
     let values: String = (0..200).map(|n| format!("<http://example.org/thing/T{n:08}> ")).collect();
@@ -42,13 +37,13 @@ fn main() {
     for (name, query) in [("star", star), ("200 values", &batch)] {
         let query = format!("PREFIX : <http://example.org/> {query}");
         println!("{name}, spargebra: {:?}", fastest(|| SparqlParser::new().parse_query(&query).unwrap()));
-        println!("{name}, guarded: {:?}", fastest(|| hexad_sparql::parse_query(&query, None).unwrap()));
+        println!("{name}, ours: {:?}", fastest(|| hexad_sparql::parse_query(&query, None).unwrap()));
     }
 
     for depth in [8, 12, 16] {
         let query = format!("ASK {{ FILTER({}1{}) }}", "!(".repeat(depth), ")".repeat(depth));
         println!("{depth} negations, spargebra: {:?}", fastest(|| SparqlParser::new().parse_query(&query)));
-        println!("{depth} negations, guarded: {:?}", fastest(|| hexad_sparql::parse_query(&query, None)));
+        println!("{depth} negations, ours: {:?}", fastest(|| hexad_sparql::parse_query(&query, None)));
     }
 }
 

@@ -9,6 +9,7 @@ mod eval;
 mod expr;
 mod parse;
 mod sort_key;
+mod update;
 mod value;
 
 pub use aggregate::{Accumulator, AggregateKind};
@@ -19,4 +20,5 @@ pub use parse::{
     text_bytes, variables,
 };
 pub use sort_key::sort_key;
+pub use update::{Operation, Transfer, Update};
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX};

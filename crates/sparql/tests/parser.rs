@@ -1,9 +1,12 @@
 //! The parser reads what the specification says, explains what it refuses, and survives anything.
 
 use hexad_model::Error;
-use hexad_sparql::{parse_query, parse_update, parse_update_within, variables};
+use hexad_sparql::{
+    Operation, Transfer, parse_query, parse_update, parse_update_within, service_text, variables,
+};
 use proptest::prelude::*;
-use spargebra::SparqlParser;
+use spargebra::algebra::GraphPattern;
+use spargebra::{GraphUpdateOperation, Query, SparqlParser};
 
 const BASE: Option<&str> = Some("http://e/");
 
@@ -23,10 +26,14 @@ fn errors_name_the_token_and_its_place() {
         ("SELEC * {}", 1, 1, "unexpected `SELEC`"),
         ("ASK { ?s ?p 'open }", 1, 13, "not closed"),
         ("ASK { ?s ?p ?o", 1, 15, "end of the request"),
-        ("ASK { ?s ?p ?o BIND(1 AS ?o) } LIMIT 1", 1, 30, "already in use"),
-        ("SELECT ?o { ?s ?p ?o } GROUP BY ?s", 1, 35, "neither grouped"),
+        ("ASK { ?s ?p ?o BIND(1 AS ?o) } LIMIT 1", 1, 26, "`?o`, which is already in use"),
+        ("SELECT ?o { ?s ?p ?o } GROUP BY ?s", 1, 8, "`?o` is neither grouped"),
+        ("SELECT (COUNT(*) AS ?n)\n(COALESCE(?s, 1) AS ?t) { ?s ?p ?o }", 2, 11, "`?s` is neither grouped"),
+        ("SELECT ?k { ?s ?p ?o } GROUP BY (?s AS ?k) (?o AS ?k)", 1, 51, "names `?k` twice"),
+        ("ASK { FILTER(STRLEN('a', 'b')) }", 1, 14, "takes 1 argument, not 2"),
+        ("ASK { _:a ?p 1 OPTIONAL { ?s ?p 2 } _:a ?p 3 }", 1, 37, "two groups"),
         ("SELECT * { FILTER(COUNT(*) > 1) }", 1, 19, "aggregates belong"),
-        ("ASK { ?s ?p - 1 }", 1, 15, "unexpected `1`"),
+        ("ASK { ?s ?p - 1 }", 1, 13, "unexpected `-`"),
     ];
     for (text, line, column, message) in cases {
         let error = syntax_error(text);
@@ -35,7 +42,7 @@ fn errors_name_the_token_and_its_place() {
 }
 
 #[test]
-fn what_the_bare_grammar_misreads_is_corrected() {
+fn corners_of_the_grammar_are_read_as_specified() {
     let printed = |text: &str| parse_query(text, BASE).unwrap_or_else(|e| panic!("{text}: {e}")).to_string();
     assert!(printed("PREFIX : <x/> ASK { :a.b.c ?p ?o }").contains("<http://e/x/a.b.c>"));
     assert!(printed("ASK { FILTER(sameTerm(?a, -1.50)) }").contains("\"-1.50\""));
@@ -47,7 +54,57 @@ fn what_the_bare_grammar_misreads_is_corrected() {
     let all = parse_query("SELECT DISTINCT * { ?s ?p ?o } LIMIT 1", BASE).unwrap();
     assert_eq!(variables(&all).iter().map(|column| column.as_str()).collect::<String>(), "spo");
     let update = parse_update("PREFIX : <a/> CLEAR GRAPH :g ; PREFIX : <b/> CLEAR GRAPH :g", BASE).unwrap();
-    assert!(update.to_string().contains("<http://e/b/g>"));
+    assert!(format!("{update:?}").contains("http://e/b/g"));
+    printed("ASK { _:a ?p 1 FILTER EXISTS { ?s ?p 2 } _:a ?p 3 }");
+    for form in ["ASK", "CONSTRUCT { ?s a 1 }", "DESCRIBE ?s", "DESCRIBE *"] {
+        printed(&format!("{form} {{ ?s ?p ?o }} GROUP BY ?s HAVING(COUNT(*) > 1)"));
+    }
+}
+
+#[test]
+fn an_update_keeps_its_transfers_and_the_base_of_each_operation() {
+    let text = "BASE <one/> INSERT {} WHERE {}; BASE <../two/> MOVE SILENT <a> TO DEFAULT";
+    let [Operation::DeleteInsert { base_iri, .. }, Operation::Transfer { kind, silent, from, to }] =
+        &parse_update(text, BASE).unwrap().operations[..]
+    else {
+        panic!("not the operations that were written");
+    };
+    assert_eq!(base_iri.as_deref(), Some("http://e/one/"));
+    assert_eq!((*kind, *silent), (Transfer::Move, true));
+    assert_eq!([from.to_string(), to.to_string()], ["<http://e/two/a>", "DEFAULT"]);
+}
+
+#[test]
+fn magic_predicates_are_refused_where_they_would_match_nothing() {
+    let text = "PREFIX text: <http://jena.apache.org/text#>";
+    for (pattern, store) in [
+        ("?s text:query 'a'", "Jena"),
+        ("?s <p>/<http://jena.apache.org/ARQ/list#member> ?o", "Jena"),
+        ("FILTER EXISTS { ?s <bif:contains> 'a' }", "Virtuoso"),
+        ("?s bif:contains 'a'", "Virtuoso"),
+        ("?s ql:contains-word 'a'", "QLever"),
+        ("[] <http://www.bigdata.com/queryHints#optimizer> 'None'", "Blazegraph"),
+    ] {
+        let (.., message) = syntax_error(&format!("{text} ASK {{ {pattern} }}"));
+        assert!(message.contains("magic predicate") && message.contains(store), "{message}");
+    }
+    assert!(parse_update(&format!("{text} DELETE WHERE {{ ?s text:query 1 }}"), BASE).is_err());
+    parse_update(&format!("{text} INSERT DATA {{ <s> text:query 1 }}"), BASE).unwrap();
+    parse_query(&format!("{text} ASK {{ SERVICE <a> {{ ?s text:query 'a' }} }}"), BASE).unwrap();
+}
+
+#[test]
+fn a_service_keeps_its_own_text() {
+    let text = "PREFIX : <p#> SELECT * { SERVICE <a> { ?s :p 'é'@fr # no\n SERVICE <b> { ?s :q* 1 } } }";
+    let Query::Select { pattern: GraphPattern::Project { inner, .. }, .. } = parse_query(text, BASE).unwrap()
+    else {
+        panic!("not a SELECT");
+    };
+    let GraphPattern::Service { inner, .. } = *inner else { panic!("not a SERVICE") };
+    assert_eq!(
+        service_text(&inner),
+        " ?s <http://e/p#p> 'é'@fr SERVICE <http://e/b> { ?s <http://e/p#q>* 1 }"
+    );
 }
 
 /// Each is a start, a piece to repeat, a middle, another piece to repeat, and an end.
@@ -93,12 +150,13 @@ fn nothing_overflows_a_small_stack_or_runs_for_ever() {
     let attack = || {
         for [start, open, middle, close, end] in HOSTILE {
             // Sizes on both sides of every limit.
-            for count in [9, 15, 20, 31, 62, 120, 500, 1000, 2000, 4000, 100_000] {
+            for count in [9, 15, 20, 31, 62, 126, 190, 500, 1000, 2000, 4000, 100_000] {
                 let text = [*start, &open.repeat(count), middle, &close.repeat(count), end].concat();
                 println!("{start}{open}… {count} times");
                 let query = parse_query(&text, BASE).map(|query| (query.clone(), query.to_string()));
-                let update = parse_update(&text, BASE).map(|update| (update.clone(), update.to_string()));
-                assert!(count < 100_000 || query.is_err() && update.is_err(), "{start}{open}…");
+                let update = parse_update(&text, BASE).map(|update| (update.clone(), format!("{update:?}")));
+                let is_flat = start.starts_with("DE");
+                assert!(count < 100_000 || is_flat || query.is_err() && update.is_err(), "{start}{open}…");
             }
         }
     };
@@ -113,7 +171,10 @@ fn long_but_fair_requests_are_accepted() {
         repeat("ASK { {}", " UNION { ?s ?p 1 }", 1000, "}"),
         repeat("ASK { FILTER(?a IN (0", ", -1", 50_000, ")) }"),
         repeat("ASK { VALUES (?a ?b) {", " (<a> -1)", 50_000, "} }"),
-        repeat("ASK { ?s ?p ?o", " OPTIONAL { ?s ?p ?o }", 100, "}"),
+        repeat("ASK { ?s ?p ?o", " OPTIONAL { ?s ?p ?o }", 130, "}"),
+        repeat("DESCRIBE", " <a>", 50_000, ""),
+        repeat("ASK { FILTER(", "REPLACE(", 100, &repeat("?a", ", 'a', 'b')", 100, ") }")),
+        repeat("ASK { FILTER(", "!(", 100, &repeat("?a", ")", 100, ") }")),
     ] {
         parse_query(&text, BASE).unwrap_or_else(|error| panic!("{}: {error}", &text[..40]));
     }
@@ -148,7 +209,7 @@ fn data_block() -> impl Strategy<Value = String> {
     let statement = format!("({iri}|_:b) {objects}( ; {objects})?( ;)?");
     let statements = format!(r"({statement} \. ){{0,2}}({statement} )?");
     let block = format!(
-        r"(INSERT|DELETE) DATA \{{ {statements}(GRAPH <g> \{{ {statements}\}} (\. )?)?{statements}\}}"
+        r"(INSERT|DELETE) DATA \{{ {statements}(GRAPH <g> \{{ {statements}\}} (\. )?{statements})?\}}"
     );
     proptest::string::string_regex(&block).unwrap()
 }
@@ -157,9 +218,14 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn data_blocks_mean_what_the_full_grammar_says(block in data_block()) {
+    fn data_blocks_mean_what_spargebra_says(block in data_block()) {
         let text = format!("PREFIX : <http://p/> {block}");
         let full = SparqlParser::new().with_base_iri(BASE.unwrap()).unwrap().parse_update(&text);
-        assert_eq!(parse_update(&text, BASE).ok(), full.ok());
+        let ours = parse_update(&text, BASE).ok().map(|mut update| match update.operations.remove(0) {
+            Operation::InsertData { data } => vec![GraphUpdateOperation::InsertData { data }],
+            Operation::DeleteData { data } => vec![GraphUpdateOperation::DeleteData { data }],
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(ours, full.ok().map(|update| update.operations));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hexad_log::{ReadPattern, Reads};
 use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Pool;
-use spargebra::GraphUpdateOperation as Operation;
+use hexad_sparql::Operation;
 use spargebra::algebra::GraphPattern;
 use spargebra::term::{GraphName, TriplePattern, Variable};
 
@@ -71,6 +71,7 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 template::clear(&mut changes, graph)
             }
             Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
+            Operation::Transfer { .. } => unreachable!("transfers have been expanded"),
             Operation::Load { source, .. } => {
                 return Err(Error::Invalid(format!("{source} may not be loaded")));
             }
@@ -84,10 +85,11 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 seen.snapshot.get_or_insert(view.commit());
                 seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
             }
-            Operation::DeleteInsert { delete, insert, using, pattern } => {
+            Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
                 let templates = Templates::new(&mut changes, delete, insert);
                 let reads = reads::reads_of(pattern, using.as_ref());
                 let view = View::open(node, request, using.as_ref(), &reads, &mut changes).await?;
+                let view = view.with_base(base_iri.as_ref());
                 let (solutions, patterns) = futures::try_join!(
                     view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),
                     view.read_patterns(&reads, &mut changes),

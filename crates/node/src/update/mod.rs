@@ -14,6 +14,7 @@ mod changes;
 mod precondition;
 mod reads;
 mod template;
+mod transfer;
 mod view;
 
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use hexad_log::{IdempotencyKey, ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Result};
-use spargebra::Update;
+use hexad_sparql::Update;
 use tokio::time::{Instant, sleep};
 
 pub use self::precondition::{GraphDigest, GraphVersions, Precondition};
@@ -47,7 +48,8 @@ pub struct UpdateRequest {
 
 impl Node {
     /// Only after [`Error::Timeout`] may a failed update have taken effect.
-    pub async fn update(self: &Arc<Self>, request: UpdateRequest) -> Result<Commit> {
+    pub async fn update(self: &Arc<Self>, mut request: UpdateRequest) -> Result<Commit> {
+        transfer::expand(&mut request.update);
         let request = Arc::new(request);
         let conflict = || {
             Error::Conflict("other writes kept changing what this update reads; nothing was changed".into())

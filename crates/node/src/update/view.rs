@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use hexad_log::{ReadPattern, ReadPoint};
 use hexad_model::{AnswerRows, Commit, Error, GraphTarget, Id, Quad, Result, TermList};
 use hexad_runtime::Pool;
+use oxiri::Iri;
 use spargebra::Query;
 use spargebra::algebra::{GraphPattern, QueryDataset};
 use spargebra::term::Variable;
@@ -28,6 +29,7 @@ pub(super) struct View<'a> {
     node: &'a Arc<Node>,
     request: &'a UpdateRequest,
     dataset: Option<&'a QueryDataset>,
+    base_iri: Option<&'a Iri<String>>,
     at: ReadPoint,
     overlay: Option<Arc<Overlay>>,
 }
@@ -44,7 +46,12 @@ impl<'a> View<'a> {
         let overlay = overlay(node, request, reads, changes).await?;
         // Taken after the overlay's terms were numbered, so that the shards can spell them.
         let at = node.log().read_commit().await?;
-        Ok(Self { node, request, dataset, at, overlay })
+        Ok(Self { node, request, dataset, base_iri: None, at, overlay })
+    }
+
+    /// Sets the base against which `IRI()` resolves.
+    pub fn with_base(self, base_iri: Option<&'a Iri<String>>) -> Self {
+        Self { base_iri, ..self }
     }
 
     pub fn commit(&self) -> Commit {
@@ -85,7 +92,7 @@ impl<'a> View<'a> {
         if limit.is_some() {
             pattern = GraphPattern::Slice { inner: Box::new(pattern), start: 0, length: limit };
         }
-        let (dataset, base_iri) = (self.dataset.cloned(), self.request.update.base_iri.clone());
+        let (dataset, base_iri) = (self.dataset.cloned(), self.base_iri.cloned());
         let request = QueryRequest {
             id: self.request.id,
             query: Arc::new(Query::Select { dataset, pattern, base_iri }),

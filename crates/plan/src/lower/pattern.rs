@@ -1,14 +1,14 @@
 //! Lowers [graph patterns](https://www.w3.org/TR/sparql11-query/#GraphPattern).
 
 use hexad_model::Result;
-use hexad_sparql::{AggregateKind, Expr, Scope};
+use hexad_sparql::{AggregateKind, Expr, Function, Scope};
 use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, Expression, GraphPattern};
 use spargebra::term::{GroundTerm, NamedNodePattern};
 
 use super::{Lowering, in_scope, path, rewrite, shallow, subquery};
 use crate::identity::identity_test;
-use crate::{Aggregate, Graph, Kind, Plan, Triple, Var, VarSet};
+use crate::{Aggregate, Formula, Graph, Kind, Plan, Triple, Var, VarSet};
 
 impl Lowering {
     pub(super) fn pattern(&mut self, pattern: &GraphPattern) -> Result<Plan> {
@@ -42,11 +42,7 @@ impl Lowering {
                 let input = self.pattern(inner)?;
                 self.filter(input, expr)?
             }
-            GraphPattern::Extend { inner, variable, expression } => Plan::new(Kind::Extend {
-                input: Box::new(self.pattern(inner)?),
-                var: self.variable(variable),
-                formula: self.formula(expression)?,
-            }),
+            GraphPattern::Extend { .. } => self.binds(pattern)?,
             GraphPattern::Values { variables, bindings } => Plan::new(Kind::Values {
                 vars: variables.iter().map(|variable| self.variable(variable)).collect(),
                 rows: bindings.iter().map(|row| row.iter().map(|term| self.ground(term)).collect()).collect(),
@@ -62,6 +58,37 @@ impl Lowering {
             | GraphPattern::OrderBy { .. } => subquery(self.select(pattern)?),
             GraphPattern::Service { name, inner, silent } => self.service(name, inner, *silent),
         })
+    }
+
+    /// Lowers a run of `BIND`s or aliases.
+    ///
+    /// `BNODE("a")` gives one node throughout a solution, though each `BIND` is evaluated apart. So a run that
+    /// calls it first binds a variable to a fresh string, which each call takes as a second argument.
+    fn binds(&mut self, mut pattern: &GraphPattern) -> Result<Plan> {
+        let mut binds = Vec::new();
+        while let GraphPattern::Extend { inner, variable, expression } = pattern {
+            binds.push((variable, expression));
+            pattern = inner;
+        }
+        let mut plan = self.pattern(pattern)?;
+        let mut solution = None;
+        for (variable, expression) in binds.into_iter().rev() {
+            let (var, mut formula) = (self.variable(variable), self.formula(expression)?);
+            let had_solution = solution.is_some();
+            formula.expr.edit(|expr| {
+                if let Expr::Call(Function::BNode, arguments) = expr
+                    && arguments.len() == 1
+                {
+                    arguments.push(Expr::Column(*solution.get_or_insert_with(|| self.fresh())));
+                }
+            });
+            if !had_solution && let Some(var) = solution {
+                let formula = Formula { expr: Expr::Call(Function::StrUuid, Vec::new()), tests: Vec::new() };
+                plan = Plan::new(Kind::Extend { input: Box::new(plan), var, formula });
+            }
+            plan = shallow(Plan::new(Kind::Extend { input: Box::new(plan), var, formula }))?;
+        }
+        Ok(plan)
     }
 
     fn ground(&mut self, term: &Option<GroundTerm>) -> Option<usize> {

@@ -16,9 +16,7 @@ impl Lowering {
             is_certain: certain.contains(&name),
             name: name.into_string(),
         };
-        // The parser's own variables are not in the text.
-        let columns =
-            in_scope(inner).into_iter().filter(|name| !name.as_str().contains('-')).map(column).collect();
+        let columns = in_scope(inner).into_iter().map(column).collect();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
         Plan::new(Kind::Service(Box::new(Service { endpoint: self.name_slot(name), remote, leads: false })))
     }

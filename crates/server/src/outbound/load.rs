@@ -4,10 +4,10 @@
 use std::path::PathBuf;
 
 use axum::http::{StatusCode, header};
+use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
 use reqwest::{Url, redirect};
 use spargebra::term::{GraphName, NamedNode, Quad};
-use spargebra::{GraphUpdateOperation, Update};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,7 +28,7 @@ pub async fn load_documents(
 ) -> Result<Vec<Room>, Problem> {
     let mut rooms = Vec::new();
     for operation in &mut update.operations {
-        let GraphUpdateOperation::Load { silent, source, destination } = operation else { continue };
+        let Operation::Load { silent, source, destination } = operation else { continue };
         let loaded = timeout_at(deadline, quads_of(server, source, destination)).await;
         let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
             Ok((data, room)) => {
@@ -43,7 +43,7 @@ pub async fn load_documents(
             }
             Err(problem) => return Err(problem),
         };
-        *operation = GraphUpdateOperation::InsertData { data };
+        *operation = Operation::InsertData { data };
     }
     Ok(rooms)
 }

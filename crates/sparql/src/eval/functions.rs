@@ -27,7 +27,7 @@ impl State {
             (F::Datatype, [a]) => Value::Owned(Term::iri(a.datatype()?)),
             (F::Iri, [a]) => self.iri(a)?,
             (F::BNode, []) => blank(self.draw()),
-            // The parser adds the second argument, which is the same throughout one solution.
+            // The planner adds the second argument, which is the same throughout one solution.
             (F::BNode, [label, solution]) => {
                 blank(xxh3_128_with_seed([label.as_simple()?, solution.as_simple()?].concat().as_bytes(), 0))
             }

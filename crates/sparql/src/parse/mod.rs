@@ -1,46 +1,46 @@
-//! Parses a request into spargebra's algebra, whatever a stranger sends.
+//! A recursive-descent parser for [SPARQL 1.1](https://www.w3.org/TR/sparql11-query/#sparqlGrammar), which
+//! [translates to the algebra](https://www.w3.org/TR/sparql11-query/#sparqlQuery) as it goes. The algebra's
+//! types are spargebra's.
 //!
-//! The grammar is spargebra's. It is a recursive parser that backtracks, so on its own a few kilobytes can
-//! overflow the stack, run for years, or expand to gigabytes. Each operation therefore goes through:
+//! The text may come from anyone. The parser looks one token ahead and never backtracks, so its time follows the
+//! size of the tree that it builds, and `limits` bounds that tree's memory and depth while it grows.
 //!
-//! 1. `token`: split the text as the specification does, and resolve names (`prologue`).
-//! 2. `cost`: refuse what would be too deep, too slow or too large to parse.
-//! 3. `guard`: write the tokens out in a plain form that spargebra cannot read in any other way.
-//! 4. `tidy`: balance long chains and bound the depth, for all the recursive code that follows.
-//!
-//! Plain `INSERT DATA` and `DELETE DATA` blocks skip the last three (`data`): they are most of the bytes that a
-//! cluster parses, and need no grammar to speak of.
+//! `token` splits the text and `terms` reads IRIs, literals and variables. `triples`, `pattern`, `expression`,
+//! `query` and `update` each hold one part of the grammar, as methods of [`Parser`].
 
-mod cost;
-mod data;
-mod guard;
-mod prologue;
-mod tidy;
+mod expression;
+mod limits;
+mod magic;
+mod pattern;
+mod query;
+mod terms;
 mod token;
+mod triples;
+mod update;
 
-pub use data::text_bytes;
-pub use guard::service_text;
 use hexad_model::{Error, Result};
-use oxrdf::{BlankNode, NamedOrBlankNode, Term, Variable};
-use rustc_hash::FxHashSet;
-use spargebra::{GraphUpdateOperation, Query, SparqlParser, Update};
-pub use tidy::DEPTH_MAX;
+use oxiri::Iri;
+use oxrdf::Variable;
+use rustc_hash::FxHashMap;
+use spargebra::Query;
 
-use self::cost::Allowance;
-use self::guard::PlainText;
-use self::prologue::Prologue;
+use self::limits::Limits;
+pub use self::limits::{DEPTH_MAX, Reserve};
+pub use self::pattern::service_text;
+use self::query::Level;
+pub use self::terms::text_bytes;
 use self::token::{Kind, Tokens};
+use crate::Update;
 
 /// The most memory that a parsed request may take if the caller does not say.
 const PARSED_BYTES_MAX: usize = 256 << 20;
 
-/// Is told, as parsing goes, how many bytes the parsed request needs in all, and may refuse.
-pub type Reserve<'a> = &'a mut dyn FnMut(usize) -> Result<()>;
-
+/// Parses a query. Relative IRIs are resolved against `base`, unless the query declares its own.
 pub fn parse_query(text: &str, base: Option<&str>) -> Result<Query> {
     parse_query_within(text, base, &mut default_reserve)
 }
 
+/// Parses an update. Relative IRIs are resolved against `base`, unless the update declares its own.
 pub fn parse_update(text: &str, base: Option<&str>) -> Result<Update> {
     parse_update_within(text, base, &mut default_reserve)
 }
@@ -52,72 +52,17 @@ fn default_reserve(bytes: usize) -> Result<()> {
     Ok(())
 }
 
+/// Like [`parse_query`], but asks `reserve` for the memory that the result takes.
 pub fn parse_query_within(text: &str, base: Option<&str>, reserve: Reserve<'_>) -> Result<Query> {
-    let (mut tokens, mut prologue, mut allowance) =
-        (Tokens::new(text), Prologue::new(base)?, Allowance::new(reserve));
-    prologue.read(&mut tokens, &mut allowance)?;
-    let plain = PlainText::read(&mut tokens, &prologue, &mut allowance)?;
-    let mut query = plain.parse(&tokens, |text| SparqlParser::new().parse_query(text))?;
-    tokens.expect(Kind::End, "the end of the query")?;
-    let (Query::Select { pattern, base_iri, .. }
-    | Query::Construct { pattern, base_iri, .. }
-    | Query::Describe { pattern, base_iri, .. }
-    | Query::Ask { pattern, base_iri, .. }) = &mut query;
-    *base_iri = prologue.base;
-    plain.order_columns(pattern);
-    tidy::tidy(pattern)?;
+    let mut parser = Parser::new(text, base, reserve)?;
+    let query = parser.query()?;
+    parser.tokens.expect(Kind::End, "the end of the query")?;
     Ok(query)
 }
 
+/// Like [`parse_update`], but asks `reserve` for the memory that the result takes.
 pub fn parse_update_within(text: &str, base: Option<&str>, reserve: Reserve<'_>) -> Result<Update> {
-    let (mut tokens, mut prologue, mut allowance) =
-        (Tokens::new(text), Prologue::new(base)?, Allowance::new(reserve));
-    let mut operations = Vec::new();
-    let mut blank_nodes = FxHashSet::default();
-    loop {
-        prologue.read(&mut tokens, &mut allowance)?;
-        let start = tokens.peek()?;
-        if start.kind == Kind::End {
-            return Ok(Update { base_iri: prologue.base, operations });
-        }
-        for mut operation in read_operation(&mut tokens, &prologue, &mut allowance)? {
-            match &mut operation {
-                GraphUpdateOperation::DeleteInsert { pattern, .. } => tidy::tidy(pattern)?,
-                GraphUpdateOperation::InsertData { data } => {
-                    let own: FxHashSet<_> = data.iter().flat_map(blank_nodes_of).cloned().collect();
-                    if let Some(shared) = own.iter().find(|node| blank_nodes.contains(*node)) {
-                        return Err(
-                            tokens.error(start.at, format!("{shared} is also in an earlier operation"))
-                        );
-                    }
-                    blank_nodes.extend(own);
-                }
-                _ => {}
-            }
-            operations.push(operation);
-        }
-        if !tokens.take(";")? {
-            tokens.expect(Kind::End, "`;` or the end of the update")?;
-        }
-    }
-}
-
-/// `COPY`, `MOVE` and `ADD` are each several operations in the algebra.
-fn read_operation(
-    tokens: &mut Tokens<'_>,
-    prologue: &Prologue,
-    allowance: &mut Allowance<'_>,
-) -> Result<Vec<GraphUpdateOperation>> {
-    if let Some(operation) = data::read(tokens, prologue, allowance)? {
-        return Ok(vec![operation]);
-    }
-    let plain = PlainText::read(tokens, prologue, allowance)?;
-    Ok(plain.parse(tokens, |text| SparqlParser::new().parse_update(text))?.operations)
-}
-
-fn blank_nodes_of(quad: &spargebra::term::Quad) -> impl Iterator<Item = &BlankNode> {
-    let subject = if let NamedOrBlankNode::BlankNode(node) = &quad.subject { Some(node) } else { None };
-    subject.into_iter().chain(if let Term::BlankNode(node) = &quad.object { Some(node) } else { None })
+    Parser::new(text, base, reserve)?.update()
 }
 
 /// The columns of a `SELECT`, in order. Other forms have none.
@@ -127,4 +72,51 @@ pub fn variables(query: &Query) -> Vec<Variable> {
         pattern.on_in_scope_variable(|variable| variables.push(variable.clone()));
     }
     variables
+}
+
+struct Parser<'a, 'r> {
+    tokens: Tokens<'a>,
+    limits: Limits<'r>,
+    base: Option<Iri<String>>,
+    prefixes: FxHashMap<&'a str, String>,
+    /// Where each variable is first written, which orders the columns of `SELECT *`.
+    variable_positions: FxHashMap<&'a str, usize>,
+    /// The block in which each blank node label was first used. A block is a basic graph pattern or the data of
+    /// one `INSERT DATA`, and is known by its position in the text.
+    blank_node_blocks: FxHashMap<&'a str, usize>,
+    /// The block that is being read.
+    block: usize,
+    /// The `SELECT`, or other query form, whose clauses are being read.
+    level: Level<'a>,
+    /// How many variables the parser has made up.
+    hidden_variables: usize,
+    /// How many calls of `RAND`, `UUID`, `STRUUID` and `BNODE` have been read.
+    volatile_calls: usize,
+    /// Whether the pattern that is being read is for another endpoint.
+    is_in_service: bool,
+}
+
+impl<'a, 'r> Parser<'a, 'r> {
+    fn new(text: &'a str, base: Option<&str>, reserve: Reserve<'r>) -> Result<Self> {
+        let base = base.map(|base| Iri::parse(base.to_owned())).transpose();
+        Ok(Self {
+            tokens: Tokens::new(text),
+            limits: Limits::new(reserve),
+            base: base.map_err(|error| Error::Invalid(format!("the base IRI is invalid: {error}")))?,
+            prefixes: FxHashMap::default(),
+            variable_positions: FxHashMap::default(),
+            blank_node_blocks: FxHashMap::default(),
+            block: 0,
+            level: Level::default(),
+            hidden_variables: 0,
+            volatile_calls: 0,
+            is_in_service: false,
+        })
+    }
+
+    /// A new variable. The hyphen in its name keeps it apart from any that a query can write.
+    fn hidden_variable(&mut self, purpose: &str) -> Variable {
+        self.hidden_variables += 1;
+        Variable::new_unchecked(format!("{purpose}-{}", self.hidden_variables))
+    }
 }

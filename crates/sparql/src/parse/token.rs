@@ -40,6 +40,10 @@ impl Token<'_> {
         texts.iter().any(|text| self.is(text))
     }
 
+    pub fn is_iri(&self) -> bool {
+        matches!(self.kind, Kind::Iri | Kind::PrefixedName)
+    }
+
     /// For error messages.
     pub fn describe(&self) -> String {
         match self.kind {
@@ -49,7 +53,7 @@ impl Token<'_> {
     }
 }
 
-#[derive(Clone)]
+/// A cursor over a request's text, with one token of lookahead.
 pub(super) struct Tokens<'a> {
     text: &'a str,
     at: usize,
@@ -62,6 +66,9 @@ impl<'a> Tokens<'a> {
     }
 
     pub fn peek(&mut self) -> Result<Token<'a>> {
+        if let Some(token) = self.peeked {
+            return Ok(token);
+        }
         let token = self.next()?;
         self.peeked = Some(token);
         Ok(token)
@@ -85,17 +92,44 @@ impl<'a> Tokens<'a> {
         Ok(matches)
     }
 
-    pub fn expect(&mut self, kind: Kind, what: &str) -> Result<Token<'a>> {
-        let token = self.next()?;
-        if token.kind != kind {
-            return Err(self.error(token.at, format!("unexpected {}: expected {what}", token.describe())));
+    /// Passes the next token, which must be this symbol or keyword.
+    pub fn require(&mut self, text: &str) -> Result<()> {
+        match self.next()? {
+            token if token.is(text) => Ok(()),
+            token => Err(self.unexpected(token, &format!("`{text}`"))),
         }
-        Ok(token)
     }
 
-    /// The token that was read at `at`.
-    pub fn at(&self, at: usize) -> Result<Token<'a>> {
-        Self { text: self.text, at, peeked: None }.next()
+    /// The next token, which must be of this kind.
+    pub fn expect(&mut self, kind: Kind, expected: &str) -> Result<Token<'a>> {
+        match self.next()? {
+            token if token.kind == kind => Ok(token),
+            token => Err(self.unexpected(token, expected)),
+        }
+    }
+
+    /// Passes a `+` or `-`, even if it begins a number: `?a -1` is a subtraction.
+    pub fn take_sign(&mut self) -> Result<Option<char>> {
+        let token = self.peek()?;
+        let sign = token.text.chars().next().filter(|first| matches!(first, '+' | '-'));
+        if sign.is_some() {
+            (self.at, self.peeked) = (token.at + 1, None);
+        }
+        Ok(sign)
+    }
+
+    /// The text from `start` up to the first token that has not been passed.
+    pub fn text_since(&self, start: usize) -> &'a str {
+        &self.text[start..self.peeked.map_or(self.at, |token| token.at)]
+    }
+
+    /// A second cursor over the same text, at a token that was read before.
+    pub fn rewound_to(&self, token: Token<'a>) -> Self {
+        Self { text: self.text, at: token.at, peeked: None }
+    }
+
+    pub fn unexpected(&self, token: Token<'_>, expected: &str) -> Error {
+        self.error(token.at, format!("unexpected {}: expected {expected}", token.describe()))
     }
 
     pub fn error(&self, at: usize, message: impl Into<String>) -> Error {

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use anyhow::ensure;
 use hexad_tests::answers::{Answer, Solution};
 use oxrdf::{BlankNode, Dataset, GraphName, GraphNameRef, NamedOrBlankNode, Quad, Term};
-use spargebra::algebra::GraphTarget;
+use spargebra::algebra::{Expression, GraphPattern, GraphTarget};
 use spargebra::term::{self, GraphNamePattern, NamedNodePattern, TermPattern, TriplePattern};
 use spargebra::{GraphUpdateOperation as Operation, Query, Update};
 
@@ -41,8 +41,8 @@ impl Expected {
             // What a description holds is up to the store. In this one it is the triples of which it is the subject.
             Query::Describe { pattern, .. } => {
                 reference.note(Departure::Describe);
-                let subjects: HashSet<Term> =
-                    reference.solve(pattern)?.into_iter().flat_map(Solution::into_values).collect();
+                let found = reference.solve(pattern)?.into_iter().flat_map(Solution::into_values);
+                let subjects: HashSet<Term> = found.chain(described_iris(pattern)).collect();
                 let triples =
                     reference.default.iter().filter(|t| subjects.contains(&t.subject.into_owned().into()));
                 (
@@ -80,6 +80,22 @@ impl Expected {
             &actual.lines()[..actual.0.len().min(12)]
         );
         Ok(())
+    }
+}
+
+/// The IRIs that a `DESCRIBE` names, which count even if there is no solution. spargebra makes each an alias, with
+/// a name of up to 32 random hexadecimal digits.
+fn described_iris(pattern: &GraphPattern) -> Vec<Term> {
+    match pattern {
+        GraphPattern::Project { inner, .. }
+        | GraphPattern::Slice { inner, .. }
+        | GraphPattern::OrderBy { inner, .. } => described_iris(inner),
+        GraphPattern::Extend { inner, variable, expression: Expression::NamedNode(iri) }
+            if variable.as_str().len() > 16 =>
+        {
+            [described_iris(inner), vec![iri.clone().into()]].concat()
+        }
+        _ => Vec::new(),
     }
 }
 

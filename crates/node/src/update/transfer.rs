@@ -1,0 +1,39 @@
+//! `ADD`, `COPY` and `MOVE`, as the [simpler operations](https://www.w3.org/TR/sparql11-update/#mappingRequestsToOperations)
+//! that they stand for.
+
+use hexad_sparql::{Operation, Transfer, Update};
+use spargebra::algebra::GraphPattern;
+use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
+
+/// Replaces each transfer. This comes after the protocol's dataset has been applied, which must not reach them.
+pub(super) fn expand(update: &mut Update) {
+    for operation in std::mem::take(&mut update.operations) {
+        let Operation::Transfer { kind, silent, from, to } = operation else {
+            update.operations.push(operation);
+            continue;
+        };
+        if from == to {
+            continue;
+        }
+        if kind != Transfer::Add {
+            update.operations.push(Operation::Drop { silent: true, graph: to.clone().into() });
+        }
+        update.operations.push(insert_all(&from, to));
+        if kind == Transfer::Move {
+            update.operations.push(Operation::Drop { silent, graph: from.into() });
+        }
+    }
+}
+
+fn insert_all(from: &GraphName, to: GraphName) -> Operation {
+    let [subject, predicate, object] = ["s", "p", "o"].map(Variable::new_unchecked);
+    let triple =
+        TriplePattern { subject: subject.into(), predicate: predicate.into(), object: object.into() };
+    let mut pattern = Box::new(GraphPattern::Bgp { patterns: vec![triple.clone()] });
+    if let GraphName::NamedNode(name) = from {
+        pattern = Box::new(GraphPattern::Graph { name: name.clone().into(), inner: pattern });
+    }
+    let TriplePattern { subject, predicate, object } = triple;
+    let insert = vec![QuadPattern { subject, predicate, object, graph_name: to.into() }];
+    Operation::DeleteInsert { delete: Vec::new(), insert, using: None, pattern, base_iri: None }
+}
