@@ -17,6 +17,7 @@ mod config;
 mod hand_over;
 mod hubs;
 pub mod load;
+mod lowering;
 mod membership;
 mod node;
 mod placement;

@@ -6,6 +6,14 @@ use serde_json::{Value, json};
 
 use crate::{Formula, Group, Kind, Plan, Program, Select, Slot, Triple, Var};
 
+/// An explanation repeats names and terms at every level of the plan, so long ones are cut.
+const TEXT_BYTES_MAX: usize = 200;
+
+fn abridged(text: &str) -> String {
+    let end = text.floor_char_boundary(TEXT_BYTES_MAX);
+    if end < text.len() { format!("{}…", &text[..end]) } else { text.to_owned() }
+}
+
 impl Program {
     /// The tree, and its groups in the order in which it numbers them. Only the engine has the statistics to
     /// say how each will be joined.
@@ -16,15 +24,20 @@ impl Program {
 
     pub fn var_text(&self, var: Var) -> String {
         match self.names.get(var) {
-            Some(name) if !name.is_empty() => format!("?{name}"),
+            Some(name) if !name.is_empty() => format!("?{}", abridged(name)),
             _ => format!("?_{var}"),
         }
+    }
+
+    /// The constant with this number, as in Turtle.
+    pub fn constant_text(&self, constant: usize) -> String {
+        abridged(&self.constants[constant].as_ref().to_rdf().to_string())
     }
 
     fn slot_text(&self, slot: Slot) -> String {
         match slot {
             Slot::Var(var) => self.var_text(var),
-            Slot::Const(constant) => self.constants[constant].as_ref().to_rdf().to_string(),
+            Slot::Const(constant) => self.constant_text(constant),
         }
     }
 

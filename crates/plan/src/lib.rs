@@ -12,7 +12,7 @@ pub mod order;
 mod tree;
 mod vars;
 
-pub use lower::{Keyed, equals_only_itself, lower};
+pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
 pub use tree::{
     Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote, RemoteColumn, Select,
     Service, Slot, SortKey, Template, Triple,

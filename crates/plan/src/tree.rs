@@ -30,7 +30,7 @@ pub struct Dataset {
     pub named: Option<Vec<usize>>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Slot {
     Var(Var),
     Const(usize),
@@ -45,7 +45,7 @@ impl Slot {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Graph {
     Default,
     Named(Slot),
@@ -53,7 +53,7 @@ pub enum Graph {
     Current,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Triple {
     pub subject: Slot,
     pub predicate: Slot,

@@ -53,6 +53,7 @@ impl Coordinator<'_> {
     pub(super) async fn run_tests(&mut self, mut flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
         let want = want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).collect());
         for (outcome, pattern) in &formula.tests {
+            self.yielder.step().await;
             if flow.is_long() {
                 flow = self.share(flow, &want).await?;
             }

@@ -60,6 +60,7 @@ impl Coordinator<'_> {
         want: &'s Want,
     ) -> BoxFuture<'s, Result<Flow>> {
         Box::pin(async move {
+            self.yielder.step().await;
             if input.is_empty() {
                 return Ok(input);
             }

@@ -136,7 +136,7 @@ impl Coordinator<'_> {
         let place_text = |place: Place| match place {
             Place::Bound(var) | Place::Free(var) => self.program.var_text(var),
             Place::Const(id) => match self.constants.iter().position(|constant| *constant == id) {
-                Some(constant) => self.program.constants[constant].as_ref().to_rdf().to_string(),
+                Some(constant) => self.program.constant_text(constant),
                 None => format!("{id:?}"),
             },
         };

@@ -2,7 +2,7 @@
 
 use hexad_model::{Result, Side};
 use hexad_plan::order::{self, Access, Action, Atom, Site, Step};
-use hexad_plan::{Group, Kind, Plan, Slot, Triple, VarSet};
+use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
 use super::triple::side_of;
@@ -14,6 +14,9 @@ const EXPANSION_MIN: f64 = 2.0;
 /// The plan is made again when a count is out by this factor, unless it is small either way.
 const SURPRISE_FACTOR: f64 = 3.0;
 const SURPRISE_ROWS_MIN: f64 = 100.0;
+/// While more than this many parts of a group are left, fewer are planned at a time.
+const HUGE_GROUP_PARTS: usize = 256;
+const HUGE_GROUP_ATOMS_MAX: usize = 6;
 
 enum Part<'a> {
     Triple(&'a Triple),
@@ -28,20 +31,67 @@ struct Progress<'a> {
     parts: Vec<Part<'a>>,
     atoms: Vec<Atom>,
     filters: Vec<(&'a Expr, VarSet)>,
+    /// All that the `filters` read.
+    filtered: VarSet,
+    /// In a very large group: the parts that the planner has not been shown yet, with the next one last. So the
+    /// cost of a step does not grow with the group.
+    backlog: Vec<(Part<'a>, Atom)>,
+    /// For each variable that the backlog mentions, how short the backlog can get and still mention it.
+    backlog_vars: Vec<(usize, Var)>,
+}
+
+impl Part<'_> {
+    fn add_vars_to(&self, vars: &mut VarSet) {
+        match self {
+            Part::Triple(triple) => vars.extend(triple.vars()),
+            Part::Member(member) => *vars = vars.union(&member.mentions),
+            Part::Fragment(flow) => *vars = vars.union(&flow.vars),
+            Part::Gone => {}
+        }
+    }
 }
 
 impl<'a> Progress<'a> {
+    fn new(parts: Vec<Part<'a>>, atoms: Vec<Atom>, filters: Vec<(&'a Expr, VarSet)>) -> Self {
+        let filtered = read_by(&filters);
+        Self { parts, atoms, filters, filtered, backlog: Vec::new(), backlog_vars: Vec::new() }
+    }
+
+    /// Moves all the parts to the backlog, if there are more than can be planned together.
+    fn defer_if_large(&mut self) {
+        if self.parts.len() <= order::ATOMS_MAX {
+            return;
+        }
+        let mut mentioned = VarSet::default();
+        for position in order::greedy_order(&self.atoms).into_iter().rev() {
+            let (part, before) = (self.take(position), mentioned.clone());
+            part.add_vars_to(&mut mentioned);
+            self.backlog.push((part, self.atoms[position].clone()));
+            self.backlog_vars
+                .extend(mentioned.difference(&before).iter().map(|var| (self.backlog.len(), var)));
+        }
+        (self.parts, self.atoms) = Default::default();
+    }
+
+    /// Shows the planner the next parts of the backlog. Returns whether anything is left to join.
+    fn refill(&mut self) -> bool {
+        // The search takes time that grows with the cube of its atoms, and a huge group needs it very often.
+        let is_huge = self.backlog.len() > HUGE_GROUP_PARTS;
+        while self.parts.len() < if is_huge { HUGE_GROUP_ATOMS_MAX } else { order::ATOMS_MAX }
+            && let Some((part, atom)) = self.backlog.pop()
+        {
+            self.parts.push(part);
+            self.atoms.push(atom);
+        }
+        self.backlog_vars.retain(|&(length, _)| length <= self.backlog.len());
+        !matches!(self.parts[..], [Part::Fragment(_)])
+    }
+
     /// What must be kept of the fragment that is being worked on.
     fn want(&self, want: &Want) -> Want {
-        let mut vars = want.vars.with(self.filters.iter().flat_map(|(_, read)| read.iter()));
-        for part in &self.parts {
-            match part {
-                Part::Triple(triple) => vars.extend(triple.vars()),
-                Part::Member(member) => vars.extend(member.mentions.iter()),
-                Part::Fragment(flow) => vars.extend(flow.vars.iter()),
-                Part::Gone => {}
-            }
-        }
+        let mut vars = want.vars.union(&self.filtered);
+        vars.extend(self.backlog_vars.iter().map(|&(_, var)| var));
+        self.parts.iter().for_each(|part| part.add_vars_to(&mut vars));
         Want { vars, ..want.clone() }
     }
 
@@ -57,8 +107,11 @@ impl<'a> Progress<'a> {
     /// Puts a fragment back, after every filter that it can now answer. `joined` is the part that it took in.
     fn put(&mut self, fragment: usize, mut flow: Flow, joined: usize) {
         let certain = flow.certain.clone();
-        for (filter, _) in self.filters.extract_if(.., |(_, read)| read.is_subset(&certain)) {
-            flow = flow.then(Op::Filter(filter.clone()));
+        if self.filters.iter().any(|(_, read)| read.is_subset(&certain)) {
+            for (filter, _) in self.filters.extract_if(.., |(_, read)| read.is_subset(&certain)) {
+                flow = flow.then(Op::Filter(filter.clone()));
+            }
+            self.filtered = read_by(&self.filters);
         }
         if let Ok([atom, other]) = self.atoms.get_disjoint_mut([fragment, joined]) {
             atom.absorb(other);
@@ -72,6 +125,10 @@ impl<'a> Progress<'a> {
         self.atoms.retain(|_| is_gone.next() == Some(false));
         self.parts.retain(|part| !matches!(part, Part::Gone));
     }
+}
+
+fn read_by(filters: &[(&Expr, VarSet)]) -> VarSet {
+    filters.iter().flat_map(|(_, read)| read.iter()).collect()
 }
 
 /// When a member of a group is joined.
@@ -122,12 +179,14 @@ impl Coordinator<'_> {
             group.members.iter().filter(|member| turn_of(member, &want.outer) == turn).collect::<Vec<_>>()
         };
         let (first, members, correlated) = (at(Turn::First), at(Turn::Any), at(Turn::Last));
-        for member in first {
+        if !first.is_empty() {
             let mut needed = want.clone();
             needed.vars.extend(group.triples.iter().flat_map(Triple::vars));
             needed.vars.extend(group.members.iter().flat_map(|member| member.mentions.iter()));
             needed.vars.extend(group.filters.iter().flat_map(Expr::columns));
-            input = self.join(input, member, &needed).await?;
+            for member in first {
+                input = self.join(input, member, &needed).await?;
+            }
         }
         if input.is_empty() {
             return Ok(input);
@@ -146,13 +205,14 @@ impl Coordinator<'_> {
         let atoms = self.atoms(group, &members, !input.is_unit()).await?;
         let parts =
             group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
-        let mut progress = Progress { parts, atoms, filters };
+        let mut progress = Progress::new(parts, atoms, filters);
         if !input.is_unit() || progress.parts.is_empty() {
             progress.atoms.push(Atom::given(input.rows, &input.vars.to_vec()));
             progress.parts.push(Part::Gone);
             progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
         }
-        while !matches!(progress.parts[..], [Part::Fragment(_)]) {
+        progress.defer_if_large();
+        while progress.refill() {
             for step in order::steps(&progress.atoms, self.shards()) {
                 let is_as_planned = self.take_step(&mut progress, step, &later).await?;
                 if matches!(&progress.parts[step.fragment], Part::Fragment(flow) if flow.is_empty()) {
@@ -174,6 +234,7 @@ impl Coordinator<'_> {
 
     /// Returns false if the steps that were to follow should be thought over.
     async fn take_step(&mut self, progress: &mut Progress<'_>, step: Step, want: &Want) -> Result<bool> {
+        self.yielder.step().await;
         let (mut flow, part) = match step.action {
             Action::Start => (Flow::unit(), step.fragment),
             Action::Extend { atom } => (progress.take_flow(step.fragment), atom),

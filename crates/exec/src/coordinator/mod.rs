@@ -23,6 +23,7 @@ mod stage;
 mod statistics;
 mod summary;
 mod triple;
+mod yielder;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,7 @@ use rustc_hash::FxHashSet;
 use self::ending::Ending;
 use self::explain::Trace;
 use self::flow::{Flow, Location, Want};
+use self::yielder::Yielder;
 use crate::cells::Cells;
 use crate::operator::{Graphs, Operand};
 use crate::protocol::{ENTRY, Header, RelationId, ShardIndex};
@@ -211,6 +213,7 @@ struct Coordinator<'a> {
     /// `None` once it has been passed. The lock only makes it `Sync`.
     gate: Mutex<Option<BoxFuture<'a, Result<()>>>>,
     trace: Trace,
+    yielder: Yielder,
 }
 
 impl<'a> Coordinator<'a> {
@@ -242,6 +245,7 @@ impl<'a> Coordinator<'a> {
             ending,
             gate: Mutex::new(Some(attempt.gate)),
             trace: Trace::default(),
+            yielder: Yielder::default(),
         }
     }
 

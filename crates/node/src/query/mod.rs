@@ -126,10 +126,10 @@ impl Node {
         request: QueryRequest,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
-        let program = hexad_plan::lower(&request.query)?;
         let began = Instant::now();
         let deadline = request.deadline.min(began + self.settings().query_time_max);
         let admitted = async {
+            let program = crate::lowering::lower(&self.env().tasks, &request.query).await?;
             // Before admission, or all that had waited for an election would start at once.
             let point = self.read_point(&request).await?;
             let attempts = Box::pin(self.attempts(&request, &program, began, point, new_sink));

@@ -8,6 +8,7 @@
 use hexad_model::{Id, Inline, Term};
 use hexad_sparql::{Comparison, Expr, Function};
 use oxrdf::vocab::{rdf, xsd};
+use rustc_hash::FxHashMap;
 
 use super::Lowering;
 use crate::{Formula, Group, Kind, Plan, Var, VarSet};
@@ -70,12 +71,23 @@ impl Plan {
 
 /// The variables that joins tie to `var`.
 fn connected(group: &Group, var: Var) -> VarSet {
-    let triples = group.triples.iter().map(|triple| triple.vars().collect());
-    let mut parts: Vec<VarSet> =
-        triples.chain(group.members.iter().map(|member| member.vars.clone())).collect();
-    let mut reached = VarSet::of(var);
-    while let Some(position) = parts.iter().position(|part| part.overlaps(&reached)) {
-        reached = reached.union(&parts.swap_remove(position));
+    // Linking each variable of a part to the next one connects them all.
+    let mut neighbours: FxHashMap<Var, Vec<Var>> = FxHashMap::default();
+    let mut link = |a: Var, b: Var| {
+        neighbours.entry(a).or_default().push(b);
+        neighbours.entry(b).or_default().push(a);
+        b
+    };
+    for triple in &group.triples {
+        triple.vars().reduce(&mut link);
+    }
+    for member in &group.members {
+        member.vars.iter().reduce(&mut link);
+    }
+    let (mut reached, mut pending) = (VarSet::default(), vec![var]);
+    while let Some(var) = pending.pop() {
+        reached.insert(var);
+        pending.extend(neighbours.remove(&var).unwrap_or_default());
     }
     reached
 }

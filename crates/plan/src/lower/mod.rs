@@ -9,6 +9,10 @@ mod pattern;
 mod rewrite;
 mod service;
 
+use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use hexad_model::{Error, Result, Term};
 use hexad_sparql::{Expr, Scope};
 use oxrdf::{BlankNode, NamedNode, Variable};
@@ -26,8 +30,37 @@ const VARIABLES_MAX: usize = 2_048;
 /// blank node of a template adds a level.
 const DEPTH_MAX: usize = 256;
 
-pub fn lower(query: &Query) -> Result<Program> {
+/// A query of this length, with every term written in full, is lowered in a few milliseconds at worst.
+const SHORT_TEXT_BYTES: usize = 16 << 10;
+
+/// Lowers a query of any size. That can take long, so it gives up soon after `is_cancelled` is set.
+pub fn lower(query: &Query, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
+    let text_bytes = text_bytes_within(query, usize::MAX).expect("no text is that long");
+    lower_measured(query, text_bytes, is_cancelled)
+}
+
+/// As [`lower`], for a thread that must not block. Returns `None` at once if the query is too long for that.
+pub fn lower_if_short(query: &Query) -> Option<Result<Program>> {
+    let text_bytes = text_bytes_within(query, SHORT_TEXT_BYTES)?;
+    Some(lower_measured(query, text_bytes, Arc::default()))
+}
+
+/// The length of the query's text, unless it is more than `bytes_max`.
+fn text_bytes_within(query: &Query, bytes_max: usize) -> Option<usize> {
+    struct Countdown(usize);
+    impl Write for Countdown {
+        fn write_str(&mut self, text: &str) -> std::fmt::Result {
+            self.0 = self.0.checked_sub(text.len()).ok_or(std::fmt::Error)?;
+            Ok(())
+        }
+    }
+    let mut left = Countdown(bytes_max);
+    write!(left, "{query}").ok().map(|()| bytes_max - left.0)
+}
+
+fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
     let mut lowering = Lowering {
+        is_cancelled,
         scope: FxHashMap::default(),
         blanks: FxHashMap::default(),
         names: Vec::new(),
@@ -64,11 +97,12 @@ pub fn lower(query: &Query) -> Result<Program> {
         names,
         dataset,
         base_iri: base_iri.as_ref().map(|iri| iri.to_string()),
-        text_bytes: query.to_string().len(),
+        text_bytes,
     })
 }
 
 struct Lowering {
+    is_cancelled: Arc<AtomicBool>,
     scope: FxHashMap<Variable, Var>,
     blanks: FxHashMap<BlankNode, Var>,
     names: Vec<String>,
@@ -103,7 +137,12 @@ fn subquery(mut select: Select) -> Plan {
 }
 
 impl Lowering {
+    /// Fails if the plan has grown too large, or nobody waits for it any more. Every loop over parts of the
+    /// query comes by here.
     fn check_size(&self) -> Result<()> {
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return Err(Error::Timeout("the query was cancelled while it was being planned".into()));
+        }
         if self.names.len() > VARIABLES_MAX {
             return Err(Error::Invalid(format!("the query needs more than {VARIABLES_MAX} variables")));
         }
@@ -161,6 +200,7 @@ impl Lowering {
     }
 
     fn formula(&mut self, expression: &Expression) -> Result<Formula> {
+        self.check_size()?;
         let mut scope = FormulaScope { lowering: self, tests: Vec::new() };
         let expr = Expr::compile(expression, &mut scope)?;
         Ok(Formula { expr, tests: scope.tests })

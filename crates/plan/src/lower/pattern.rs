@@ -103,6 +103,7 @@ impl Lowering {
             let input = self.filter(input, left)?;
             return self.filter(input, right);
         }
+        self.check_size()?;
         // `FILTER(?x = <iri>)` is a join with constants, and the best place to start from.
         if let Some((variable, iris)) = choice_of_iris(expression) {
             let var = self.variable(variable);
@@ -146,6 +147,7 @@ impl Lowering {
         let mut input = self.pattern(inner)?;
         let mut aggregates = Vec::new();
         for (variable, function) in functions {
+            self.check_size()?;
             let var = self.variable(variable);
             aggregates.push(match function {
                 AggregateExpression::CountSolutions { distinct } => {

@@ -1,19 +1,42 @@
 //! Builds joins, unions and filters so that as much as possible ends up in one [`Group`], where the order
 //! of work is free. No rule here changes the multiset of solutions.
 
+use rustc_hash::FxHashSet;
+
 use crate::{Formula, Group, Kind, Plan, Triple, VarSet};
 
 const SEPARATE_FILTERS_MAX: usize = 16;
 
-pub(super) fn triples(triples: Vec<Triple>) -> Plan {
+/// A basic graph pattern is a set, so a triple pattern that is written twice is matched once.
+pub(super) fn triples(mut triples: Vec<Triple>) -> Plan {
+    if triples.len() > 1 {
+        let mut seen = FxHashSet::default();
+        triples.retain(|triple| seen.insert(*triple));
+    }
     Plan::new(Kind::Group(Group { triples, ..Group::default() }))
 }
 
 pub(super) fn union(left: Plan, right: Plan) -> Plan {
-    let branches = |plan: Plan| if let Kind::Union(branches) = plan.kind { branches } else { vec![plan] };
-    let mut all = branches(left);
-    all.extend(branches(right));
-    Plan::new(Kind::Union(all))
+    let as_union = |plan: Plan| match plan.kind {
+        Kind::Union(_) => plan,
+        _ => Plan::new(Kind::Union(vec![plan])),
+    };
+    let (mut union, more) = (as_union(left), as_union(right));
+    union.certain = union.certain.intersection(&more.certain);
+    include_summary(&mut union, &more);
+    let (Kind::Union(branches), Kind::Union(more)) = (&mut union.kind, more.kind) else {
+        unreachable!("both were made unions");
+    };
+    branches.extend(more);
+    union
+}
+
+/// Updates what `plan` records about its parts, for when it takes in those of `other`. [`Plan::new`] would walk
+/// all the parts again, which makes a long chain of joins or unions quadratic.
+fn include_summary(plan: &mut Plan, other: &Plan) {
+    plan.vars = plan.vars.union(&other.vars);
+    plan.mentions = plan.mentions.union(&other.mentions);
+    plan.depth = plan.depth.max(other.depth);
 }
 
 pub(super) fn join(mut left: Plan, right: Plan) -> Plan {
@@ -26,18 +49,29 @@ pub(super) fn join(mut left: Plan, right: Plan) -> Plan {
     if commutes_with_join(&right, &left.vars) {
         return under(right, |inner| join(left, inner));
     }
-    let (mut group, more) = (into_group(left), into_group(right));
-    group.triples.extend(more.triples);
-    group.members.extend(more.members);
-    group.filters.extend(more.filters);
-    for member in &mut group.members {
-        if let Kind::Closure(closure) = &mut member.kind {
-            let same_graph = group.triples.iter().filter(|triple| triple.graph == closure.graph);
+    let (mut joined, mut right) = (as_group(left), as_group(right));
+    joined.certain = joined.certain.union(&right.certain);
+    include_summary(&mut joined, &right);
+    let (group, more) = (group_of(&mut joined), group_of(&mut right));
+    note_ends_that_are_nodes(&mut group.members, &more.triples);
+    note_ends_that_are_nodes(&mut more.members, &group.triples);
+    group.triples.append(&mut more.triples);
+    group.members.append(&mut more.members);
+    group.filters.append(&mut more.filters);
+    joined
+}
+
+/// Marks the paths among `members` that have an end which one of `triples` shows to be a node of the graph.
+fn note_ends_that_are_nodes(members: &mut [Plan], triples: &[Triple]) {
+    for member in members.iter_mut().take_while(|_| !triples.is_empty()) {
+        if let Kind::Closure(closure) = &mut member.kind
+            && !closure.ends_are_nodes
+        {
+            let same_graph = triples.iter().filter(|triple| triple.graph == closure.graph);
             let mut nodes = same_graph.flat_map(|triple| [triple.subject, triple.object]);
-            closure.ends_are_nodes |= nodes.any(|node| node == closure.subject || node == closure.object);
+            closure.ends_are_nodes = nodes.any(|node| node == closure.subject || node == closure.object);
         }
     }
-    Plan::new(Kind::Group(group))
 }
 
 pub(super) fn filter(input: Plan, formula: Formula) -> Plan {
@@ -48,9 +82,9 @@ pub(super) fn filter(input: Plan, formula: Formula) -> Plan {
     if main_input(&input).is_some() {
         return under(input, |inner| filter(inner, formula));
     }
-    let mut group = into_group(input);
-    group.filters.push(formula.expr);
-    Plan::new(Kind::Group(group))
+    let mut filtered = as_group(input);
+    group_of(&mut filtered).filters.push(formula.expr);
+    filtered
 }
 
 /// Filters run one after another, so that each fetches terms only for the rows that are left. In a long run of
@@ -68,11 +102,17 @@ fn stack_filter(input: Plan, formula: Formula) -> Plan {
     })
 }
 
-fn into_group(plan: Plan) -> Group {
+/// The plan itself if it is a group, or else a group that has it as its only member.
+fn as_group(plan: Plan) -> Plan {
     match plan.kind {
-        Kind::Group(group) => group,
-        _ => Group { members: vec![plan], ..Group::default() },
+        Kind::Group(_) => plan,
+        _ => Plan::new(Kind::Group(Group { members: vec![plan], ..Group::default() })),
     }
+}
+
+fn group_of(plan: &mut Plan) -> &mut Group {
+    let Kind::Group(group) = &mut plan.kind else { unreachable!("it came from `as_group`") };
+    group
 }
 
 /// For an operator that treats each row of one input on its own: that input, and all else that it looks at.

@@ -14,7 +14,7 @@ mod search;
 use hexad_model::Side;
 use smallvec::SmallVec;
 
-pub use self::search::steps;
+pub use self::search::{ATOMS_MAX, greedy_order, steps};
 use crate::Var;
 
 #[derive(Debug, Clone)]

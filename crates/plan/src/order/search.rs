@@ -4,14 +4,17 @@
 //! first pass that keeps one way for each size gives a bound, which rules out all that begins with a large
 //! scan. And of each size only the most promising ways are kept, fewer the more atoms there are.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use rustc_hash::FxHashMap;
 
 use super::cost::{Atoms, Model, Outcome, each};
 use super::{Access, Action, Atom, Site, Step};
-use crate::VarSet;
+use crate::Var;
 
 /// A larger group is planned a part at a time.
-const ATOMS_MAX: usize = 48;
+pub const ATOMS_MAX: usize = 48;
 /// The ways kept of each size, times the number of atoms.
 const WAYS_TIMES_ATOMS: usize = 256;
 /// What a row is expected to cost later on.
@@ -52,24 +55,43 @@ pub fn steps(atoms: &[Atom], shards: usize) -> Vec<Step> {
     steps
 }
 
-/// Every fragment, and the atoms nearest to them or to the smallest atom.
+/// The atoms that are planned together.
 fn first_part(atoms: &[Atom]) -> Vec<usize> {
-    let mut rest: Vec<usize> = (0..atoms.len()).collect();
     if atoms.len() <= ATOMS_MAX {
-        return rest;
+        return (0..atoms.len()).collect();
     }
-    let (mut chosen, mut vars) = (Vec::new(), VarSet::default());
-    while chosen.len() < ATOMS_MAX {
-        let rank = |position: &usize| {
-            let atom = &atoms[rest[*position]];
-            let is_near = atom.columns.iter().any(|column| vars.contains(column.var));
-            (!matches!(atom.access, Access::Fragment(_)), !is_near, atom.rows as u64)
-        };
-        let atom = (0..rest.len()).min_by_key(rank).map(|position| rest.swap_remove(position));
-        vars.extend(atom.iter().flat_map(|&atom| &atoms[atom].columns).map(|column| column.var));
-        chosen.extend(atom);
-    }
+    let mut chosen = greedy_order(atoms);
+    chosen.truncate(ATOMS_MAX);
     chosen
+}
+
+/// The positions of all the atoms, in an order in which any first part is worth planning alone. Fragments come
+/// first. Then the next is always the smallest that shares a variable with those before it or, if none does, the
+/// smallest of all. This is Prim's algorithm, and takes O(n log n).
+pub fn greedy_order(atoms: &[Atom]) -> Vec<usize> {
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    enum Tier {
+        Fragment,
+        Connected,
+        Unconnected,
+    }
+    let candidate = |tier, atom: usize| Reverse((tier, atoms[atom].rows as u64, atom));
+    let (mut candidates, mut users) = (BinaryHeap::new(), FxHashMap::<Var, Vec<usize>>::default());
+    for (position, atom) in atoms.iter().enumerate() {
+        let is_fragment = matches!(atom.access, Access::Fragment(_));
+        candidates.push(candidate(if is_fragment { Tier::Fragment } else { Tier::Unconnected }, position));
+        atom.columns.iter().for_each(|column| users.entry(column.var).or_default().push(position));
+    }
+    let (mut order, mut is_taken) = (Vec::with_capacity(atoms.len()), vec![false; atoms.len()]);
+    while let Some(Reverse((_, _, atom))) = candidates.pop() {
+        if std::mem::replace(&mut is_taken[atom], true) {
+            continue;
+        }
+        order.push(atom);
+        let neighbours = atoms[atom].columns.iter().filter_map(|column| users.remove(&column.var)).flatten();
+        candidates.extend(neighbours.map(|neighbour| candidate(Tier::Connected, neighbour)));
+    }
+    order
 }
 
 /// The ways that were kept, of which the last joins every atom; or none, if no such way is within the bound.
