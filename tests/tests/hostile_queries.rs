@@ -176,3 +176,55 @@ fn a_spill_that_fits_is_not_refused_for_how_it_begins() {
     let hopeless = cluster.query(1, &sorted(""));
     assert!(hopeless.status == 422 && hopeless.text().contains("on course"), "{}", hopeless.text());
 }
+
+/// Each query has one answer only if every one of its patterns is joined, and took minutes when a step of the
+/// join cost as much as there were patterns.
+#[test]
+fn groups_of_very_many_patterns_are_answered() {
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").start();
+    insert_numbers(&cluster, 3_000);
+    let repeated = format!("SELECT ?s {{ ?s <v> 7 {} }}", ", 7".repeat(100_000));
+    assert_eq!(cluster.query_request(1, &repeated).parameter("timeout", "20").send().status, 200);
+
+    let facts: String = (0..3_000).map(|n| format!("<n{n}> <v> {n} . ")).collect();
+    let count = |more: &str| cluster.select(1, &format!("SELECT ?v {{ ?s <v> 7, ?v . {facts} {more} }}"));
+    assert_eq!(count("?t <v> ?v FILTER(?s = ?t)"), [["7"]]);
+    assert!(count("<n1> <v> 2").is_empty());
+}
+
+/// The node has one thread, and the query would keep it for minutes without ever waiting for anything.
+#[test]
+fn planning_ends_at_the_timeout() {
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").set("threads", "1").start();
+    insert_numbers(&cluster, 1);
+    let star: String = (0..48).map(|n| format!("?s <v> ?v{n} . ")).collect();
+    let query = format!("SELECT * {{ {{}} {} }}", format!("UNION {{ {star} }}").repeat(1_000));
+    let request = cluster.query_request(1, &query).parameter("explain", "plan");
+    assert_eq!(request.parameter("timeout", "0.5").send().status, 504);
+    cluster.request(1, "GET", "/health").send().ok();
+}
+
+#[test]
+fn several_distinct_aggregates_fit_in_a_small_node() {
+    let cluster = Cluster::builder().nodes(1).start();
+    for part in 0..15 {
+        let row = |n: usize| format!("<n{n}> <a> {n} ; <b> {} ; <c> {} . ", n + 1, n + 2);
+        let triples: String = (part * 5_000..(part + 1) * 5_000).map(row).collect();
+        cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    }
+    let query = "SELECT ?s (COUNT(DISTINCT ?a) AS ?x) (SUM(DISTINCT ?b) AS ?y) (MAX(DISTINCT ?c) AS ?z) \
+                 { ?s <a> ?a ; <b> ?b ; <c> ?c } GROUP BY ?s";
+    let total = format!("SELECT (COUNT(*) AS ?n) (SUM(?x + ?z - ?y) AS ?sum) {{ {query} }}");
+    assert_eq!(cluster.select(1, &total), [["75000", "150000"]]);
+}
+
+/// Each arm of the union is a task of its own, and their answers do not fit in memory all at once.
+#[test]
+fn the_service_calls_of_one_query_do_not_crowd_each_other_out() {
+    let builder = Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']");
+    let cluster = builder.memory("128MiB").start();
+    insert_numbers(&cluster, 2_000);
+    let arm = format!("UNION {{ SERVICE <{}/sparql> {{ ?s ?p ?v }} }} ", cluster.url(1));
+    let query = format!("SELECT (COUNT(?v) AS ?n) {{ {{}} {} }}", arm.repeat(60));
+    assert_eq!(cluster.select(1, &query), [["120000"]]);
+}

@@ -5,7 +5,9 @@
 //!
 //! **Memory** is asked for in two ways. An operator that could spill or use smaller batches *would like* more.
 //! It gets that only up to a mark, which is lower for long attempts, and a long one gets no more than a fair
-//! part. The rest is kept for what a task *needs* to run at all.
+//! part. The rest is kept for what a task *needs* to run at all. However many tasks an attempt has, they stop
+//! getting what they would like well before they fill the pool, so an attempt never starves itself. A need that
+//! cannot be met is reported as overload only if others are to blame.
 //!
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
 //! as that is plain, and not after minutes of work. Where its course is only a guess, it is refused early only
@@ -23,6 +25,7 @@ use hexad_model::{Error, Result};
 use hexad_runtime::{ClientKey, Disk, Env, FairQueue, Place, Pool, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 /// An attempt is long once it is on course to handle this many rows on this node. Time is no guide: on a busy
 /// node, the short ones are late too. It is huge once it has handled them.
@@ -34,6 +37,11 @@ const UNIX_MS_BITS: u32 = 48;
 const LONG_PERCENT: usize = 35;
 const HUGE_PERCENT: usize = 55;
 const SHORT_PERCENT: usize = 80;
+/// One attempt gets nothing that it would merely like once it holds this much of the pool. It is also the least
+/// that a lone attempt can have: the rest may be taken by its own request, the caches and the store's scans.
+const ATTEMPT_PERCENT: usize = 45;
+/// How many `SERVICE` requests of one attempt a node has under way. Their answers cannot spill until they are whole.
+pub(crate) const SERVICE_REQUESTS_MAX: u32 = 4;
 /// One holder of a long attempt gets at most a quarter of the pool, and this many parts more are cut for each rival.
 const PARTS_PER_RIVAL: usize = 8;
 /// Spilling less than this would cost more than it frees.
@@ -69,6 +77,8 @@ pub(crate) struct Budget {
     pub env: Env,
     pub limits: Limits,
     long_shares: AtomicUsize,
+    /// The memory that all attempts hold. The pool also counts long requests, updates and scans.
+    held_bytes: AtomicUsize,
     spilled_bytes: AtomicU64,
     spill_files: AtomicUsize,
     /// How many there are, and their sum.
@@ -87,6 +97,7 @@ impl Budget {
             env: env.clone(),
             limits,
             long_shares: AtomicUsize::new(0),
+            held_bytes: AtomicUsize::new(0),
             spilled_bytes: AtomicU64::new(0),
             spill_files: AtomicUsize::new(0),
             forecasts: Mutex::default(),
@@ -95,8 +106,10 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Arc<Share> {
-        let (handled_rows, expected_rows, spilled_bytes) = Default::default();
-        Arc::new(Share { budget: self.clone(), handled_rows, expected_rows, spilled_bytes })
+        let (handled_rows, expected_rows, spilled_bytes, held_bytes) = Default::default();
+        let service_requests = Semaphore::new(SERVICE_REQUESTS_MAX as usize);
+        let budget = self.clone();
+        Arc::new(Share { budget, handled_rows, expected_rows, spilled_bytes, held_bytes, service_requests })
     }
 
     pub fn disk(&self) -> &Disk {
@@ -205,9 +218,19 @@ pub(crate) struct Share {
     /// The most that it has ever been on course to handle.
     expected_rows: AtomicU64,
     spilled_bytes: AtomicU64,
+    /// The memory of all its grants.
+    held_bytes: AtomicUsize,
+    /// Has [`SERVICE_REQUESTS_MAX`] permits.
+    pub service_requests: Semaphore,
 }
 
 impl Share {
+    /// Whether `more_bytes` would take the attempt beyond its own part of the pool.
+    pub fn is_crowded_by(&self, more_bytes: usize) -> bool {
+        let limit = self.budget.env.memory.limit(Pool::Query);
+        self.held_bytes.load(Relaxed) + more_bytes > limit / 100 * ATTEMPT_PERCENT
+    }
+
     /// Its own part is counted first and given back last, so that it never passes for another query's.
     pub fn take_spill(&self, bytes: u64) -> Result<()> {
         self.spilled_bytes.fetch_add(bytes, Relaxed);
@@ -286,10 +309,24 @@ impl Grant {
     pub fn would_like(&mut self, bytes: usize) -> bool {
         bytes <= self.share.budget.limits.operator_bytes
             && (bytes <= SMALL_BYTES.max(self.reservation.bytes()) || self.has_room_for(bytes))
-            && self.reservation.try_resize(bytes)
+            && self.try_resize(bytes)
+    }
+
+    fn try_resize(&mut self, bytes: usize) -> bool {
+        let before = self.reservation.bytes();
+        let is_resized = self.reservation.try_resize(bytes);
+        if is_resized && bytes != before {
+            // The addition wraps around, which makes it a subtraction if the grant has shrunk.
+            self.share.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            self.share.budget.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        }
+        is_resized
     }
 
     fn has_room_for(&self, bytes: usize) -> bool {
+        if self.share.is_crowded_by(bytes - self.reservation.bytes()) {
+            return false;
+        }
         let Budget { env, limits, long_shares, .. } = &*self.share.budget;
         let limit = env.memory.limit(Pool::Query);
         let percent = (env.memory.used(Pool::Query) + bytes - self.reservation.bytes()) * 100 / limit;
@@ -314,14 +351,30 @@ impl Grant {
                 limit / 2
             )));
         }
-        if !self.reservation.try_resize(bytes) {
-            return Err(Error::Overloaded(format!("other queries hold the memory for {what}")));
+        if self.try_resize(bytes) {
+            return Ok(());
         }
-        Ok(())
+        let (budget, more_bytes) = (&self.share.budget, bytes - self.reservation.bytes());
+        let own_bytes = self.share.held_bytes.load(Relaxed);
+        let rivals_bytes = budget.held_bytes.load(Relaxed).saturating_sub(own_bytes);
+        let fits_alone = budget.env.memory.used(Pool::Query) + more_bytes <= limit + rivals_bytes;
+        // A client is told to try again only if that can help.
+        if fits_alone || !self.share.is_crowded_by(more_bytes) {
+            return Err(Error::Overloaded(format!("other requests hold the memory for {what}")));
+        }
+        Err(Error::OverBudget(format!(
+            "the query holds {own_bytes} bytes of memory on one node, and there is no room for {what} as well"
+        )))
     }
 
     pub fn release(&mut self) {
-        self.reservation.shrink(usize::MAX);
+        self.try_resize(0);
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.release();
     }
 }
 
@@ -359,6 +412,29 @@ mod tests {
             };
             let _hogs: Vec<Grant> = (0..50).map(hog).collect();
             assert!(budget.share().grant().would_like(budget.env.memory.limit(Pool::Query) / 8));
+        });
+    }
+
+    #[test]
+    fn what_an_attempt_would_like_leaves_room_for_what_it_needs() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let (share, limit) = (budget.share(), budget.env.memory.limit(Pool::Query));
+            let mut operators: Vec<Grant> = (0..100).map(|_| share.grant()).collect();
+            operators.iter_mut().for_each(|grant| _ = grant.would_like(limit / 50));
+            share.grant().need(limit / 2, "a test").unwrap();
+        });
+    }
+
+    #[test]
+    fn a_lack_of_memory_is_overload_only_if_another_attempt_is_to_blame() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let (share, bytes) = (budget.share(), budget.env.memory.limit(Pool::Query) / 5 * 2);
+            let (mut first, mut second) = (share.grant(), share.grant());
+            first.need(bytes, "a test").and(second.need(bytes, "a test")).unwrap();
+            assert!(matches!(share.grant().need(bytes, "a test"), Err(Error::OverBudget(_))));
+            assert!(matches!(budget.share().grant().need(bytes, "a test"), Err(Error::Overloaded(_))));
         });
     }
 

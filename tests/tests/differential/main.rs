@@ -45,12 +45,11 @@ fn one_node() -> Result<()> {
     Fuzzer::on(Cluster::builder().nodes(1))?.run("1 node", 1)
 }
 
-/// With plans that only large graphs would get: partitioned joins, any order of joins. The worst of them can
-/// fill a small node's memory, and a query that is refused for that has no answer to check.
+/// With plans that only large graphs would get: partitioned joins, any order of joins.
 #[test]
 fn three_nodes() -> Result<()> {
-    let builder = Cluster::builder().nodes(3).memory("1GiB").flag("--shards=5");
-    Fuzzer::on(builder.set("scramble_plans", "true"))?.run("3 nodes", 2)
+    Fuzzer::on(Cluster::builder().nodes(3).flag("--shards=5").set("scramble_plans", "true"))?
+        .run("3 nodes", 2)
 }
 
 #[test]

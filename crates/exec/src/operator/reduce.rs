@@ -28,6 +28,8 @@ const PARTIAL_KEYS_MAX: usize = 256 << 10;
 /// cannot see repeats that are far apart, so only this many rows of a task are let through.
 const PASS_ROWS_MAX: usize = 128 << 10;
 const SAMPLE_ROWS: f64 = 1_024.0;
+/// A batch is not cut into pieces smaller than this, however short memory is.
+const PIECE_ROWS_MIN: usize = 256;
 /// Accumulators may outgrow their reservation by this much before it is raised.
 const UNRESERVED_BYTES_MAX: usize = 64 << 10;
 /// Groups leave in batches with about this much in their notes, at most.
@@ -94,26 +96,33 @@ pub(super) fn reduce<'a>(
                     continue;
                 }
             }
-            let is_full = !grant.would_like(groups.bytes_with(&batch))
-                || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
-            if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
-                let full = std::mem::replace(&mut groups, Groups::new(spec));
-                for range in full.ranges(context) {
-                    if spec.complete {
-                        parts.get_or_insert_with(|| Parts::new(context, &spec.keys, depth)).push(full.partial(range))?;
-                    } else {
-                        yield full.partial(range);
+            // Every row may make a new group, so a batch that could outgrow the grant goes in as several pieces.
+            let mut piece_rows = batch.len.max(1);
+            while piece_rows > PIECE_ROWS_MIN && !grant.would_like(groups.bytes_with_part_of(&batch, piece_rows)) {
+                piece_rows = piece_rows.div_ceil(2);
+            }
+            for batch in batch.chunks(piece_rows) {
+                let is_full = !grant.would_like(groups.bytes_with(&batch))
+                    || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
+                if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
+                    let full = std::mem::replace(&mut groups, Groups::new(spec));
+                    for range in full.ranges(context) {
+                        if spec.complete {
+                            parts.get_or_insert_with(|| Parts::new(context, &spec.keys, depth)).push(full.partial(range))?;
+                        } else {
+                            yield full.partial(range);
+                        }
                     }
                 }
-            }
-            if is_full {
-                grant.need(groups.bytes_with(&batch), "grouping")?;
-            }
-            context.pace(batch.len).await?;
-            let known = groups.table.len();
-            groups.add(context, &batch, &mut grant).await?;
-            if groups.table.len() - known < batch.len {
-                context.note_uneven();
+                if is_full {
+                    grant.need(groups.bytes_with(&batch), "grouping")?;
+                }
+                context.pace(batch.len).await?;
+                let known = groups.table.len();
+                groups.add(context, &batch, &mut grant).await?;
+                if groups.table.len() - known < batch.len {
+                    context.note_uneven();
+                }
             }
         }
         for range in groups.ranges(context) {
@@ -164,10 +173,16 @@ impl<'a> Groups<'a> {
         self.spec.fold.functions()
     }
 
+    /// An upper bound on its size once it has taken the batch in.
     fn bytes_with(&self, batch: &Batch) -> usize {
-        let rows = if self.spec.keys.is_empty() { 1 } else { batch.len };
+        self.bytes_with_part_of(batch, batch.len)
+    }
+
+    /// As [`Groups::bytes_with`], for so many average `rows` of the batch.
+    fn bytes_with_part_of(&self, batch: &Batch, rows: usize) -> usize {
+        let note_bytes = batch.notes.as_ref().map_or(0, |notes| notes.bytes.len() * rows / batch.len.max(1));
+        let rows = if self.spec.keys.is_empty() { 1 } else { rows };
         let group_bytes = 16 + 2 * self.functions().len() * size_of::<Accumulator>();
-        let note_bytes = batch.notes.as_ref().map_or(0, |notes| notes.bytes.len());
         let heap_bytes = self.heap_bytes + rows * self.first_heap_bytes + note_bytes;
         self.table.bytes_with(rows) + (self.table.len() + rows) * group_bytes + heap_bytes
     }

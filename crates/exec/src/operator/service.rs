@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::Arc;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
@@ -14,8 +15,9 @@ use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts};
 use hexad_plan::{Remote, RemoteColumn, Var};
 use serde::{Deserialize, Serialize};
 
-use super::{Rows, once};
-use crate::rows::Batch;
+use super::{Rows, once, read};
+use crate::budget::SERVICE_REQUESTS_MAX;
+use crate::rows::{Batch, Buffer};
 use crate::worker::{Context, Terms};
 
 const REQUEST_ROWS_MAX: usize = 256;
@@ -54,13 +56,11 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
                     let (endpoints, mut by_endpoint) = (rows.column(call.endpoint), BTreeMap::<Id, Vec<u32>>::new());
                     terms.rows.clone().for_each(|row| by_endpoint.entry(endpoints[row]).or_default().push(row as u32));
                     for numbers in by_endpoint.into_values() {
-                        let mut grant = context.grant();
-                        let mut reserve = |bytes| grant.need(bytes, "the answer of a SERVICE");
-                        let joined = match request(context, call, &rows, &terms, &numbers, &mut reserve).await {
-                            Err(Error::Invalid(_)) if call.remote.is_silent => rows.take(&numbers),
-                            joined => joined?,
+                        let joined = match request_in_turn(context, call, &rows, &terms, &numbers).await {
+                            Err(Error::Invalid(_)) if call.remote.is_silent => once(context, rows.take(&numbers)),
+                            joined => read(context, Arc::new(joined?)),
                         };
-                        for await piece in once(context, joined) {
+                        for await piece in joined {
                             yield piece?;
                         }
                     }
@@ -70,15 +70,36 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
     })
 }
 
-/// Joins the rows with these `numbers`, which share an endpoint, with its solutions.
+/// Makes a [`request`] when few others of the attempt are under way on this node, so that hundreds of tasks do not
+/// hold an answer each. If even those few do not fit together, it is made again with no other beside it.
+async fn request_in_turn(
+    context: &Context,
+    call: &Call,
+    rows: &Batch,
+    terms: &Terms,
+    numbers: &[u32],
+) -> Result<Buffer> {
+    let with_permits = async |permits| {
+        let _permits =
+            context.stand_aside_for(context.state.share.service_requests.acquire_many(permits)).await;
+        request(context, call, rows, terms, numbers).await
+    };
+    match with_permits(1).await {
+        Err(Error::OverBudget(_) | Error::Overloaded(_)) => with_permits(SERVICE_REQUESTS_MAX).await,
+        outcome => outcome,
+    }
+}
+
+/// Joins the rows with these `numbers`, which share an endpoint, with its solutions. The result can spill.
 async fn request(
     context: &Context,
     Call { endpoint, remote }: &Call,
     rows: &Batch,
     terms: &Terms,
     numbers: &[u32],
-    reserve: &mut (dyn FnMut(usize) -> Result<()> + Send),
-) -> Result<Batch> {
+) -> Result<Buffer> {
+    let mut answer_grant = context.grant();
+    let reserve = &mut |bytes| answer_grant.need(bytes, "the answer of a SERVICE");
     let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
     else {
         return Err(Error::Invalid("the variable after SERVICE must already be bound to an IRI".into()));
@@ -103,30 +124,33 @@ async fn request(
     let answer =
         context.stand_aside_for(federation.select(endpoint, query, names.collect(), reserve)).await?;
 
-    let (mut ours, mut theirs) = (Vec::new(), Vec::new());
-    let pairs = answer.rows * if keys.is_empty() { numbers.len() } else { 1 };
-    reserve(
-        3 * answer.terms.size_bytes()
-            + 32 * (answer.cells.len() + pairs * (answer.width + rows.columns.len())),
-    )?;
-    for solution in 0..answer.rows {
-        let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
-        for &row in owners
-            .ok_or_else(|| Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent")))?
-        {
-            ours.push(row);
-            theirs.push(solution);
-        }
-    }
+    reserve(3 * answer.terms.size_bytes() + 32 * answer.cells.len())?;
     let ids = context.intern(&answer.terms.iter().collect::<Vec<_>>()).await?;
     let id = |solution: usize, position| {
         ids.get(answer.cells[solution * answer.width + position] as usize)
             .map_or(Id::UNBOUND, |found| found.0)
     };
-    let columns = remote.columns.iter().enumerate();
-    Ok(rows.take(&ours).bind(columns.map(|(position, column)| {
-        (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
-    })))
+
+    // Without keys every solution joins every row, so the pairs are made a batch at a time.
+    let (mut joined, mut ours, mut theirs) = (context.buffer(), Vec::new(), Vec::new());
+    let batch_rows = context.batch_rows(0);
+    for solution in 0..answer.rows {
+        let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
+        let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
+        ours.extend_from_slice(owners.ok_or_else(stray)?);
+        theirs.resize(ours.len(), solution);
+        if ours.len() >= batch_rows || solution + 1 == answer.rows {
+            let columns = remote.columns.iter().enumerate().map(|(position, column)| {
+                (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
+            });
+            joined.push(rows.take(&ours).bind(columns))?;
+            context.pace(ours.len()).await?;
+            ours.clear();
+            theirs.clear();
+        }
+    }
+    context.count_spill(&joined);
+    Ok(joined)
 }
 
 /// The row that a solution is for, as a slice of one.

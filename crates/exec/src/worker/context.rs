@@ -17,7 +17,7 @@ use crate::budget::{Grant, Growth};
 use crate::protocol::{Header, Input, RelationId, ShardIndex, Transfer, Usage};
 use crate::rows::Buffer;
 
-/// Every task is sure of batches this large. Larger ones are faster, and are granted if there is room.
+/// A task starts with batches this large. Larger ones are faster, and are granted if there is room.
 const BATCH_ROWS_MIN: usize = 512;
 /// A task lets others run after about this many rows.
 const TURN_ROWS: u64 = 32 << 10;
@@ -84,8 +84,13 @@ impl Context {
         ids_per_row: usize,
     ) -> Result<Self> {
         let row_bytes = size_of::<Id>() * ids_per_row;
-        let batch_rows = BATCH_ROWS_MIN.min(engine.budget.limits.batch_rows).min((1 << 20) / row_bytes + 1);
+        let mut batch_rows =
+            BATCH_ROWS_MIN.min(engine.budget.limits.batch_rows).min((1 << 20) / row_bytes + 1);
         let state = engine.state(header.id)?;
+        // A stage can have hundreds of tasks on one node. Those that come late make do with small batches.
+        if state.share.is_crowded_by(row_bytes * batch_rows) {
+            batch_rows = batch_rows.div_ceil(16);
+        }
         let mut grant = state.share.grant();
         grant.need(row_bytes * batch_rows, "a task")?;
         Ok(Self {
