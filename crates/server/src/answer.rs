@@ -15,6 +15,7 @@ use hexad_sparql::Update;
 use spargebra::Query;
 use tokio::sync::mpsc;
 
+use crate::connections::{Connection, Resource};
 use crate::gzip::Gzip;
 use crate::parameters::{Parameters, header_text};
 use crate::patience::HangUp;
@@ -38,6 +39,7 @@ pub struct Question {
     may_gzip: bool,
     wants_digest: bool,
     hang_up: HangUp,
+    connection: Connection,
     _room: Option<Room>,
 }
 
@@ -92,6 +94,7 @@ impl Question {
             may_gzip,
             wants_digest: false,
             hang_up: hang_up.unwrap_or_default(),
+            connection: Connection::of(head),
             _room: room,
         })
     }
@@ -119,9 +122,11 @@ impl Question {
         let new_sink = || {
             let destination = match explains {
                 true => Destination::Nowhere,
-                false => {
-                    Destination::Spool { spool: server.spools.open(), may_gzip: self.may_gzip, gzip: None }
-                }
+                false => Destination::Spool {
+                    spool: server.spools.open(&self.connection),
+                    may_gzip: self.may_gzip,
+                    gzip: None,
+                },
             };
             let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
@@ -172,6 +177,7 @@ impl Question {
     }
 
     async fn stream_to(self, server: Arc<Server>, client: mpsc::Sender<Streamed>) {
+        let _held = (self.connection.busy(), self.connection.hold(Resource::Streams, 1));
         let memory = &server.node.env().memory;
         let new_sink =
             || Ok(Sink::new(self.format, &self.shape, Destination::Stream(client.clone()), memory));

@@ -1,18 +1,25 @@
 //! Reading a request's body into its [`Room`], and parsing it.
+//!
+//! A body is first received whole, into a [`Spool`] if it is not small. Only then does the request queue for a
+//! room. So a client is charged for the bytes that have arrived, and a slow one holds nothing that others wait for.
 
 use std::io::Write;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use flate2::write::MultiGzDecoder;
+use hexad_model::Error;
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::connections::Connection;
 use crate::parameters::header_text;
-use crate::room::{Room, Rooms};
+use crate::room::Room;
 use crate::running::Kind;
+use crate::spool::{SMALL_BYTES, Spool};
 use crate::{Problem, Server};
 
 /// Deflate expands at most about 1,000-fold, so this bounds what is inflated before it is counted.
@@ -22,23 +29,24 @@ const DISCARD_TIME_MAX: Duration = Duration::from_secs(5);
 /// The whole body, inflated if it was compressed.
 pub async fn read(
     server: &Server,
-    headers: &HeaderMap,
+    head: &Parts,
     mut body: Body,
     deadline: Instant,
 ) -> Result<(Vec<u8>, Room), Problem> {
-    let outcome = read_all(server, headers, &mut body, deadline).await;
+    let outcome = read_all(server, head, &mut body, deadline).await;
     if outcome.as_ref().is_err_and(|problem| problem.status != StatusCode::REQUEST_TIMEOUT) {
-        discard(headers, body).await;
+        discard(&head.headers, body).await;
     }
     outcome
 }
 
 async fn read_all(
     server: &Server,
-    headers: &HeaderMap,
+    head: &Parts,
     body: &mut Body,
     deadline: Instant,
 ) -> Result<(Vec<u8>, Room), Problem> {
+    let headers = &head.headers;
     let mut inflater = match header_text(headers, header::CONTENT_ENCODING) {
         None | Some("identity") => None,
         Some("gzip" | "x-gzip") => Some(MultiGzDecoder::new(Vec::new())),
@@ -50,16 +58,10 @@ async fn read_all(
     let too_slow = |_| match Instant::now() < deadline {
         true => Problem::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"),
         // The node may have been the slow one.
-        false => Problem::from(hexad_model::Error::Timeout("before the body was read".into())),
+        false => Problem::from(Error::Timeout("before the body was read".into())),
     };
-    let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-    // A form could be either, and is a query far more often.
-    let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default();
-    let is_query = ["sparql-query", "urlencoded"].iter().any(|name| content_type.contains(name));
-    let kind = if is_query { Kind::Query } else { Kind::Update };
-    let room = server.rooms.reserve(kind, declared_bytes, deadline).await?;
-    let mut text =
-        Text { bytes: Vec::with_capacity(declared_bytes), room, kind, rooms: &server.rooms, deadline };
+    server.rooms.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
+    let mut text = Text { server, head, spool: None, tail: Vec::new(), len_bytes: 0 };
     let next_deadline = || deadline.min(Instant::now() + server.settings.patience);
     while let Some(frame) = timeout_at(next_deadline(), body.frame()).await.map_err(too_slow)? {
         let frame = frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
@@ -76,30 +78,67 @@ async fn read_all(
     if let Some(inflater) = inflater {
         text.append(&inflater.finish().map_err(not_gzip)?).await?;
     }
-    Ok((text.bytes, text.room))
+    text.into_room(deadline).await
 }
 
+/// As much of a body as has arrived.
 struct Text<'a> {
-    bytes: Vec<u8>,
-    room: Room,
-    kind: Kind,
-    rooms: &'a Rooms,
-    deadline: Instant,
+    server: &'a Server,
+    head: &'a Parts,
+    spool: Option<Spool>,
+    /// What follows the spool. Small pieces are gathered here, so that each does not cost an allocation or a write.
+    tail: Vec<u8>,
+    len_bytes: usize,
 }
 
 impl Text<'_> {
-    /// A chunked or compressed body outgrows its room, and moves to one twice the size.
     async fn append(&mut self, data: &[u8]) -> Result<(), Problem> {
-        let needed = self.bytes.len() + data.len();
-        if needed > self.room.text_bytes {
-            // Until it is parsed only the text is in memory, so the rest can be given back while we wait.
-            self.room.shrink_to(self.bytes.len());
-            let wanted = (needed * 2).min(self.rooms.text_bytes_max()).max(needed);
-            self.room = self.rooms.reserve(self.kind, wanted, self.deadline).await?;
+        self.len_bytes += data.len();
+        self.server.rooms.check_length(self.len_bytes)?;
+        self.tail.extend_from_slice(data);
+        if self.tail.len() >= SMALL_BYTES / 2 {
+            let spool = self.spool.get_or_insert_with(|| self.server.spools.open(&Connection::of(self.head)));
+            // Each chunk is written before the next is awaited, so that a client who stalls leaves none in memory.
+            spool.push(std::mem::take(&mut self.tail), true).await.map_err(|error| match error {
+                Error::OverBudget(_) => Error::Overloaded("there is no room to receive the request".into()),
+                other => other,
+            })?;
         }
-        self.bytes.extend_from_slice(data);
+        // A little gzip can inflate to a lot of work.
+        tokio::task::consume_budget().await;
         Ok(())
     }
+
+    async fn into_room(self, deadline: Instant) -> Result<(Vec<u8>, Room), Problem> {
+        let Some(mut spool) = self.spool else {
+            let room =
+                self.server.rooms.reserve(kind_of(self.head, &self.tail), self.len_bytes, deadline).await?;
+            return Ok((self.tail, room));
+        };
+        let mut bytes = spool.next_chunk().await?.unwrap_or_default();
+        let room = self.server.rooms.reserve(kind_of(self.head, &bytes), self.len_bytes, deadline).await?;
+        bytes.reserve_exact(self.len_bytes - bytes.len());
+        while let Some(chunk) = spool.next_chunk().await? {
+            bytes.extend_from_slice(&chunk);
+        }
+        bytes.extend_from_slice(&self.tail);
+        Ok((bytes, room))
+    }
+}
+
+/// Which line a body that begins with `start` waits in. A query cannot pass for an update, and so keep the
+/// writers' memory while it runs: a request that holds both is refused at once.
+fn kind_of(head: &Parts, start: &[u8]) -> Kind {
+    let content_type = header_text(&head.headers, header::CONTENT_TYPE).unwrap_or_default();
+    let is_type = |name: &str| {
+        content_type.trim_start().get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name))
+    };
+    let is_query = if is_type("application/x-www-form-urlencoded") {
+        !start.split(|&byte| byte == b'&').any(|pair| pair.starts_with(b"update="))
+    } else {
+        is_type("application/sparql-query")
+    };
+    if is_query { Kind::Query } else { Kind::Update }
 }
 
 /// Fails if `bytes` are none, unless the client said so. Without a length, HTTP takes a body to be absent whatever
@@ -120,14 +159,20 @@ pub async fn discard(headers: &HeaderMap, mut body: Body) {
     }
 }
 
-/// Runs a parser, on another thread if the text is long enough to hold up other requests. The room goes with
-/// it, because the thread cannot be stopped if the client hangs up.
+/// Runs a parser, on another thread if the text is long enough to hold up other requests. The room goes with it.
+/// If the request times out or its client hangs up, the parser is stopped when it next asks the room for memory.
 pub async fn parse<T: Send + 'static>(
     server: &Server,
     mut room: Room,
     parser: impl FnOnce(&mut Room) -> Result<T, Problem> + Send + 'static,
 ) -> Result<(T, Room), Problem> {
-    let is_short = room.is_short();
-    let work = move || Ok((parser(&mut room)?, room));
-    if is_short { work() } else { server.node.env().tasks.blocking(work).await }
+    if room.is_short() {
+        return Ok((parser(&mut room)?, room));
+    }
+    let (deadline, abandon) = (room.deadline, room.abandoned.clone().drop_guard());
+    let parsing = server.node.env().tasks.blocking(move || Ok((parser(&mut room)?, room)));
+    let late = |_| Error::Timeout("before the request was parsed; nothing was changed".into());
+    let parsed = timeout_at(deadline, parsing).await.map_err(late)?;
+    abandon.disarm();
+    parsed
 }

@@ -76,7 +76,7 @@ async fn write(server: &Arc<Server>, client: &Client, head: &Parts, body: Body) 
     let mut parameters = Parameters::of_url(head)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
     // Most clients do not hear a refusal until they have sent their body, so that is read first.
-    let (bytes, room) = body::read(server, &head.headers, body, deadline).await?;
+    let (bytes, room) = body::read(server, head, body, deadline).await?;
     let named = named_graph(server, head, &mut parameters)?;
     parameters.refuse_unknown("a write to /store")?;
     conditions::refuse_unsupported(&head.headers)?;

@@ -3,13 +3,15 @@
 //! A request reads top to bottom: `listen` accepts its connection, `routes` picks its handler, `guard` finds
 //! out who sent it, `body` reads it into a `room` of reserved memory, and `protocol` or `graph_store` turns it into a
 //! query or an update for the node. `answer` runs a query and `results` writes its rows, into a `spool` that
-//! is complete before the status line is sent. Whatever goes wrong becomes a `problem`.
+//! is complete before the status line is sent. Whatever goes wrong becomes a `problem`. When sockets or
+//! buffers run short, `connections` closes those whose clients are slowest.
 
 mod access;
 mod admin;
 mod answer;
 mod body;
 mod conditions;
+mod connections;
 mod description;
 mod documents;
 mod graph_store;
@@ -61,6 +63,7 @@ pub struct Server {
     scheme: &'static str,
     /// Whether only this machine can connect.
     is_loopback: bool,
+    connections: Arc<connections::Connections>,
     rooms: room::Rooms,
     spools: Arc<spool::Spools>,
     limits: limits::Limits,
@@ -81,10 +84,12 @@ impl Server {
     ) -> Result<()> {
         let env = node.env();
         node.federate(outbound::Endpoints::new(env, settings.services.clone()));
+        let capacity = listen::capacity(&env.memory, &settings);
         let server = Arc::new(Self {
             scheme: listener.scheme(),
             is_loopback: listener.is_loopback(),
-            rooms: room::Rooms::new(&env.memory),
+            connections: connections::Connections::new(capacity),
+            rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),
             running: running::Running::default(),

@@ -7,30 +7,51 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hexad_runtime::{Memory, Pool};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::getrlimit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tower_service::Service;
 
-use crate::Server;
-use crate::patience::{HangUp, Patient};
+use crate::connections::{Capacity, Connection, Resource};
+use crate::patience::{BUFFER_BYTES_MAX, HangUp, Patient, WatchedBody};
+use crate::{Server, Settings};
 
 const BACKLOG: u32 = 4096;
-/// Bounds a request's head, and so the query of a GET.
-const CONNECTION_BUFFER_BYTES_MAX: usize = 72 << 10;
-/// One connection is allowed for each so much of the memory budget. Others wait in the kernel's backlog. The
-/// last quarter of the places are not kept alive, so idle clients cannot shut everybody else out.
+/// One connection is allowed for each so much of the memory budget. Beyond that, an idle one makes way for a new one.
 const BUDGET_BYTES_PER_CONNECTION: usize = 256 << 10;
+const BUDGET_PARTS_FOR_BUFFERS: usize = 10;
+/// A URL is held once as it came, and about twice more as parameters.
+const BYTES_PER_URL_BYTE: usize = 2;
+/// A stream buffers about a quarter of this. It also keeps a query running, and only so many may run.
+const CLIENT_BYTES_PER_STREAM: usize = 4 << 20;
+const STREAMS_MAX: usize = 16;
 /// Longer than most clients keep an idle connection, so that they close it first and never race with us.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// How often slow clients are looked for, and how often a stopping node looks whether all have gone.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
+const DRAIN_INTERVAL: Duration = Duration::from_millis(5);
+
+/// What a node's connections may hold before slow ones make way.
+pub(crate) fn capacity(memory: &Memory, settings: &Settings) -> Capacity {
+    let files_max = getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    Capacity {
+        // Each may have a spool file too, and the rest of the descriptors are for the store and the peers.
+        sockets: ((memory.budget() / BUDGET_BYTES_PER_CONNECTION) as u64).min(files_max / 4),
+        buffer_bytes: (memory.budget() / BUDGET_PARTS_FOR_BUFFERS) as u64,
+        streams: (memory.limit(Pool::Client) / CLIENT_BYTES_PER_STREAM).clamp(2, STREAMS_MAX) as u64,
+        spool_bytes: settings.spool_bytes_max / 2,
+    }
+}
 
 /// Bound before the node starts, so that a port in use is found before anything is touched.
 pub struct Listener {
@@ -55,48 +76,61 @@ impl Listener {
     }
 
     pub(crate) async fn serve(self, server: &Arc<Server>, router: Router) {
-        let env = server.node.env();
-        let connections_max = env.memory.budget() / BUDGET_BYTES_PER_CONNECTION;
-        let places = Arc::new(Semaphore::new(connections_max));
+        let (env, connections) = (server.node.env(), &server.connections);
         let accept = async {
             loop {
-                let place = places.clone().acquire_owned().await.expect("the semaphore is never closed");
                 match self.socket.accept().await {
                     Ok((socket, address)) => {
-                        let keep_alive = places.available_permits() > connections_max / 4;
-                        let connection = Connection {
-                            server: server.clone(),
-                            router: router.clone(),
-                            address,
-                            keep_alive,
+                        let (registration, tls) = (connections.register(address.ip()), self.tls.clone());
+                        let connection = registration.connection.clone();
+                        let session =
+                            Session { server: server.clone(), router: router.clone(), address, connection };
+                        let serve = async move {
+                            tokio::select! {
+                                biased;
+                                () = registration.connection.closing() => {}
+                                _ = session.open(socket, tls) => {}
+                            }
+                            drop(registration);
                         };
-                        let served = connection.open(socket, self.tls.clone());
-                        env.tasks.spawn(async move { (served.await, drop(place)) }).detach();
+                        env.tasks.spawn(serve).detach();
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a client; is `ulimit -n` too low?");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                        connections.close_slowest(Resource::Sockets);
+                        sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 }
             }
         };
-        server.draining.run_until_cancelled(accept).await;
+        let sweep = async {
+            loop {
+                sleep(SWEEP_INTERVAL).await;
+                connections.enforce_limits();
+            }
+        };
+        server.draining.run_until_cancelled(futures::future::join(accept, sweep)).await;
         drop(self);
-        let all_closed = places.acquire_many(connections_max as u32);
+        let all_closed = async {
+            while !connections.is_empty() {
+                sleep(DRAIN_INTERVAL).await;
+            }
+        };
         if timeout(server.settings.drain_time_max, all_closed).await.is_err() {
             tracing::warn!("stopping with requests still under way");
         }
     }
 }
 
-struct Connection {
+/// Serves the requests of one connection.
+struct Session {
     server: Arc<Server>,
     router: Router,
     address: SocketAddr,
-    keep_alive: bool,
+    connection: Connection,
 }
 
-impl Connection {
+impl Session {
     async fn open(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         socket.set_nodelay(true)?;
         match tls {
@@ -113,18 +147,32 @@ impl Connection {
     async fn serve(self, stream: Box<dyn Stream>) -> hyper::Result<()> {
         let hang_up = HangUp::default();
         let sent_bytes = self.server.metrics.sent_bytes.clone();
-        let stream = Patient::new(stream, self.server.settings.patience, hang_up.clone(), sent_bytes);
+        let stream = Patient::new(
+            stream,
+            self.connection.clone(),
+            self.server.settings.patience,
+            hang_up.clone(),
+            sent_bytes,
+        );
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(self.address);
             request.extensions_mut().insert(hang_up.clone());
-            self.router.clone().call(request)
+            request.extensions_mut().insert(self.connection.clone());
+            let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
+            let held =
+                (self.connection.busy(), self.connection.hold(Resource::BufferBytes, url_bytes as u64));
+            let request = request.map(|body| WatchedBody { body, connection: self.connection.clone() });
+            let response = self.router.clone().call(request);
+            async move {
+                let _held = held;
+                response.await
+            }
         });
         let mut connection = pin!(
             http1::Builder::new()
-                .keep_alive(self.keep_alive)
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIME_MAX)
-                .max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
+                .max_buf_size(BUFFER_BYTES_MAX)
                 .title_case_headers(true)
                 .serve_connection(TokioIo::new(stream), service)
         );

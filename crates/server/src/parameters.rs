@@ -12,14 +12,20 @@ use percent_encoding::percent_decode;
 use crate::{Problem, Server, unsupported};
 
 const PARAMETERS_MAX: usize = 10_000;
+/// These are held while the body is awaited, and each takes far more memory than its text.
+const URL_PARAMETERS_MAX: usize = 1_000;
 
 #[derive(Default)]
 pub struct Parameters(Vec<(String, String)>);
 
 impl Parameters {
     pub fn of_url(head: &Parts) -> Result<Self, Problem> {
-        let mut parameters = Self::default();
-        parameters.add_form(head.uri.query().unwrap_or_default().as_bytes())?;
+        let (mut parameters, query) = (Self::default(), head.uri.query().unwrap_or_default());
+        if query.split('&').count() > URL_PARAMETERS_MAX {
+            let detail = format!("a URL may have {URL_PARAMETERS_MAX} parameters; send more in a form");
+            return Err(Problem::bad_request(detail));
+        }
+        parameters.add_form(query.as_bytes())?;
         Ok(parameters)
     }
 

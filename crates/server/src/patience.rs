@@ -2,6 +2,9 @@
 //!
 //! A timeout on each write is not enough: a client could take a few bytes just before each one. So time spent
 //! waiting uses up a store of patience, and only bytes taken refill it.
+//!
+//! The socket and the request's body also tell their [`Connection`] when they wait for the client, and how much
+//! memory their buffers take meanwhile.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -10,19 +13,32 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
+use http_body::{Body, Frame, SizeHint};
+use hyper::body::Incoming;
 use prometheus::IntCounter;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-/// A client that reads this fast is never cut off.
-const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
+use crate::connections::{BYTES_PER_SECOND_MIN, Connection, Hold, Resource};
+
+/// The most that hyper buffers in each direction. It bounds a request's head, and so the query of a GET.
+pub const BUFFER_BYTES_MAX: usize = 72 << 10;
+/// A read buffer of this size is part of every connection, and is not counted.
+const USUAL_BUFFER_BYTES: usize = 8 << 10;
 
 pub struct Patient<S> {
     stream: S,
     patience_max: Duration,
     patience: Duration,
-    /// While a write is blocked: the moment when patience runs out.
-    waiting: Option<Pin<Box<Sleep>>>,
+    /// While a write is blocked: the moment when patience runs out, and the full write buffer.
+    waiting: Option<(Pin<Box<Sleep>>, Hold)>,
+    connection: Connection,
+    /// What has been read since the last write, and the most that this has been. The read buffer grows to fit the
+    /// largest request, and stays so.
+    request_bytes: usize,
+    request_bytes_max: usize,
+    read_buffer: Hold,
     hang_up: HangUp,
     sent_bytes: IntCounter,
 }
@@ -39,8 +55,26 @@ impl HangUp {
 }
 
 impl<S> Patient<S> {
-    pub fn new(stream: S, patience: Duration, hang_up: HangUp, sent_bytes: IntCounter) -> Self {
-        Self { stream, patience_max: patience, patience, waiting: None, hang_up, sent_bytes }
+    pub fn new(
+        stream: S,
+        connection: Connection,
+        patience: Duration,
+        hang_up: HangUp,
+        sent_bytes: IntCounter,
+    ) -> Self {
+        let read_buffer = connection.hold(Resource::BufferBytes, 0);
+        Self {
+            stream,
+            patience_max: patience,
+            patience,
+            waiting: None,
+            connection,
+            request_bytes: 0,
+            request_bytes_max: USUAL_BUFFER_BYTES,
+            read_buffer,
+            hang_up,
+            sent_bytes,
+        }
     }
 
     fn watch(
@@ -49,15 +83,24 @@ impl<S> Patient<S> {
         write: Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
         let Poll::Ready(written) = write else {
-            let waiting = self.waiting.get_or_insert_with(|| Box::pin(tokio::time::sleep(self.patience)));
+            let (waiting, _) = self.waiting.get_or_insert_with(|| {
+                self.connection.set_write_blocked(true);
+                let buffer = self.connection.hold(Resource::BufferBytes, BUFFER_BYTES_MAX as u64);
+                (Box::pin(tokio::time::sleep(self.patience)), buffer)
+            });
             ready!(waiting.as_mut().poll(context));
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "the client reads too slowly")));
         };
-        if let Some(waiting) = self.waiting.take() {
+        if let Some((waiting, _)) = self.waiting.take() {
+            self.connection.set_write_blocked(false);
             self.patience = waiting.deadline().saturating_duration_since(Instant::now());
         }
         let bytes = written?;
-        self.sent_bytes.inc_by(bytes as u64);
+        if bytes > 0 {
+            self.request_bytes = 0;
+            self.connection.count_progress(bytes);
+            self.sent_bytes.inc_by(bytes as u64);
+        }
         let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         self.patience = self.patience_max.min(self.patience + earned);
         Poll::Ready(Ok(bytes))
@@ -103,7 +146,51 @@ impl<S: AsyncRead + Unpin> AsyncRead for Patient<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let bytes = buffer.filled().len() - before;
+        self.connection.count_progress(bytes);
+        self.request_bytes = BUFFER_BYTES_MAX.min(self.request_bytes + bytes);
+        if self.request_bytes > self.request_bytes_max {
+            self.request_bytes_max = self.request_bytes;
+            let counted_bytes = self.request_bytes - USUAL_BUFFER_BYTES;
+            self.read_buffer.resize(counted_bytes as u64);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// A request's body, which notes when its handler waits for the client to send more.
+pub struct WatchedBody {
+    pub body: Incoming,
+    pub connection: Connection,
+}
+
+impl Body for WatchedBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(context);
+        self.connection.set_read_blocked(frame.is_pending());
+        frame
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for WatchedBody {
+    fn drop(&mut self) {
+        self.connection.set_read_blocked(false);
     }
 }
 
@@ -112,12 +199,14 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::connections::tests::lone_connection;
 
     /// Sends 4 MiB, in simulated time, to a client that takes `bytes` once a second.
     async fn send_to_reader_of(bytes: usize) -> io::Result<()> {
         let (ours, mut theirs) = tokio::io::duplex(bytes);
         let sent_bytes = IntCounter::new("sent", "bytes").unwrap();
-        let mut ours = Patient::new(ours, Duration::from_secs(30), HangUp::default(), sent_bytes);
+        let mut ours =
+            Patient::new(ours, lone_connection(), Duration::from_secs(30), HangUp::default(), sent_bytes);
         let answer = vec![0; 4 << 20];
         let read = async {
             while theirs.read_exact(&mut vec![0; bytes]).await.is_ok() {

@@ -35,12 +35,14 @@ async fn handle(
     let (head, body) = request.into_parts();
     let mut parameters = Parameters::of_url(&head)?;
     let timeout = parameters.take_timeout()?;
-    let room = read_body(&server, &head, body, &mut parameters, server.deadline(arrived, timeout)).await?;
+    let mut room =
+        read_body(&server, &head, body, &mut parameters, server.deadline(arrived, timeout)).await?;
     let timeout = match (timeout, parameters.take_timeout()?) {
         (Some(_), Some(_)) => return Err(Problem::bad_request("`timeout` is given more than once")),
         (in_url, in_form) => in_url.or(in_form),
     };
     let deadline = server.deadline(arrived, timeout);
+    room.deadline = deadline;
     let base = parameters::stable_iri(&server, "/sparql")?;
     let job = |kind, text: &str| Job::new(&server, kind, &client.name, text, arrived, deadline);
 
@@ -107,7 +109,7 @@ async fn read_body(
     if head.method != Method::POST {
         return server.rooms.reserve(Kind::Query, head.uri.query().map_or(0, str::len), deadline).await;
     }
-    let (bytes, room) = body::read(server, &head.headers, body, deadline).await?;
+    let (bytes, room) = body::read(server, head, body, deadline).await?;
     match parameters::media_type(&head.headers)?.as_str() {
         "application/x-www-form-urlencoded" => parameters.add_form(&bytes)?,
         "application/sparql-query" => parameters.add("query", parameters::utf8(bytes)?),

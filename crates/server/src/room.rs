@@ -1,12 +1,12 @@
-//! Memory for requests, reserved before they are read.
+//! Memory for requests, reserved when their text has arrived and before it is parsed.
 //!
 //! One reservation covers a request's text and what is parsed from it. Taken in two steps, a pool full of
-//! texts could wait for ever for room to parse them. Requests queue for it in three lines, each with a share
+//! texts could wait for ever for room to parse them. Requests queue for it in four lines, each with a share
 //! of its own, so that a flood of one kind cannot starve another:
 //!
 //! - short queries wait briefly, if few others do, and are otherwise told that the node is overloaded;
 //! - updates wait for as long as they may run, so writers who outrun the cluster are slowed, not refused;
-//! - texts too long for [`Pool::Client`] borrow from [`Pool::Query`].
+//! - long queries, and updates too long for [`Pool::Client`], each have a line that borrows from [`Pool::Query`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use hexad_model::Error;
 use hexad_runtime::{Memory, Pool, Reservation};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use crate::Problem;
 use crate::running::Kind;
@@ -34,85 +35,118 @@ const QUERY_WAIT_MAX: Duration = Duration::from_millis(500);
 pub struct Rooms {
     memory: Memory,
     queries: Line,
-    /// A query that waits holds a connection, and with none left, clients would not even hear our refusal.
-    waiting_queries: Semaphore,
     updates: Line,
-    long_texts: Line,
+    long_queries: Line,
+    long_updates: Line,
 }
 
 /// First come, first served. A permit is a KiB.
+#[derive(Clone)]
 struct Line {
     pool: Pool,
     share_bytes: usize,
     permits: Arc<Semaphore>,
+    /// A request that waits holds a connection, so no line may have more than a part of them.
+    waiters: Arc<Semaphore>,
 }
 
 /// Memory for a text of `text_bytes`, and for what is made from it.
 pub struct Room {
     pub text_bytes: usize,
+    /// After this, or once it is `abandoned`, it covers nothing more, which stops whoever is parsing into it.
+    pub deadline: Instant,
+    pub abandoned: CancellationToken,
+    kind: Kind,
     memory: Memory,
     pool: Pool,
     reservation: Reservation,
     turn: Option<OwnedSemaphorePermit>,
+    /// The line whose share it counts against if it outgrows what it was given.
+    long_line: Line,
 }
 
 impl Rooms {
-    pub fn new(memory: &Memory) -> Self {
-        let line = |pool, share_bytes: usize| Line {
+    /// For a node that takes `connections_max` connections.
+    pub fn new(memory: &Memory, connections_max: usize) -> Self {
+        let line = |pool, share_bytes: usize, waiters| Line {
             pool,
             share_bytes,
             permits: Arc::new(Semaphore::new(share_bytes >> 10)),
+            waiters: Arc::new(Semaphore::new(waiters)),
         };
+        let (client_bytes, query_bytes) = (memory.limit(Pool::Client), memory.limit(Pool::Query));
         Self {
-            queries: line(Pool::Client, memory.limit(Pool::Client) / 2),
-            waiting_queries: Semaphore::new(memory.limit(Pool::Client) / 2 / REQUEST_BYTES),
-            updates: line(Pool::Client, memory.limit(Pool::Client) / 2),
-            long_texts: line(Pool::Query, room_bytes_max(memory)),
+            queries: line(Pool::Client, client_bytes / 2, connections_max / 6),
+            updates: line(Pool::Client, client_bytes / 2, connections_max / 2),
+            // A query keeps its room while it runs, and needs the rest of the pool to do so.
+            long_queries: line(Pool::Query, query_bytes / 2, connections_max / 8),
+            long_updates: line(Pool::Query, query_bytes / 4 * 3, connections_max / 8),
             memory: memory.clone(),
         }
     }
 
-    pub fn text_bytes_max(&self) -> usize {
-        (self.long_texts.share_bytes - REQUEST_BYTES) / BYTES_PER_TEXT_BYTE
+    /// Refuses a text for which no line could ever have room.
+    pub fn check_length(&self, text_bytes: usize) -> Result<(), Problem> {
+        self.long_updates.check_length(text_bytes)
     }
 
-    /// For a request that has been let in already, and finds that it has more to read.
-    pub fn empty(&self) -> Room {
-        let (memory, pool) = (self.memory.clone(), Pool::Client);
-        Room { text_bytes: 0, reservation: memory.empty(pool), memory, pool, turn: None }
+    /// For an update that has been let in already, and finds that it has more to read.
+    pub fn empty(&self, deadline: Instant) -> Room {
+        self.empty_room(Kind::Update, Pool::Client, deadline)
     }
 
+    fn empty_room(&self, kind: Kind, pool: Pool, deadline: Instant) -> Room {
+        Room {
+            text_bytes: 0,
+            deadline,
+            abandoned: CancellationToken::new(),
+            kind,
+            memory: self.memory.clone(),
+            pool,
+            reservation: self.memory.empty(pool),
+            turn: None,
+            long_line: if kind == Kind::Query { &self.long_queries } else { &self.long_updates }.clone(),
+        }
+    }
+
+    /// Waits in line for the memory that a text of this length usually takes.
     pub async fn reserve(&self, kind: Kind, text_bytes: usize, deadline: Instant) -> Result<Room, Problem> {
-        let most = self.text_bytes_max();
+        let bytes = REQUEST_BYTES + text_bytes * BYTES_PER_TEXT_BYTE;
+        let (line, wait_until) = match kind {
+            Kind::Query if text_bytes <= SHORT_TEXT_BYTES => {
+                (&self.queries, deadline.min(Instant::now() + QUERY_WAIT_MAX))
+            }
+            Kind::Query => (&self.long_queries, deadline),
+            Kind::Update if bytes <= self.updates.share_bytes / 2 => (&self.updates, deadline),
+            Kind::Update => (&self.long_updates, deadline),
+        };
+        line.check_length(text_bytes)?;
+        let _waiting = line.waiters.try_acquire().map_err(|_| full())?;
+        let reserve = async {
+            let mut room = Room { text_bytes, ..self.empty_room(kind, line.pool, deadline) };
+            room.turn = line.permits.clone().acquire_many_owned(kibibytes(bytes)).await.ok();
+            if std::ptr::eq(line, &self.updates) {
+                // In the pool's own queue, a stream of small queries would overtake a large update for ever.
+                // Its share is its bound, and the queries and answers make way.
+                room.reservation.force_grow(bytes);
+            } else {
+                room.reservation = self.memory.reserve(line.pool, bytes).await?;
+            }
+            Ok(room)
+        };
+        timeout_at(wait_until, reserve).await.map_err(|_| full())?
+    }
+}
+
+impl Line {
+    fn check_length(&self, text_bytes: usize) -> Result<(), Problem> {
+        let most = (self.share_bytes - REQUEST_BYTES) / BYTES_PER_TEXT_BYTE;
         if text_bytes > most {
             let detail =
                 format!("this node's memory takes requests of {most} bytes; `hexad load` takes any size");
             return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
         }
-        let bytes = REQUEST_BYTES + text_bytes * BYTES_PER_TEXT_BYTE;
-        let _waiting;
-        let (line, deadline) = if kind == Kind::Query && text_bytes <= SHORT_TEXT_BYTES {
-            _waiting = self.waiting_queries.try_acquire().map_err(|_| full())?;
-            (&self.queries, deadline.min(Instant::now() + QUERY_WAIT_MAX))
-        } else if bytes <= self.updates.share_bytes / 2 {
-            (&self.updates, deadline)
-        } else {
-            (&self.long_texts, deadline)
-        };
-        let reserve = async {
-            let kibibytes = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
-            let turn = line.permits.clone().acquire_many_owned(kibibytes).await.ok();
-            let mut reservation = self.memory.empty(line.pool);
-            if std::ptr::eq(line, &self.updates) {
-                // In the pool's own queue, a stream of small queries would overtake a large update for ever.
-                // Its share is its bound, and the queries and answers make way.
-                reservation.force_grow(bytes);
-            } else {
-                reservation = self.memory.reserve(line.pool, bytes).await?;
-            }
-            Ok(Room { text_bytes, memory: self.memory.clone(), pool: line.pool, reservation, turn })
-        };
-        timeout_at(deadline, reserve).await.map_err(|_| full())?
+        Ok(())
     }
 }
 
@@ -120,25 +154,38 @@ impl Room {
     /// Makes sure that it holds `bytes` of text and terms. A prefix can make a short text into many long terms.
     pub fn cover(&mut self, bytes: usize) -> Result<(), Error> {
         let bytes = bytes.saturating_add(FUTURES_BYTES);
+        let is_late = || self.abandoned.is_cancelled() || Instant::now() > self.deadline;
+        if bytes > GROWTH_BYTES_GRANTED && is_late() {
+            return Err(Error::Timeout("before the request was parsed; nothing was changed".into()));
+        }
         if bytes <= self.reservation.bytes().max(GROWTH_BYTES_GRANTED) {
             self.reservation.force_grow(bytes.saturating_sub(self.reservation.bytes()));
             return Ok(());
         }
-        if bytes > room_bytes_max(&self.memory) {
+        if bytes > self.long_line.share_bytes {
             return Err(Error::OverBudget("the parsed request does not fit in this node's memory".into()));
         }
-        let may_stay = self.pool == Pool::Query || bytes <= self.memory.limit(Pool::Client) / 4;
-        if !(may_stay && self.reservation.try_resize(bytes)) {
+        // A query that grows leaves the clients' pool, where it would be in the way of updates for as long as it runs.
+        if self.kind == Kind::Query {
+            self.take_long_permits(bytes)?;
+        }
+        let is_modest_update = self.kind == Kind::Update && bytes <= self.memory.limit(Pool::Client) / 4;
+        if !((self.pool == Pool::Query || is_modest_update) && self.reservation.try_resize(bytes)) {
             self.reservation = self.memory.try_reserve(Pool::Query, bytes).ok_or_else(full)?;
             self.pool = Pool::Query;
         }
         Ok(())
     }
 
-    /// Gives back its turn, and all but `bytes`, before its request waits for a larger room.
-    pub fn shrink_to(&mut self, bytes: usize) {
-        self.reservation.shrink(self.reservation.bytes().saturating_sub(bytes));
-        self.turn = None;
+    /// Makes its turn one for `bytes` in its long line. It does not wait, since it holds memory already.
+    fn take_long_permits(&mut self, bytes: usize) -> Result<(), Error> {
+        let permits = &self.long_line.permits;
+        let held = self.turn.take().filter(|turn| Arc::ptr_eq(turn.semaphore(), permits));
+        let held_kibibytes = held.as_ref().map_or(0, |turn| turn.num_permits() as u32);
+        let more = permits.clone().try_acquire_many_owned(kibibytes(bytes).saturating_sub(held_kibibytes));
+        let turn = self.turn.insert(more.map_err(|_| full())?);
+        held.into_iter().for_each(|held| turn.merge(held));
+        Ok(())
     }
 
     pub fn is_short(&self) -> bool {
@@ -146,8 +193,8 @@ impl Room {
     }
 }
 
-fn room_bytes_max(memory: &Memory) -> usize {
-    memory.limit(Pool::Query) / 4 * 3
+fn kibibytes(bytes: usize) -> u32 {
+    u32::try_from(bytes >> 10).unwrap_or(u32::MAX)
 }
 
 fn full() -> Error {

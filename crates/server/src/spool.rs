@@ -1,4 +1,4 @@
-//! Where an answer waits until it is whole.
+//! Where an answer, or a request's body, waits until it is whole.
 //!
 //! No way of reporting a failure after `200` reaches every client, so the status line is sent only when the
 //! last row is here. That also lets the engine start again on other replicas, unseen, and frees the cluster
@@ -8,8 +8,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -18,8 +18,13 @@ use futures::future::BoxFuture;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Env, File, Pool, Reservation};
 
+use crate::connections::{Connection, Hold, Resource};
+
 const FOLDER: &str = "spool";
+/// The file is read back in large pieces if there is memory for one, and otherwise in small ones.
 const READ_BYTES: usize = 256 << 10;
+/// A first chunk of less than this is never written to disk. It counts among its connection's buffers.
+pub const SMALL_BYTES: usize = 32 << 10;
 /// Spools leave this much of the disk to the log and the shards.
 const DISK_BYTES_LEFT_MIN: u64 = 256 << 20;
 const DISK_CHECK_INTERVAL_BYTES: u64 = 32 << 20;
@@ -27,6 +32,7 @@ const DISK_CHECK_INTERVAL_BYTES: u64 = 32 << 20;
 /// What a node's spools share.
 pub struct Spools {
     env: Env,
+    memory_bytes: AtomicUsize,
     disk_bytes: AtomicU64,
     disk_bytes_max: u64,
 }
@@ -35,15 +41,25 @@ impl Spools {
     pub fn new(env: &Env, disk_bytes_max: u64) -> Result<Arc<Self>> {
         env.disk.remove_dir(FOLDER)?;
         env.disk.create_dir(FOLDER)?;
-        Ok(Arc::new(Self { env: env.clone(), disk_bytes: AtomicU64::new(0), disk_bytes_max }))
+        Ok(Arc::new(Self {
+            env: env.clone(),
+            memory_bytes: AtomicUsize::new(0),
+            disk_bytes: AtomicU64::new(0),
+            disk_bytes_max,
+        }))
     }
 
     pub fn disk_bytes(&self) -> u64 {
         self.disk_bytes.load(Relaxed)
     }
 
-    pub fn open(self: &Arc<Self>) -> Spool {
+    /// What the spool takes is counted against `connection`, which may be closed for it if its client is slow.
+    pub fn open(self: &Arc<Self>, connection: &Connection) -> Spool {
         Spool {
+            small_chunk: connection.hold(Resource::BufferBytes, 0),
+            disk_space: connection.hold(Resource::SpoolBytes, 0),
+            read_bytes: 0,
+            sent_chunk_bytes: 0,
             spools: self.clone(),
             chunks: VecDeque::new(),
             reservation: self.env.memory.empty(Pool::Client),
@@ -54,10 +70,10 @@ impl Spools {
         }
     }
 
-    /// Large answers stop short of filling the pool, so that small requests always find room.
+    /// Spools stop short of filling the pool, so that requests always find room however slow other clients are.
     fn has_memory_for(&self, bytes: usize) -> bool {
-        let memory = &self.env.memory;
-        memory.used(Pool::Client) + bytes <= memory.limit(Pool::Client) / 4 * 3
+        let (used, limit) = (self.env.memory.used(Pool::Client), self.env.memory.limit(Pool::Client));
+        used + bytes <= limit / 4 * 3 && self.memory_bytes.load(Relaxed) + bytes <= limit / 8 * 3
     }
 
     fn nameless_file(&self) -> Result<File> {
@@ -72,12 +88,17 @@ pub struct Spool {
     spools: Arc<Spools>,
     chunks: VecDeque<Vec<u8>>,
     reservation: Reservation,
+    small_chunk: Hold,
+    disk_space: Hold,
     /// What follows the chunks.
     file: Option<Arc<File>>,
     /// It has the file meanwhile.
     writing: Option<BoxFuture<'static, Result<Arc<File>>>>,
     file_bytes: u64,
     len_bytes: u64,
+    /// How much of the file has been read back.
+    read_bytes: u64,
+    sent_chunk_bytes: usize,
 }
 
 impl Spool {
@@ -88,22 +109,35 @@ impl Spool {
             if is_last { self.finish_writing().await } else { Ok(()) }
         };
         pushed.await.map_err(|error| match error {
-            Error::Disk(reason) => Error::OverBudget(format!("the answer cannot be spooled: {reason}")),
+            Error::Disk(reason) => Error::OverBudget(format!("there is no room to spool it: {reason}")),
             other => other,
         })
     }
 
     async fn keep(&mut self, chunk: Vec<u8>) -> Result<()> {
-        let is_small_start = self.len_bytes == 0 && chunk.capacity() < READ_BYTES / 8;
+        let is_small_start = self.len_bytes == 0 && chunk.capacity() < SMALL_BYTES;
         self.len_bytes += chunk.len() as u64;
-        let may_stay =
-            self.file_bytes == 0 && (is_small_start || self.spools.has_memory_for(chunk.capacity()));
-        if may_stay && self.reservation.try_grow(chunk.capacity()) {
-            self.chunks.push_back(chunk);
-            return Ok(());
+        if is_small_start {
+            self.small_chunk.resize(chunk.capacity() as u64);
+        } else if self.file_bytes > 0 || !self.try_reserve(chunk.capacity()) {
+            self.finish_writing().await?;
+            return self.start_writing(chunk);
         }
-        self.finish_writing().await?;
-        self.start_writing(chunk)
+        self.chunks.push_back(chunk);
+        Ok(())
+    }
+
+    fn try_reserve(&mut self, bytes: usize) -> bool {
+        let is_reserved = self.spools.has_memory_for(bytes) && self.reservation.try_grow(bytes);
+        if is_reserved {
+            self.spools.memory_bytes.fetch_add(bytes, Relaxed);
+        }
+        is_reserved
+    }
+
+    fn release(&mut self, bytes: usize) {
+        self.spools.memory_bytes.fetch_sub(bytes.min(self.reservation.bytes()), Relaxed);
+        self.reservation.shrink(bytes);
     }
 
     async fn finish_writing(&mut self) -> Result<()> {
@@ -117,6 +151,7 @@ impl Spool {
         let (spools, file, bytes) = (self.spools.clone(), self.file.take(), chunk.len() as u64);
         let check_disk = self.file_bytes % DISK_CHECK_INTERVAL_BYTES + bytes >= DISK_CHECK_INTERVAL_BYTES;
         self.file_bytes += bytes;
+        self.disk_space.resize(self.file_bytes);
         if spools.disk_bytes.fetch_add(bytes, Relaxed) + bytes > spools.disk_bytes_max {
             let most = spools.disk_bytes_max;
             return Err(Error::Disk(format!("this node's spools hold {most} bytes; try stream=true")));
@@ -147,24 +182,30 @@ impl Spool {
         self.len_bytes
     }
 
+    /// Reads the next piece back, and gives up its memory.
+    pub async fn next_chunk(&mut self) -> Result<Option<Vec<u8>>> {
+        if let Some(chunk) = self.chunks.pop_front() {
+            // Each chunk is counted until the next is asked for, since a slow reader keeps it that long.
+            let sent_bytes = std::mem::replace(&mut self.sent_chunk_bytes, chunk.capacity());
+            self.release(sent_bytes);
+            return Ok(Some(chunk));
+        }
+        let Some(file) = self.file.clone().filter(|_| self.read_bytes < self.file_bytes) else {
+            return Ok(None);
+        };
+        self.release(usize::MAX);
+        let piece_bytes = if self.try_reserve(READ_BYTES) { READ_BYTES } else { SMALL_BYTES / 2 };
+        let offset = self.read_bytes;
+        let mut chunk = vec![0; (self.file_bytes - offset).min(piece_bytes as u64) as usize];
+        self.read_bytes += chunk.len() as u64;
+        let read = move || file.read_at(offset, &mut chunk).map(|()| Some(chunk));
+        self.spools.env.tasks.blocking(read).await
+    }
+
     /// Memory is given back as the client reads.
     pub fn into_body(self) -> Body {
-        Body::from_stream(futures::stream::try_unfold((self, 0), async |(mut spool, offset)| {
-            if let Some(chunk) = spool.chunks.pop_front() {
-                spool.reservation.shrink(chunk.capacity());
-                return Ok(Some((Bytes::from(chunk), (spool, offset))));
-            }
-            let Some(file) = spool.file.clone().filter(|_| offset < spool.file_bytes) else {
-                return Ok(None);
-            };
-            if offset == 0 {
-                spool.reservation.force_grow(READ_BYTES);
-            }
-            let mut chunk = vec![0; (spool.file_bytes - offset).min(READ_BYTES as u64) as usize];
-            let read = move || file.read_at(offset, &mut chunk).map(|()| chunk);
-            let chunk = spool.spools.env.tasks.blocking(read).await?;
-            let offset = offset + chunk.len() as u64;
-            Ok::<_, Error>(Some((Bytes::from(chunk), (spool, offset))))
+        Body::from_stream(futures::stream::try_unfold(self, async |mut spool| {
+            Ok::<_, Error>(spool.next_chunk().await?.map(|chunk| (Bytes::from(chunk), spool)))
         }))
     }
 }
@@ -172,12 +213,14 @@ impl Spool {
 impl Drop for Spool {
     fn drop(&mut self) {
         self.spools.disk_bytes.fetch_sub(self.file_bytes, Relaxed);
+        self.spools.memory_bytes.fetch_sub(self.reservation.bytes(), Relaxed);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::connections::tests::lone_connection;
 
     const CHUNK_BYTES: usize = 100_000;
 
@@ -186,7 +229,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let env = Env::offline(1, folder.path(), 128 << 20).unwrap();
         let spools = Spools::new(&env, 64 << 20).unwrap();
-        let mut spool = spools.open();
+        let mut spool = spools.open(&lone_connection());
         let mut expected = Vec::new();
         for byte in 0..=255 {
             expected.extend(vec![byte; CHUNK_BYTES]);
@@ -204,7 +247,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let env = Env::offline(1, folder.path(), 128 << 20).unwrap();
         let spools = Spools::new(&env, 1 << 20).unwrap();
-        let mut spool = spools.open();
+        let mut spool = spools.open(&lone_connection());
         let fill = async {
             for _ in 0..256 {
                 spool.push(vec![0; CHUNK_BYTES], false).await?;

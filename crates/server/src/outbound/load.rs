@@ -29,7 +29,7 @@ pub async fn load_documents(
     let mut rooms = Vec::new();
     for operation in &mut update.operations {
         let Operation::Load { silent, source, destination } = operation else { continue };
-        let loaded = timeout_at(deadline, quads_of(server, source, destination)).await;
+        let loaded = timeout_at(deadline, quads_of(server, source, destination, deadline)).await;
         let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
             Ok((data, room)) => {
                 rooms.push(room);
@@ -52,10 +52,11 @@ async fn quads_of(
     server: &Server,
     source: &NamedNode,
     graph: &GraphName,
+    deadline: Instant,
 ) -> Result<(Vec<Quad>, Room), Problem> {
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
-    let mut document = Document { source, bytes: Vec::new(), room: server.rooms.empty() };
+    let mut document = Document { source, bytes: Vec::new(), room: server.rooms.empty(deadline) };
     let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
         Some(path) => document.read_file(path, places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,

@@ -1,0 +1,353 @@
+//! The open connections, what each of them holds, and which to close when something runs out.
+//!
+//! A timeout does not protect anything from a slow or silent client, who can stay just within it or connect again.
+//! So slow clients are left alone while there is plenty, and make way when a [`Resource`] passes its limit. Only a
+//! connection that is waiting for its client is ever closed: one that is idle, in the middle of sending a request,
+//! or not reading its answer. The address with the most connections gives way first, and of its connections the one
+//! that has fallen furthest behind. A request that the node is working on is never interrupted.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use axum::http::request::Parts;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// A client that sends or reads this fast does not fall behind.
+pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
+
+/// Something that a slow client can keep from others.
+#[derive(Debug, Clone, Copy)]
+pub enum Resource {
+    /// Each connection holds one.
+    Sockets,
+    /// Memory for unusually large heads, and for bodies and answers that are on their way.
+    BufferBytes,
+    /// Queries with `stream=true`, which cannot finish until their client has read the answer.
+    Streams,
+    /// Disk space for bodies and answers.
+    SpoolBytes,
+}
+
+const RESOURCES: usize = 4;
+
+impl Resource {
+    const ALL: [Self; RESOURCES] = [Self::Sockets, Self::BufferBytes, Self::Streams, Self::SpoolBytes];
+
+    /// How far behind a client must be to lose its connection. Sockets and memory have hard limits.
+    fn grace(self) -> Duration {
+        match self {
+            Self::Sockets | Self::BufferBytes => Duration::ZERO,
+            Self::Streams => Duration::from_millis(500),
+            Self::SpoolBytes => Duration::from_secs(2),
+        }
+    }
+}
+
+/// How much of each [`Resource`] the connections may hold before slow ones are closed.
+#[derive(Debug, Clone, Copy)]
+pub struct Capacity {
+    pub sockets: u64,
+    pub buffer_bytes: u64,
+    pub streams: u64,
+    pub spool_bytes: u64,
+}
+
+/// All the connections of a node.
+pub struct Connections {
+    limits: [u64; RESOURCES],
+    /// What is held by the connections that have not been told to close.
+    totals: [AtomicU64; RESOURCES],
+    /// The connections that are not waiting for their clients.
+    working: AtomicUsize,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    last_id: u64,
+    by_address: HashMap<IpAddr, HashMap<u64, Connection>>,
+}
+
+/// A handle on one connection. Each request has one among its extensions.
+#[derive(Clone)]
+pub struct Connection(Arc<Shared>);
+
+struct Shared {
+    all: Arc<Connections>,
+    state: Mutex<State>,
+    closing: CancellationToken,
+}
+
+struct State {
+    held: [u64; RESOURCES],
+    /// The number of [`Busy`] guards.
+    busy: u32,
+    is_read_blocked: bool,
+    is_write_blocked: bool,
+    /// The time up to which the client has kept pace with [`BYTES_PER_SECOND_MIN`].
+    kept_pace_until: Instant,
+    is_closed: bool,
+}
+
+impl State {
+    fn is_working(&self) -> bool {
+        self.busy > 0 && !self.is_read_blocked && !self.is_write_blocked && !self.is_closed
+    }
+}
+
+impl Connections {
+    pub fn new(Capacity { sockets, buffer_bytes, streams, spool_bytes }: Capacity) -> Arc<Self> {
+        let (totals, working, open) = Default::default();
+        Arc::new(Self { limits: [sockets, buffer_bytes, streams, spool_bytes], totals, working, open })
+    }
+
+    /// Adds a connection, which may close another.
+    pub fn register(self: &Arc<Self>, address: IpAddr) -> Registration {
+        let state = State {
+            held: [0; RESOURCES],
+            busy: 0,
+            is_read_blocked: false,
+            is_write_blocked: false,
+            kept_pace_until: Instant::now(),
+            is_closed: false,
+        };
+        let shared =
+            Shared { all: self.clone(), state: Mutex::new(state), closing: CancellationToken::new() };
+        let connection = Connection(Arc::new(shared));
+        // Before it is listed, so that it does not make way for itself.
+        let _socket = connection.hold(Resource::Sockets, 1);
+        let mut open = self.open.lock();
+        open.last_id += 1;
+        let id = open.last_id;
+        open.by_address.entry(address).or_default().insert(id, connection.clone());
+        Registration { connection, address, id, _socket }
+    }
+
+    /// Whether so many requests are being worked on that more must be refused. That leaves some connections which
+    /// can make way, so that a new client is always heard, if only by `/health`.
+    pub fn is_saturated(&self) -> bool {
+        self.working.load(Relaxed) as u64 > self.limits[Resource::Sockets as usize] / 8 * 7
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.lock().by_address.is_empty()
+    }
+
+    /// To be called a few times a second, since clients fall behind without anything happening.
+    pub fn enforce_limits(&self) {
+        Resource::ALL.into_iter().for_each(|resource| self.enforce_limit(resource));
+    }
+
+    fn enforce_limit(&self, resource: Resource) {
+        while self.totals[resource as usize].load(Relaxed) > self.limits[resource as usize]
+            && self.close_slowest(resource)
+        {}
+    }
+
+    /// Closes one connection that holds some of the resource. Returns false if none can be closed.
+    pub fn close_slowest(&self, resource: Resource) -> bool {
+        let (open, now) = (self.open.lock(), Instant::now());
+        let lag_of = |connection: &Connection| {
+            let state = connection.0.state.lock();
+            let lag = now.saturating_duration_since(state.kept_pace_until);
+            let may_close = !state.is_working() && !state.is_closed && state.held[resource as usize] > 0;
+            (may_close && lag >= resource.grace()).then_some(lag)
+        };
+        let candidates = open.by_address.values().flat_map(|peers| {
+            peers.values().filter_map(|connection| Some(((peers.len(), lag_of(connection)?), connection)))
+        });
+        let Some((_, slowest)) = candidates.max_by_key(|(rank, _)| *rank) else { return false };
+        slowest.close_unless_working();
+        true
+    }
+}
+
+impl Connection {
+    /// The connection that a request came by.
+    pub fn of(head: &Parts) -> Self {
+        head.extensions.get::<Self>().expect("the listener gives one to every request").clone()
+    }
+
+    /// Completes when the connection must make way.
+    pub async fn closing(&self) {
+        self.0.closing.cancelled().await;
+    }
+
+    /// Counts `amount` against the resource's limit until the result is dropped.
+    pub fn hold(&self, resource: Resource, amount: u64) -> Hold {
+        let mut hold = Hold { connection: self.clone(), resource, amount: 0 };
+        hold.resize(amount);
+        hold
+    }
+
+    /// Notes that the node has a request to work on, until the result is dropped.
+    pub fn busy(&self) -> Busy {
+        self.change(|state| state.busy += 1);
+        Busy(self.clone())
+    }
+
+    /// Notes whether a request waits for more of its body.
+    pub fn set_read_blocked(&self, is_blocked: bool) {
+        self.change(|state| state.is_read_blocked = is_blocked);
+    }
+
+    /// Notes whether an answer waits for the client to read.
+    pub fn set_write_blocked(&self, is_blocked: bool) {
+        self.change(|state| state.is_write_blocked = is_blocked);
+    }
+
+    /// Credits the client with bytes that it has sent or taken.
+    pub fn count_progress(&self, bytes: usize) {
+        let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let mut state = self.0.state.lock();
+        state.kept_pace_until = Instant::now().min(state.kept_pace_until + earned);
+    }
+
+    /// What it holds stops counting at once, or others would be closed too while it winds down.
+    fn close_unless_working(&self) {
+        let mut state = self.0.state.lock();
+        if state.is_working() {
+            return;
+        }
+        state.is_closed = true;
+        for (total, held) in self.0.all.totals.iter().zip(std::mem::take(&mut state.held)) {
+            total.fetch_sub(held, Relaxed);
+        }
+        self.0.closing.cancel();
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.0.state.lock();
+        let was_working = state.is_working();
+        change(&mut state);
+        match (was_working, state.is_working()) {
+            (false, true) => _ = self.0.all.working.fetch_add(1, Relaxed),
+            (true, false) => _ = self.0.all.working.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+}
+
+/// Keeps a connection on the list.
+pub struct Registration {
+    pub connection: Connection,
+    address: IpAddr,
+    id: u64,
+    _socket: Hold,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let by_address = &mut self.connection.0.all.open.lock().by_address;
+        let peers = by_address.get_mut(&self.address).expect("a registered connection is listed");
+        peers.remove(&self.id);
+        if peers.is_empty() {
+            by_address.remove(&self.address);
+        }
+    }
+}
+
+/// See [`Connection::busy`].
+pub struct Busy(Connection);
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        // The time that the node took is not held against the client.
+        self.0.change(|state| (state.busy, state.kept_pace_until) = (state.busy - 1, Instant::now()));
+    }
+}
+
+/// Some of a [`Resource`], held by one connection.
+pub struct Hold {
+    connection: Connection,
+    resource: Resource,
+    amount: u64,
+}
+
+impl Hold {
+    /// It always succeeds. If that passes the limit, slow connections are closed, and perhaps this one.
+    pub fn resize(&mut self, amount: u64) {
+        let (before, index) = (std::mem::replace(&mut self.amount, amount), self.resource as usize);
+        if amount == before {
+            return;
+        }
+        let Shared { all, state, .. } = &*self.connection.0;
+        {
+            let mut state = state.lock();
+            if state.is_closed {
+                return;
+            }
+            state.held[index] = state.held[index] + amount - before;
+            // The addition wraps around, which makes it a subtraction if the hold has shrunk.
+            all.totals[index].fetch_add(amount.wrapping_sub(before), Relaxed);
+        }
+        if amount > before && self.resource.grace().is_zero() {
+            all.enforce_limit(self.resource);
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use futures::FutureExt;
+    use tokio::time::advance;
+
+    use super::*;
+
+    const CAPACITY: Capacity =
+        Capacity { sockets: 4, buffer_bytes: 1 << 20, streams: 1, spool_bytes: 1 << 30 };
+
+    /// A connection that is the only one.
+    pub(crate) fn lone_connection() -> Connection {
+        Connections::new(CAPACITY).register([127, 0, 0, 1].into()).connection.clone()
+    }
+
+    async fn connect(all: &Arc<Connections>, host: u8) -> Registration {
+        advance(Duration::from_secs(1)).await;
+        all.register([10, 0, 0, host].into())
+    }
+
+    fn is_closed(registration: &Registration) -> bool {
+        registration.connection.closing().now_or_never().is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_longest_idle_connection_of_the_busiest_address_makes_way() {
+        let all = Connections::new(CAPACITY);
+        let (stranger, working) = (connect(&all, 1).await, connect(&all, 2).await);
+        let _request = working.connection.busy();
+        let (old, young) = (connect(&all, 2).await, connect(&all, 2).await);
+        let new = connect(&all, 2).await;
+        assert_eq!(
+            [&stranger, &working, &old, &young, &new].map(is_closed),
+            [false, false, true, false, false]
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_is_not_read_makes_way_only_when_there_are_too_many() {
+        let all = Connections::new(CAPACITY);
+        let stalled = connect(&all, 1).await;
+        let _held = (stalled.connection.busy(), stalled.connection.hold(Resource::Streams, 1));
+        stalled.connection.set_write_blocked(true);
+        let other = connect(&all, 1).await;
+        all.enforce_limits();
+        assert!(!is_closed(&stalled));
+
+        let _held = (other.connection.busy(), other.connection.hold(Resource::Streams, 1));
+        all.enforce_limits();
+        assert!(is_closed(&stalled) && !is_closed(&other));
+    }
+}
