@@ -94,23 +94,21 @@ fn a_rolling_restart_fails_no_request_at_the_other_nodes() {
 
 #[test]
 fn a_request_under_way_is_answered_before_its_node_stops() {
-    use std::io::Write;
+    use std::io::{Read, Write};
 
     let cluster = Cluster::start(3);
     let mut socket = std::net::TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
     write!(
         socket,
-        "POST /sparql HTTP/1.1\r\nContent-Type: application/sparql-query\r\nContent-Length: 6\r\n\r\nASK"
+        "POST /sparql HTTP/1.1\r\nContent-Type: application/sparql-query\r\nContent-Length: 6\r\n\
+         Expect: 100-continue\r\n\r\n"
     )
     .unwrap();
-    wait_until("the request has its memory", || {
-        !cluster
-            .request(1, "GET", "/metrics")
-            .send()
-            .ok()
-            .text()
-            .contains("reserved_bytes{pool=\"client\"} 0")
-    });
+    // The node says this once a handler is waiting for the body.
+    let mut interim = [0; 25];
+    socket.read_exact(&mut interim).unwrap();
+    assert_eq!(&interim, b"HTTP/1.1 100 Continue\r\n\r\n");
+    write!(socket, "ASK").unwrap();
     std::thread::scope(|threads| {
         threads.spawn(|| cluster.terminate(1));
         wait_until("it takes no new clients", || cluster.request(1, "GET", "/ready").send().status == 0);
