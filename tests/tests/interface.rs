@@ -37,7 +37,7 @@ fn status_tells_ready_from_paused_from_dead_and_up_mends_what_it_can() {
     let nodes = cluster.status();
     assert!(nodes.iter().all(|node| node.state == "ready" && node.pid.is_some() && node.data_dir.is_dir()));
     assert_eq!(nodes.iter().map(|node| node.zone.as_str()).collect::<String>(), "abcabc");
-    assert_eq!(nodes.iter().filter(|node| node.voter).count(), 3);
+    assert_eq!(nodes.iter().filter(|node| node.voter).count(), 6);
     assert!(nodes[0].http.starts_with("http://127.0.0.1:"));
     assert!(nodes.windows(2).all(|pair| pair[0].address != pair[1].address));
     assert!(nodes[cluster.leader() as usize - 1].voter);

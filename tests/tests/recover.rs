@@ -65,7 +65,7 @@ fn one_zone_keeps_every_write_works_alone_and_grows_back_to_three() {
 
 #[test]
 fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
-    let cluster = Cluster::builder().nodes(6).set("flush_interval", "100ms").start();
+    let cluster = Cluster::builder().nodes(6).set("voters_max", "3").set("flush_interval", "100ms").start();
     let (survivors, lost) = zones(&cluster);
     let voter = survivors.iter().find(|node| node.voter).unwrap();
     let other = survivors.iter().find(|node| !node.voter).unwrap();
@@ -95,7 +95,7 @@ fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
 
 #[test]
 fn a_zone_that_lacks_a_shard_is_refused() {
-    let cluster = Cluster::start(6);
+    let cluster = Cluster::builder().nodes(6).set("voters_max", "3").start();
     write(&cluster, 1, 0);
     let (survivors, _) = zones(&cluster);
     cluster.down();

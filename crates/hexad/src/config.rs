@@ -124,8 +124,8 @@ impl Config {
         }
         self.memory_bytes(false)?;
         self.memory_bytes(true)?;
+        ensure!((3..=6).contains(&self.node_settings()?.voters_max), "voters_max is from 3 to 6");
         hexad_node::initial_placement(&self.founders(), self.shards)?;
-        self.node_settings()?;
         let is_hash = |hash: String| hash.len() == 64 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
         let hash = self.http_settings()?.admin_token_sha256;
         ensure!(hash.is_none_or(is_hash), "admin_token_sha256 is the hash that `hexad token first` prints");
@@ -172,7 +172,7 @@ impl Config {
         }
         let mut founders: Vec<Member> = founders.into_iter().map(|entry| entry.member.clone()).collect();
         if has_history {
-            hexad_node::choose_voters(&mut founders);
+            hexad_node::choose_voters(&mut founders, self.node_settings().unwrap_or_default().voters_max);
         }
         founders
     }
@@ -198,7 +198,7 @@ impl Config {
         // Each machine's first node comes before any machine's second, so that voters do not share one.
         founders.sort_by_key(|&(index, _)| index);
         let mut founders: Vec<Member> = founders.into_iter().map(|(_, member)| member).collect();
-        hexad_node::choose_voters(&mut founders);
+        hexad_node::choose_voters(&mut founders, self.node_settings().unwrap_or_default().voters_max);
         founders.iter().for_each(|founder| entries[founder.id as usize - 1].member.voter = founder.voter);
         entries
     }
@@ -256,7 +256,7 @@ mod tests {
         config.check().unwrap();
         let entries = config.entries();
         let voters = entries.iter().filter(|entry| entry.member.voter);
-        assert_eq!(voters.map(|entry| &entry.machine.host).collect::<BTreeSet<_>>().len(), 5);
+        assert_eq!(voters.map(|entry| &entry.machine.host).collect::<BTreeSet<_>>().len(), 6);
         assert_eq!(entries[26].member.http, "http://10.0.0.1:7879");
         assert_eq!(entries[26].member.peer_address, "10.0.0.1:8879");
     }

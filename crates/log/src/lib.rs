@@ -1,7 +1,7 @@
 //! The commit log: one replicated sequence of commits, of which every shard is a materialised view.
 //!
 //! A write of a thousand triples touches nearly every shard, so there is one log rather than one for each.
-//! Three or five *voters* run Raft. Every node, voter or not, reaches them through a [`Log`].
+//! Up to six *voters* run Raft. Every node, voter or not, reaches them through a [`Log`].
 //!
 //! ```text
 //! Log::append ──▶ sequencer ──▶ Raft ──▶ storage ──▶ feed ──▶ Feed::next

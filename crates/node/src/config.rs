@@ -21,7 +21,8 @@ pub struct NodeConfig {
     pub settings: Settings,
 }
 
-/// What an operator may tune. Nodes need not agree on any of it. Durations are written like `2s` or `10min`.
+/// What an operator may tune. Nodes should agree on `voters_max`, and need not on the rest.
+/// Durations are written like `2s` or `10min`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -41,6 +42,9 @@ pub struct Settings {
     /// How long a node may be silent before its replicas and its vote go to others in its zone.
     #[serde(with = "humantime_serde")]
     pub dead_after: Duration,
+    /// The most voters that the commit log has, from 3 to 6. With six, the cluster restarts without any one of them.
+    /// With three, fewer nodes matter: it goes on while two voters run, whichever other nodes fail.
+    pub voters_max: usize,
     /// A shard that is larger than this is split in two.
     pub shard_bytes_max: u64,
     /// How fast one node sends files to replicas that are being built.
@@ -70,6 +74,7 @@ impl Default for Settings {
             spill_bytes_max: 4 << 30,
             hub_entries_min: None,
             dead_after: Duration::from_secs(120),
+            voters_max: 6,
             shard_bytes_max: 8 << 30,
             copy_bytes_per_second: 48 << 20,
             scrub_bytes_per_second: 2 << 20,

@@ -56,6 +56,12 @@ impl TestConfig {
         Self { nodes, zones: nodes.min(3), shards: None, memory_bytes: 256 << 20, settings }
     }
 
+    /// Only nodes 1 to 3 vote, so a test can fail any of the others and still have a commit log.
+    pub fn with_three_voters(nodes: u32) -> Self {
+        let config = Self::new(nodes);
+        Self { settings: Settings { voters_max: 3, ..config.settings }, ..config }
+    }
+
     pub fn member(&self, id: NodeId) -> Member {
         Member {
             id,
@@ -69,7 +75,7 @@ impl TestConfig {
     /// The configuration of a founder or, past their number, of a node that joins.
     pub fn node(&self, id: NodeId) -> NodeConfig {
         let mut founders: Vec<Member> = (1..=self.nodes).map(|id| self.member(id)).collect();
-        choose_voters(&mut founders);
+        choose_voters(&mut founders, self.settings.voters_max);
         NodeConfig {
             seeds: (1..=self.nodes.max(id)).map(|id| self.member(id)).collect(),
             cluster: World::CLUSTER.into(),

@@ -57,7 +57,7 @@ fn killing_every_node_in_mid_write_loses_nothing_acknowledged_and_leaves_nothing
 #[test]
 fn a_node_that_returns_empty_or_rolled_back_is_rebuilt_unseen_by_clients() {
     let cluster = hasty(6).start();
-    // Node 1 is a voter and node 4 is not. They are one zone, and the clients use the others.
+    // Nodes 1 and 4 are one zone, and the clients use the others.
     let failures = under_load(&cluster, &[2, 3, 5, 6], |ledger| {
         ledger.entries(100);
         let (folder, mut image) = (cluster.data_dir(4), Vec::new());
@@ -101,7 +101,7 @@ fn a_node_says_that_its_files_are_corrupt_and_repairs_them_unseen_by_clients() {
 
 #[test]
 fn without_a_shard_only_the_requests_that_need_it_fail_and_they_name_it() {
-    let cluster = Cluster::start(6);
+    let cluster = Cluster::builder().nodes(6).set("voters_max", "3").start();
     let triples: String = (0..40).map(|number| format!("<urn:{number}> <urn:{number}> {number} .")).collect();
     cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
     cluster.kill_all(&[4, 5, 6]);
@@ -124,7 +124,7 @@ fn without_a_shard_only_the_requests_that_need_it_fail_and_they_name_it() {
 
 #[test]
 fn a_dead_voters_shard_and_vote_go_to_its_zone() {
-    let cluster = hasty(6).set("dead_after", "3s").start();
+    let cluster = hasty(6).set("voters_max", "3").set("dead_after", "3s").start();
     let failures = under_load(&cluster, &[3, 5, 6], |ledger| {
         ledger.entries(200);
         cluster.kill(1);

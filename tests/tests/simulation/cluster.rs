@@ -41,7 +41,7 @@ impl Cluster {
         let random = world.random().fork();
         let pick = |options: &[u64]| *random.choose(options).expect("there are some");
         let mut config = TestConfig::new(match seed % 20 {
-            // Five voters, and a node that has no peer to cover up what it loses.
+            // Voters that have heirs, and a node that has no peer to cover up what it loses.
             15 => 15,
             16 => 1,
             _ => pick(&[3, 3, 3, 4, 5, 6, 6, 7]) as u32,

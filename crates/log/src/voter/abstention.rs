@@ -9,10 +9,10 @@
 //! 3. Its own synced log has reached the floor, and it is an ordinary voter.
 
 use hexad_model::Commit;
-use raft::prelude::{Message, MessageType};
+use raft::prelude::{EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
-use super::messages::SurveyReply;
+use super::messages::{Survey, SurveyReply};
 use super::{IN_FLIGHT_MAX, LEASE_TICKS, Voter};
 use crate::storage::Position;
 
@@ -45,17 +45,26 @@ impl Abstention {
 }
 
 impl Voter {
-    pub(super) fn answer_survey(&mut self, fence: bool) -> SurveyReply {
-        let term = self.raw.raft.term;
-        if fence {
+    pub(super) fn answer_survey(&mut self, question: Survey) -> SurveyReply {
+        if self.raw.raft.term < question.seal {
+            self.raw.raft.become_follower(question.seal, INVALID_ID);
+        }
+        let raft = &self.raw.raft;
+        let term = raft.term;
+        if question.fence {
             self.abstention.fenced_term = term + 1;
         }
+        let unapplied = self.store.cached(self.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
+        let changes_voters = unapplied.iter().any(|it| it.get_entry_type() == EntryType::EntryConfChange);
         SurveyReply {
             term,
             last: self.last(),
             lost_through: self.ballot.lost_through,
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
+            hears_leader: self.is_leader()
+                || (raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS),
+            voters: (!changes_voters).then(|| self.raft_voters()),
             layout_version: self.shared.layouts.current().version,
         }
     }

@@ -160,6 +160,12 @@ impl Voter {
             && raft.lead_transferee.is_none()
     }
 
+    /// Nothing is proposed while a change of voters is on its way. So whatever follows the change is committed by
+    /// a majority of the new voters, which the [arithmetic of a restart](super::quorum) counts on.
+    pub(super) fn is_changing_voters(&self) -> bool {
+        self.raw.raft.pending_conf_index > self.applied
+    }
+
     pub(super) fn append(&mut self, Request { append, filed, reply }: Request) {
         match self.decide(&append, filed) {
             Ok(Answer::After(commit, outcome)) => {
@@ -197,6 +203,9 @@ impl Voter {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
         self.check_room(record)?;
+        if self.is_changing_voters() {
+            return Ok(Answer::Now(AppendReply::NotTaken));
+        }
 
         let leader = self.leader.as_mut().expect("it can propose");
         if matches!(**record, Record::Write(_) | Record::Load(_)) && leader.waits_for_a_zone()? {

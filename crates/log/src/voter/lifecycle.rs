@@ -209,7 +209,7 @@ fn serve(shared: &Arc<Shared>) {
     net.handle(move |from, survey: Survey| {
         node.layouts.hear_of(survey.layout_version, from);
         let (reply, answer) = oneshot::channel();
-        let passed = pass(&node, Input::Survey { fence: survey.fence, reply });
+        let passed = pass(&node, Input::Survey { question: survey, reply });
         let stopped = node.unreachable("its voter has stopped");
         async move { passed.and(answer.await.map_err(|_| stopped)) }
     });

@@ -131,20 +131,26 @@ impl Message for Canvass {
 }
 
 /// From a voter that has restarted.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Survey {
     /// Asks for a promise not to vote in the next term.
     pub fence: bool,
+    /// Asks the voter to move up to this term before it answers, so that it follows no leader of an earlier one.
+    pub seal: u64,
     pub layout_version: Commit,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SurveyReply {
     pub term: u64,
     pub last: Position,
     pub lost_through: Commit,
     pub is_abstaining: bool,
     pub is_leader: bool,
+    /// Whether it leads, or has lately heard from a leader.
+    pub hears_leader: bool,
+    /// The voters according to its own log. `None` if that holds a change of voters that it has not applied.
+    pub voters: Option<Vec<NodeId>>,
     pub layout_version: Commit,
 }
 

@@ -7,7 +7,7 @@
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
-//! - `survey` and `abstention` keep a voter whose disk may be old from harming a committed entry.
+//! - `survey`, `quorum` and `abstention` keep a voter whose disk may be old from harming a committed entry.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
@@ -17,6 +17,7 @@ mod keys;
 mod leader;
 mod lifecycle;
 pub(crate) mod messages;
+mod quorum;
 mod removal;
 mod replication;
 mod survey;
@@ -36,7 +37,7 @@ use self::abstention::Abstention;
 use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
-use self::messages::{News, SurveyReply};
+use self::messages::{News, Survey, SurveyReply};
 use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
@@ -93,7 +94,7 @@ enum Input {
     Pin(NodeId, messages::Pin),
     Durable(NodeId, Vec<(ShardId, Commit)>),
     Survey {
-        fence: bool,
+        question: Survey,
         reply: oneshot::Sender<SurveyReply>,
     },
     Surveyed(Finding),
@@ -231,7 +232,7 @@ impl Voter {
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
-            Input::Survey { fence, reply } => drop(reply.send(self.answer_survey(fence))),
+            Input::Survey { question, reply } => drop(reply.send(self.answer_survey(question))),
             Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),
             Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),

@@ -71,7 +71,7 @@ impl Voter {
     }
 
     pub(super) fn allow_trimming(&mut self) {
-        if !self.can_propose() || self.syncs.failure().is_some() {
+        if !self.can_propose() || self.is_changing_voters() || self.syncs.failure().is_some() {
             return;
         }
         let Some(leader) = &mut self.leader else { return };

@@ -8,9 +8,10 @@ use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, followers, insert, quad};
 /// The clock is the simulation's, so the limit tests the protocol's timeouts and not this machine.
 #[test]
 fn losing_the_leaders_zone_stops_nothing_for_two_seconds() {
-    for seed in 0..18 {
+    for seed in 0..36 {
         sim::run(seed, async |world| {
-            let cluster = Cluster::start(world, 9, if seed % 2 == 0 { 3 } else { 5 }).await;
+            let voters = if seed < 18 { [3, 5][seed as usize % 2] } else { 6 };
+            let cluster = Cluster::start(world, 9, voters).await;
             let zone = cluster.leader() % 3;
             let survivor = 6 + (zone + 1) % 3;
             let mut feed = cluster.log(survivor).follow(ALL_BUCKETS, 0);

@@ -20,16 +20,27 @@ type Shared = Arc<Mutex<History>>;
 
 #[test]
 fn no_fault_breaks_a_promise() {
+    run_seeds(&[(6, 3), (9, 5), (3, 3), (12, 5), (6, 3), (1, 1)]);
+}
+
+/// Six voters go on without one that is missing, on the word of disks of which any two may be old.
+#[test]
+fn no_fault_breaks_a_promise_with_six_voters() {
+    run_seeds(&[(6, 6), (9, 6)]);
+}
+
+/// Each seed takes one of `shapes`, which are numbers of nodes and of voters.
+fn run_seeds(shapes: &[(u32, u32)]) {
     let fails = |&seed: &u64| {
-        let run = std::panic::catch_unwind(|| sim::run(seed, async |world| run(world, seed).await));
+        let (nodes, voters) = shapes[seed as usize % shapes.len()];
+        let run = std::panic::catch_unwind(|| sim::run(seed, async |world| run(world, nodes, voters).await));
         run.inspect_err(|_| eprintln!("replay with HEXAD_SEEDS={seed}")).is_err()
     };
     let failed: Vec<u64> = sim::seeds(0..24).filter(fails).collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
-async fn run(world: World, seed: u64) {
-    let (nodes, voters) = [(6, 3), (9, 5), (3, 3), (12, 5), (6, 3), (1, 1)][seed as usize % 6];
+async fn run(world: World, nodes: u32, voters: u32) {
     let config = LogConfig {
         segment_bytes: 4 << 10,
         retained_bytes: 16 << 10,
@@ -45,7 +56,7 @@ async fn run(world: World, seed: u64) {
         history: Shared::default(),
         images: BTreeMap::new(),
         harmed: BTreeSet::new(),
-        harmed_max: voters as usize / 2,
+        voters: voters as usize,
     };
     nemesis.cluster.ids().into_iter().for_each(|node| nemesis.start_clients(node));
     for _ in 0..FAULTS {
@@ -72,9 +83,10 @@ struct Nemesis {
     cluster: Cluster,
     history: Shared,
     images: BTreeMap<NodeId, DiskImage>,
-    /// Nodes whose disks have lost data. A majority of these could take a write's last copy with them.
+    /// Nodes whose disks have lost data. They stay fewer than half of the voters, or a write could lose its last copy.
     harmed: BTreeSet<NodeId>,
-    harmed_max: usize,
+    /// How many voters there are, except during a swap.
+    voters: usize,
 }
 
 impl Nemesis {
@@ -93,7 +105,7 @@ impl Nemesis {
             _ => *random.choose(&voters).unwrap(),
         };
         let disk = world.disk(node);
-        let may_harm = self.harmed.len() - usize::from(self.harmed.contains(&node)) < self.harmed_max;
+        let may_harm = self.harmed.len() - usize::from(self.harmed.contains(&node)) < (self.voters - 1) / 2;
         match random.below(20) {
             0 => world.kill(node),
             1 => world.crash(node),
@@ -106,6 +118,19 @@ impl Nemesis {
             3 => {
                 ids.iter().for_each(|&node| world.crash(node));
                 self.mend_everything().await;
+            }
+            16 | 17 if self.voters == 6 => {
+                ids.iter().filter(|&&other| other != node).for_each(|&other| world.crash(other));
+                // It may be the leader, and go on running by itself.
+                if random.chance(0.5) {
+                    world.crash(node)
+                } else {
+                    world.isolate(node)
+                }
+                for &other in ids.iter().filter(|&&other| other != node) {
+                    self.restart(other).await;
+                }
+                sleep(random.duration(2 * SECOND, 6 * SECOND)).await;
             }
             4 => world.pause(node),
             5 => world.isolate(node),
@@ -158,7 +183,7 @@ impl Nemesis {
         let voters = |log: &Log| log.layout().placement.members().iter().filter(|it| it.voter).count();
         self.harmed.retain(|node| {
             let log = &nodes[node].1;
-            let is_current = Some(log.layout().version) == newest && voters(log) == 2 * self.harmed_max + 1;
+            let is_current = Some(log.layout().version) == newest && voters(log) == self.voters;
             !(world.is_running(*node)
                 && is_current
                 && log.status().is_in_touch

@@ -1,5 +1,6 @@
 //! The whole log, on simulated machines. `HEXAD_SEEDS=0..N` runs more seeds, and `HEXAD_SEEDS=N` replays one.
 
+mod absent;
 mod cluster;
 mod disks;
 mod elections;

@@ -66,7 +66,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         let review = Review {
             observations: &observations,
             founders: &founders,
-            founding_voters: node.identity().founding.members.iter().filter(|member| member.voter).count(),
+            voters_max: node.settings().voters_max,
             shard_bytes_max: node.settings().shard_bytes_max,
             splits_from: layout.allows_splits().then_some(layout.version),
         };

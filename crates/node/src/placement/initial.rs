@@ -47,30 +47,39 @@ fn check_voters(placement: &Placement) -> Result<()> {
 }
 
 /// Picks the voters of a new cluster: the zones take turns, and none gets a majority.
-pub fn choose_voters(members: &mut [Member]) {
+pub fn choose_voters(members: &mut [Member], voters_max: usize) {
     let mut zones: BTreeMap<String, Vec<usize>> = BTreeMap::new();
     for (index, member) in members.iter().enumerate() {
         zones.entry(member.zone.clone()).or_default().push(index);
     }
-    let (wanted, in_zone_max) = voters_wanted(zones.len(), members.len());
+    let votes = votes_by_zone(&zones.values().map(Vec::len).collect::<Vec<_>>(), voters_max);
     members.iter_mut().for_each(|member| member.voter = false);
-    let turns = (0..in_zone_max).flat_map(|turn| zones.values().filter_map(move |nodes| nodes.get(turn)));
-    for &index in turns.take(wanted) {
-        members[index].voter = true;
+    for (nodes, votes) in zones.values().zip(votes) {
+        nodes[..votes].iter().for_each(|&index| members[index].voter = true);
     }
 }
 
-/// How many voters a cluster should have, and the most that one zone should.
+/// How many voters each zone should have, given how many nodes it has.
 ///
-/// That is three, or five from 15 nodes up, so that one can restart while another is down. Two zones get one
-/// each: any odd number would let one of them acknowledge a write alone.
-pub(super) fn voters_wanted(zones: usize, nodes: usize) -> (usize, usize) {
-    match (zones, nodes) {
-        (1, 0..3) => (1, 1),
-        (1, _) => (3, 3),
-        (2, _) => (2, 1),
-        (_, 0..15) => (3, 1),
-        _ => (5, 2),
+/// Three zones or more get up to `voters_max` voters, and at most two each. Of six, a majority is four, of which two are
+/// outside any one zone. That lets the cluster restart without one voter while a zone's disks are old or empty.
+/// Two zones get one voter each: any odd number would let one of them acknowledge a write alone.
+pub(super) fn votes_by_zone(zone_sizes: &[usize], voters_max: usize) -> Vec<usize> {
+    let deal = |total: usize, in_zone_max: usize| {
+        let mut votes = vec![0; zone_sizes.len()];
+        let turns = (0..in_zone_max).flat_map(|turn| (0..zone_sizes.len()).map(move |zone| (turn, zone)));
+        turns.filter(|&(turn, zone)| turn < zone_sizes[zone]).take(total).for_each(|(_, it)| votes[it] += 1);
+        votes
+    };
+    match zone_sizes.iter().filter(|&&size| size > 0).count() {
+        0 | 1 if zone_sizes.iter().sum::<usize>() < 3 => deal(1, 1),
+        1 => deal(3, 3),
+        2 => deal(2, 1),
+        _ => {
+            // Of four voters, a zone with two would take the majority with it when it failed.
+            let votes = deal(voters_max, 2);
+            if votes.iter().sum::<usize>() > 4 { votes } else { deal(voters_max, 1) }
+        }
     }
 }
 
@@ -91,7 +100,7 @@ pub(super) mod tests {
                 voter: false,
             })
             .collect();
-        choose_voters(&mut members);
+        choose_voters(&mut members, 6);
         members
     }
 
@@ -113,6 +122,22 @@ pub(super) mod tests {
             }
             assert_eq!(holders.len(), sizes.iter().sum::<usize>());
         }
+    }
+
+    #[test]
+    fn voters_are_two_in_each_zone_unless_losing_a_zone_would_then_stop_the_log() {
+        let cases: [(&[usize], &[usize]); 9] = [
+            (&[2], &[1]),
+            (&[5, 0], &[3, 0]),
+            (&[4, 4], &[1, 1]),
+            (&[13, 1, 1], &[1, 1, 1]),
+            (&[2, 1, 2], &[2, 1, 2]),
+            (&[2, 2, 2], &[2, 2, 2]),
+            (&[33, 33, 33], &[2, 2, 2]),
+            (&[1, 1, 1, 1], &[1, 1, 1, 1]),
+            (&[3, 3, 3, 3], &[2, 2, 1, 1]),
+        ];
+        cases.iter().for_each(|(sizes, votes)| assert_eq!(votes_by_zone(sizes, 6), *votes, "{sizes:?}"));
     }
 
     #[test]

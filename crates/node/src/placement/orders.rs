@@ -103,7 +103,7 @@ fn drain(draft: &mut Draft, node: NodeId) -> Result<(), String> {
         let others = draft.members.values().filter(|other| other.id != node && other.zone == leaving.zone);
         others.filter(|other| !draft.draining.contains(&other.id))
     };
-    if staying().next().is_none() || leaving.voter && staying().all(|other| other.voter) {
+    if staying().next().is_none() {
         return Err(format!(
             "no node in zone {} could take the place of node {node}; add one first",
             leaving.zone

@@ -30,7 +30,7 @@ pub struct Review<'a> {
     /// A member that is missing counts as silent.
     pub observations: &'a BTreeMap<NodeId, Observation>,
     pub founders: &'a BTreeSet<NodeId>,
-    pub founding_voters: usize,
+    pub voters_max: usize,
     pub shard_bytes_max: u64,
     /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
     pub splits_from: Option<Commit>,

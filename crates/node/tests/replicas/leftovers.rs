@@ -84,7 +84,7 @@ fn staged_files_do_not_wait_for_a_replica_that_the_log_has_left_behind() {
 }
 
 async fn move_away_behind_a_load(world: &World, is_trimmed: bool) {
-    let mut config = TestConfig::new(6);
+    let mut config = TestConfig::with_three_voters(6);
     config.settings.query_time_max = Duration::from_secs(600);
     if !is_trimmed {
         config.settings.log_retained_bytes = 64 << 20;

@@ -13,7 +13,10 @@ use crate::for_each_seed;
 use crate::traffic::{Failures, Traffic};
 
 async fn impatient_cluster(world: &World, nodes: u32) -> TestCluster {
-    let mut config = TestConfig::new(nodes);
+    impatient_cluster_with(world, TestConfig::new(nodes)).await
+}
+
+async fn impatient_cluster_with(world: &World, mut config: TestConfig) -> TestCluster {
     config.settings.dead_after = Duration::from_secs(5);
     config.settings.query_time_max = Duration::from_secs(8);
     config.settings.copy_bytes_per_second = 100_000;
@@ -73,8 +76,13 @@ fn a_dead_node_is_replaced_although_no_leader_lasts_as_long_as_it_must_be_silent
 
 #[test]
 fn a_dead_voter_is_replaced_so_that_its_zone_can_carry_the_loss_of_another() {
+    replace_two_dead_voters(&TestConfig::with_three_voters(9));
+    replace_two_dead_voters(&TestConfig::new(12));
+}
+
+fn replace_two_dead_voters(config: &TestConfig) {
     for_each_seed(async |world| {
-        let cluster = impatient_cluster(world, 9).await;
+        let cluster = impatient_cluster_with(world, config.clone()).await;
         let traffic = Traffic::start(&cluster);
         traffic.writes(200).await;
         for dead in [cluster.leader().unwrap(), 0] {
@@ -83,7 +91,9 @@ fn a_dead_voter_is_replaced_so_that_its_zone_can_carry_the_loss_of_another() {
             let is_replaced = || {
                 let placement = cluster.layout().placement.clone();
                 let voters = voters(&placement);
-                placement.shards_of(dead).count() == 0 && voters.len() == 3 && !voters.contains(&dead)
+                placement.shards_of(dead).count() == 0
+                    && voters.len() == config.settings.voters_max
+                    && !voters.contains(&dead)
             };
             cluster.wait_until("it is replaced", is_replaced).await;
             cluster.wait_ready().await;
@@ -115,7 +125,7 @@ fn every_founder_can_be_drained_onto_newcomers_without_a_failed_call() {
 #[test]
 fn the_last_replica_serves_throughout_its_move_and_is_kept_until_two_zones_have_synced() {
     for_each_seed(async |world| {
-        let mut config = TestConfig::new(6);
+        let mut config = TestConfig::with_three_voters(6);
         config.settings.query_time_max = Duration::from_secs(8);
         config.settings.copy_bytes_per_second = 10_000;
         let cluster = TestCluster::start_with(world, config).await;

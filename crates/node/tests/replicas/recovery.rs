@@ -63,7 +63,7 @@ enum Twist {
 }
 
 async fn recover_from_a_deposed_leaders_zone(world: &World, twist: Twist) {
-    let mut config = TestConfig::new(6);
+    let mut config = TestConfig::with_three_voters(6);
     if twist == (Twist::MissedTerm { is_trimmed: false }) {
         config.settings.log_retained_bytes = 64 << 20;
     }

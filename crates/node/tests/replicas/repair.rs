@@ -238,7 +238,7 @@ fn full_or_failing_disks_refuse_writes_serve_reads_and_recover() {
 #[test]
 fn the_log_keeps_what_no_replica_of_a_shard_could_sync() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start(world, 6).await;
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
         let traffic = Traffic::start(&cluster);
         traffic.writes(50).await;
         (4..=6).for_each(|node| world.disk(node).fail_syncs(true));

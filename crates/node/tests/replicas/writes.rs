@@ -95,7 +95,7 @@ fn look_ups_through_deputies_go_round_any_node_and_name_a_shard_that_is_lost() {
 #[test]
 fn a_write_to_a_shard_with_no_replica_left_names_it_and_changes_nothing() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start(world, 6).await;
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
         (4..=6).for_each(|node| world.kill(node));
         let in_shard = |wanted| {
             let mut terms = (0..).map(|number| format!("<t{number}"));
@@ -137,7 +137,7 @@ fn popular_objects_become_hubs_while_their_entries_are_written_and_deleted() {
 #[test]
 fn a_replica_that_goes_back_in_time_leaves_no_entry_of_a_hub_behind() {
     for_each_seed(async |world| {
-        let mut config = TestConfig::new(6);
+        let mut config = TestConfig::with_three_voters(6);
         config.settings.hub_entries_min = Some(u64::MAX);
         let cluster = TestCluster::start_with(world, config).await;
         let (voters, [behind, other, mover]) = (1..=3, [4, 5, 6]);

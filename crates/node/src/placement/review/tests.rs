@@ -12,15 +12,29 @@ struct Model {
     dead: BTreeSet<NodeId>,
     full: BTreeSet<NodeId>,
     bytes_per_bucket: u64,
+    voters_max: usize,
 }
 
 const SHARD_BYTES_MAX: u64 = 1 << 20;
 
 impl Model {
     fn new(zone_sizes: &[usize], shards: Option<usize>) -> Self {
-        let placement = initial_placement(&members(zone_sizes), shards).unwrap();
+        Self::with_voters(zone_sizes, shards, 6)
+    }
+
+    fn with_voters(zone_sizes: &[usize], shards: Option<usize>, voters_max: usize) -> Self {
+        let mut members = members(zone_sizes);
+        crate::choose_voters(&mut members, voters_max);
+        let placement = initial_placement(&members, shards).unwrap();
         let founders = placement.members().iter().map(|member| member.id).collect();
-        Self { placement, founders, dead: BTreeSet::new(), full: BTreeSet::new(), bytes_per_bucket: 1 }
+        Self {
+            placement,
+            founders,
+            dead: BTreeSet::new(),
+            full: BTreeSet::new(),
+            bytes_per_bucket: 1,
+            voters_max,
+        }
     }
 
     fn add(&mut self, id: NodeId, zone: &str) {
@@ -69,7 +83,7 @@ impl Model {
         Review {
             observations,
             founders: &self.founders,
-            founding_voters: 0,
+            voters_max: self.voters_max,
             shard_bytes_max: SHARD_BYTES_MAX,
             splits_from: Some(0),
         }
@@ -145,7 +159,7 @@ fn a_dead_voter_loses_its_replicas_and_its_vote_to_its_zone() {
 
 #[test]
 fn a_replica_that_is_behind_does_not_take_over() {
-    let mut model = Model::new(&[2, 2, 2], None);
+    let mut model = Model::with_voters(&[2, 2, 2], None, 3);
     model.placement.draining.insert(1);
     assert!(model.step());
     let mut observations = model.observe();
@@ -180,7 +194,7 @@ fn large_shards_split_until_they_fit() {
 
 #[test]
 fn a_vote_is_not_handed_over_while_the_others_could_not_commit_alone() {
-    let mut model = Model::new(&[2, 2, 2], None);
+    let mut model = Model::with_voters(&[2, 2, 2], None, 3);
     model.placement.draining.insert(0);
     let mut observations = model.observe();
     observations.insert(2, Observation::Silent);
@@ -194,13 +208,35 @@ fn a_vote_is_not_handed_over_while_the_others_could_not_commit_alone() {
 
 #[test]
 fn a_cluster_that_grows_gets_the_voters_of_its_new_size() {
-    for (founders, nodes, voters) in [(1, 3, 3), (3, 6, 3), (1, 15, 5)] {
+    for (founders, nodes, voters) in [(1, 3, 3), (1, 4, 3), (3, 6, 3), (1, 6, 6), (1, 15, 6)] {
         let mut model = Model::new(&[founders], None);
         (founders as NodeId..nodes).for_each(|id| model.add(id, &format!("z{}", id % 3)));
         model.settle();
         assert_eq!(model.voters().len(), voters);
         assert_eq!(model.voters().iter().map(|voter| &voter.zone).collect::<BTreeSet<_>>().len(), 3);
     }
+}
+
+#[test]
+fn a_voter_that_has_no_heir_takes_its_vote_with_it() {
+    let votes = |model: &Model| {
+        ["z0", "z1", "z2"].map(|zone| model.voters().iter().filter(|it| it.zone == zone).count())
+    };
+    for (sizes, while_dead) in [([2, 2, 2], [1, 2, 2]), ([1, 1, 1], [0, 1, 1])] {
+        let mut model = Model::new(&sizes, None);
+        model.dead.insert(0);
+        model.settle();
+        assert_eq!(votes(&model), while_dead);
+        model.dead.clear();
+        model.settle();
+        assert_eq!(votes(&model), sizes);
+    }
+
+    // With two of four voters, zone z2 could stop the log by failing.
+    let mut model = Model::new(&[2, 2, 2], None);
+    model.placement.draining.extend([0, 2]);
+    model.settle();
+    assert_eq!((votes(&model), model.placement.members().len()), ([1, 1, 1], 4));
 }
 
 #[test]

@@ -1,58 +1,73 @@
 //! Who votes. One review changes one vote, and only if the voters that stay could commit by themselves.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
 use hexad_model::NodeId;
 
 use super::Review;
 use crate::placement::draft::Draft;
-use crate::placement::initial::voters_wanted;
+use crate::placement::initial::votes_by_zone;
+
+/// Nodes, each with whether it is to vote from now on.
+type Changes = Vec<(NodeId, bool)>;
 
 impl Review<'_> {
     pub(super) fn change_a_voter(&self, draft: &mut Draft) {
         let voters: Vec<NodeId> = draft.members.values().filter(|it| it.voter).map(|it| it.id).collect();
-        let changes = self.handover(draft, &voters).or_else(|| self.growth(draft, &voters));
+        let changes = self.handover(draft, &voters).or_else(|| self.resize(draft, &voters));
         for (node, voter) in changes.into_iter().flatten() {
             draft.members.entry(node).and_modify(|member| member.voter = voter);
         }
     }
 
-    /// A leaving voter's vote stays in its zone, so that no zone gains a majority.
-    fn handover(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
+    /// Takes the vote from a node that is dead or retiring. It goes to another node of that zone if there is one.
+    fn handover(&self, draft: &Draft, voters: &[NodeId]) -> Option<Changes> {
         voters.iter().filter(|&&voter| self.is_leaving(draft, voter)).find_map(|&leaving| {
-            let staying = voters.iter().filter(|&&voter| voter != leaving);
-            let ready = staying.filter(|&&voter| self.is_voting(voter)).count();
-            let heir = self.heirs(draft, draft.zone_of(leaving)).next();
-            match (voters.len(), heir) {
+            let staying = without(voters, leaving);
+            let ready = staying.iter().filter(|&&voter| self.is_voting(voter)).count();
+            let zone = draft.zone_of(leaving);
+            let zone_keeps_a_vote = staying.iter().any(|&voter| draft.zone_of(voter) == zone);
+            match (voters.len(), self.heirs(draft, zone).next()) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
                 (1, Some(heir)) => Some(vec![(heir, true)]),
-                (2, _) if ready == 1 && draft.zone_of(voters[0]) == draft.zone_of(voters[1]) => {
-                    Some(vec![(leaving, false)])
-                }
+                (2, _) if ready == 1 && zone_keeps_a_vote => Some(vec![(leaving, false)]),
                 // The heir starts without a log, so for a while the others must make the majority.
-                (count, Some(heir)) if ready > count / 2 => Some(vec![(leaving, false), (heir, true)]),
-                _ => None,
+                (count, _) if ready <= count / 2 || !is_balanced(draft, voters, &staying) => None,
+                (_, Some(heir)) => Some(vec![(leaving, false), (heir, true)]),
+                // A dead voter only makes the majority larger, and a restart of the others would wait for it.
+                (_, None) if zone_keeps_a_vote || self.is_dead(leaving) => Some(vec![(leaving, false)]),
+                (_, None) => None,
             }
         })
     }
 
-    /// Gives a cluster that has grown the voters that it would have been founded with. What the founders
-    /// were configured with stands, unless a recovery has left fewer voters than that.
-    fn growth(&self, draft: &Draft, voters: &[NodeId]) -> Option<Vec<(NodeId, bool)>> {
-        if !voters.iter().all(|&voter| self.is_voting(voter)) {
+    /// Takes one step towards the voters that a new cluster of the present nodes would have.
+    fn resize(&self, draft: &Draft, voters: &[NodeId]) -> Option<Changes> {
+        if !voters.iter().all(|&voter| self.is_voting(voter) || self.is_dead(voter)) {
             return None;
         }
-        let zones = draft.zones();
-        let (wanted, in_zone_max) = voters_wanted(zones.len(), draft.members.len() - draft.draining.len());
-        let votes_of = |zone: &str| voters.iter().filter(|&&voter| draft.zone_of(voter) == zone).count();
-        let fewest = zones.iter().map(|zone| votes_of(zone)).min().filter(|&fewest| fewest < in_zone_max)?;
-        let poorest = zones.iter().filter(|zone| votes_of(zone) == fewest);
-        let may_vote = |node: &NodeId| !self.founders.contains(node) || voters.len() < self.founding_voters;
-        let heir = poorest.flat_map(|zone| self.heirs(draft, zone)).find(may_vote)?;
+        let voters_in = |zone: &str| -> Vec<NodeId> {
+            let in_zone = voters.iter().copied().filter(|&voter| draft.zone_of(voter) == zone);
+            in_zone.filter(|&voter| !self.is_dead(voter)).collect()
+        };
+        // Where only some zones can have a vote, or a second one, those that have it keep it.
+        let mut zones: Vec<String> = draft.zones().into_iter().collect();
+        zones.sort_by_key(|zone| Reverse(voters_in(zone).len()));
+        let candidates = |zone: &String| voters_in(zone).len() + self.heirs(draft, zone).count();
+        let wanted = votes_by_zone(&zones.iter().map(candidates).collect::<Vec<_>>(), self.voters_max);
+        let zones = || zones.iter().zip(wanted.iter().copied());
 
-        // The only zone so far must be down to one vote before a second can have its share.
-        if fewest == 0 && voters.len() > 1 && votes_of(draft.zone_of(voters[0])) == voters.len() {
-            return Some(vec![(*voters.last()?, false)]);
+        let short = zones().rev().filter(|&(zone, wanted)| voters_in(zone).len() < wanted);
+        let mut heirs = short.filter_map(|(zone, _)| self.heirs(draft, zone).next());
+        if let Some(heir) = heirs.find(|&heir| is_balanced(draft, voters, &[voters, &[heir]].concat())) {
+            return Some(vec![(heir, true)]);
         }
-        (voters.len() < wanted).then(|| vec![(heir, true)])
+        // A zone with too many votes could stop the log by failing. With one zone that is so in any case.
+        let has_zones = zones().filter(|&(_, wanted)| wanted > 0).count() > 1;
+        let over = zones().filter(|&(zone, wanted)| has_zones && voters_in(zone).len() > wanted);
+        let mut spare = over.filter_map(|(zone, _)| voters_in(zone).pop());
+        spare.find(|&voter| is_balanced(draft, voters, &without(voters, voter))).map(|it| vec![(it, false)])
     }
 
     /// A node that has not yet heard that it was given a vote calls itself ready, but has no log.
@@ -63,4 +78,15 @@ impl Review<'_> {
     fn heirs(&self, draft: &Draft, zone: &str) -> impl Iterator<Item = NodeId> {
         self.takers(draft, zone).into_iter().filter(|node| !draft.members[node].voter)
     }
+}
+
+fn without(voters: &[NodeId], node: NodeId) -> Vec<NodeId> {
+    voters.iter().copied().filter(|&voter| voter != node).collect()
+}
+
+/// Whether the voters may change from `before` to `after`. Once they span two zones, no zone may hold a majority.
+fn is_balanced(draft: &Draft, before: &[NodeId], after: &[NodeId]) -> bool {
+    let zones: BTreeSet<&str> = before.iter().chain(after).map(|&voter| draft.zone_of(voter)).collect();
+    let votes = |zone: &str| after.iter().filter(|&&voter| draft.zone_of(voter) == zone).count();
+    zones.len() == 1 || zones.iter().all(|zone| votes(zone) * 2 <= after.len())
 }

@@ -1,0 +1,76 @@
+//! The quorum arithmetic of a restart: whose answers are enough to learn of every committed entry.
+//!
+//! A committed entry is on a majority of the voters. It can stay hidden from a [survey](super::survey) only if
+//! every voter of that majority is either missing or has lost it with its disk. So a survey is enough if
+//!
+//! ```text
+//! missing voters + voters that may have lost data  <  majority
+//! ```
+//!
+//! A voter that has been running since it caught up has lost nothing. One that has just started cannot tell
+//! whether its disk is an old copy. The log allows for two such disks, or for all of one zone's if those are
+//! more. Six voters, two in each zone, are the fewest that can then do without one: 1 + 2 < 4.
+
+use hexad_model::Placement;
+
+use super::messages::SurveyReply;
+use crate::state::{majority, voters_of};
+
+/// The fewest disks that are allowed for as being old, however small the zones are.
+const OLD_DISKS_MIN: usize = 2;
+
+/// Why the newest log among some answers holds every committed entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Basis {
+    AllVoters,
+    /// A leader has answered, and so has a majority that follows it.
+    Leader,
+    /// Every majority includes a voter that has answered and has not restarted.
+    RunningVoters,
+    /// Every majority includes more voters that have answered than may have an old disk.
+    EnoughDisks,
+}
+
+impl Basis {
+    /// Whether a missing voter may be the leader, and so must be kept from committing any more.
+    pub fn needs_seal(self) -> bool {
+        matches!(self, Self::RunningVoters | Self::EnoughDisks)
+    }
+}
+
+/// Judges the `replies` of the voters of `placement`. `None` if they are not enough.
+pub(super) fn basis(placement: &Placement, replies: &[SurveyReply]) -> Option<Basis> {
+    let voters = voters_of(placement);
+    let (missing, majority) = (voters.len().saturating_sub(replies.len()), majority(voters.len()));
+    if missing == 0 {
+        return Some(Basis::AllVoters);
+    }
+    if has_confirmed_leader(replies, voters.len()) {
+        return Some(Basis::Leader);
+    }
+    // A seal would depose a leader that works. One without a majority soon steps down by itself.
+    if replies.len() < majority || replies.iter().any(|reply| reply.hears_leader) {
+        return None;
+    }
+    // The count below is only about these voters. Around a change, entries are committed by a majority of others.
+    let newest = replies.iter().map(|reply| reply.last).max()?;
+    if !replies.iter().any(|reply| reply.last == newest && reply.voters.as_ref() == Some(&voters)) {
+        return None;
+    }
+
+    let restarted = || replies.iter().filter(|reply| reply.is_abstaining);
+    if missing + restarted().count() < majority {
+        return Some(Basis::RunningVoters);
+    }
+    let in_zone = |zone: &str| placement.voters().filter(|voter| voter.zone == zone).count();
+    let largest_zone = placement.voters().map(|voter| in_zone(&voter.zone)).max()?;
+    let known_losses = restarted().filter(|it| it.last.index == 0 || it.last.index < it.lost_through).count();
+    let may_have_lost_data = known_losses.max(largest_zone).max(OLD_DISKS_MIN);
+    (missing + may_have_lost_data < majority).then_some(Basis::EnoughDisks)
+}
+
+pub(super) fn has_confirmed_leader(replies: &[SurveyReply], voters: usize) -> bool {
+    let term = replies.iter().map(|reply| reply.term).max();
+    let backers = || replies.iter().filter(|reply| !reply.is_abstaining && Some(reply.term) == term);
+    backers().any(|reply| reply.is_leader) && backers().count() >= majority(voters)
+}

@@ -1,0 +1,138 @@
+//! Restarts in which a voter stays away. Voters `z` and `z + 3` are zone `z`'s.
+
+use hexad_model::NodeId;
+use hexad_runtime::sim::{self, DiskImage, World};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, SECOND, assert_only_errors, insert, quad};
+
+/// Starts six voters, and commits write 1 on all of them and write 2 on all but the `laggards`. Then the power
+/// fails. Gives the disks as they were between the two writes.
+async fn write_twice_and_cut_power(world: World, laggards: [NodeId; 2]) -> (Cluster, Vec<DiskImage>) {
+    let cluster = Cluster::start(world, 6, 6).await;
+    let writer = (0..6).find(|node| !laggards.contains(node)).unwrap();
+    cluster.write(writer, insert(1)).await;
+    sleep(SECOND).await;
+    let images = (0..6).map(|node| cluster.world.disk(node).image()).collect();
+    laggards.into_iter().for_each(|node| cluster.world.isolate(node));
+    cluster.write(writer, insert(2)).await;
+    (0..6).for_each(|node| cluster.world.crash(node));
+    cluster.world.heal();
+    (cluster, images)
+}
+
+async fn restart_all_but(cluster: &mut Cluster, away: &[NodeId]) {
+    for node in cluster.ids().into_iter().filter(|node| !away.contains(node)) {
+        cluster.restart(node).await;
+    }
+}
+
+/// Every voter that can stay away, with every zone that can lose its disks. Those that lag are chosen so that as
+/// few copies of the last write are left as can be: often only one.
+#[test]
+fn six_voters_start_without_one_while_a_zone_is_old_or_empty() {
+    for seed in sim::seeds(0..54) {
+        sim::run(seed, async |world| {
+            let (away, zone, disks) = (seed as NodeId % 6, seed as NodeId / 6 % 3, seed / 18 % 3);
+            let mut sound: Vec<NodeId> = (0..6).filter(|&node| node != away && node % 3 != zone).collect();
+            world.random().shuffle(&mut sound);
+            let (mut cluster, images) = write_twice_and_cut_power(world, [sound[0], sound[1]]).await;
+            for node in [zone, zone + 3] {
+                match disks {
+                    0 => cluster.world.disk(node).restore(&images[node as usize]),
+                    1 => cluster.world.disk(node).wipe(),
+                    _ => {}
+                }
+            }
+            restart_all_but(&mut cluster, &[away]).await;
+            cluster.settle().await;
+            cluster.write(sound[0], insert(3)).await;
+            assert_eq!(cluster.inserted(sound[1]).await, [1, 2, 3].map(quad), "seed {seed}");
+
+            cluster.restart(away).await;
+            cluster.settle().await;
+            assert_eq!(cluster.inserted(away).await, [1, 2, 3].map(quad), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn six_voters_wait_if_those_that_are_away_may_hold_the_last_copy() {
+    // A zone is away and another is old; or one voter is away and three disks are plainly empty.
+    for (away, old, empty) in [(&[0, 3][..], &[1, 4][..], &[][..]), (&[0], &[], &[1, 3, 4])] {
+        sim::run(1, async |world| {
+            let (mut cluster, images) = write_twice_and_cut_power(world, [2, 5]).await;
+            old.iter().for_each(|&node| cluster.world.disk(node).restore(&images[node as usize]));
+            empty.iter().for_each(|&node| cluster.world.disk(node).wipe());
+            restart_all_but(&mut cluster, away).await;
+            assert_only_errors(&cluster, &[1, 2]).await;
+
+            for &node in away {
+                cluster.restart(node).await;
+            }
+            cluster.settle().await;
+            assert_eq!(cluster.inserted(2).await, [1, 2].map(quad));
+        });
+    }
+}
+
+#[test]
+fn of_six_voters_one_can_restart_empty_while_a_zone_is_down() {
+    for seed in 0..12 {
+        sim::run(seed, async |world| {
+            let mut cluster = Cluster::start(world, 6, 6).await;
+            let (zone, restarted) = (seed as NodeId % 3, (seed as NodeId + 1) % 3 + seed as NodeId / 6 * 3);
+            [zone, zone + 3].into_iter().for_each(|node| cluster.world.kill(node));
+            cluster.write(restarted, insert(1)).await;
+            cluster.world.kill(restarted);
+            cluster.world.disk(restarted).wipe();
+            cluster.restart(restarted).await;
+            cluster.write(restarted, insert(2)).await;
+            assert_eq!(cluster.inserted(restarted).await, [1, 2].map(quad));
+        });
+    }
+}
+
+/// The missing voter may hold acknowledgements of that term, which the others gave and have forgotten.
+#[test]
+fn voters_that_start_without_their_leader_leave_its_term_before_any_election() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 6).await;
+        let (leader, other) = (cluster.leader(), (cluster.leader() + 1) % 6);
+        let term = cluster.log(leader).status().term;
+        (0..6).for_each(|node| cluster.world.crash(node));
+        restart_all_but(&mut cluster, &[leader]).await;
+        cluster.settle().await;
+        assert!(cluster.log(other).status().term > term + 1);
+    });
+}
+
+/// Between the two halves of a swap there are five voters, and a write is on as few as three.
+#[test]
+fn voters_whose_log_ends_in_a_change_of_voters_do_not_count_on_the_old_majority() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 6).await;
+        sleep(SECOND).await;
+        let away = cluster.leader();
+        let [old, also_old, leaving, witness, laggard] = [1, 4, 2, 3, 5].map(|step| (away + step) % 6);
+        let images = [old, also_old].map(|node| (node, cluster.world.disk(node).image()));
+
+        // The witness stores the removal, and is gone before it hears that this was committed.
+        [old, also_old].into_iter().for_each(|node| cluster.world.disk(node).fail_syncs(true));
+        let record = crate::cluster::change_of_votes(cluster.log(away), &[(leaving, false)]).await.unwrap();
+        [leaving, laggard].into_iter().for_each(|node| cluster.world.crash(node));
+        let deadline = tokio::time::Instant::now() + SECOND / 10;
+        assert!(cluster.log(away).append(record, deadline).await.is_err());
+        cluster.world.crash(witness);
+        [old, also_old].into_iter().for_each(|node| cluster.world.disk(node).fail_syncs(false));
+        cluster.write(away, insert(1)).await;
+
+        (0..6).for_each(|node| cluster.world.crash(node));
+        images.iter().for_each(|(node, image)| cluster.world.disk(*node).restore(image));
+        restart_all_but(&mut cluster, &[away]).await;
+        assert_only_errors(&cluster, &[witness]).await;
+        cluster.restart(away).await;
+        cluster.settle().await;
+        assert_eq!(cluster.inserted(witness).await, [quad(1)]);
+    });
+}
