@@ -1,5 +1,6 @@
 //! `hexad bench`: its arguments, and what it prints and writes.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -108,9 +109,9 @@ impl BenchArgs {
     pub fn run(self) -> Result<()> {
         let graph = Graph::new(self.triples, self.seed)?;
         if self.print_queries {
-            self.classes()
-                .into_iter()
-                .for_each(|class| println!("# {class}\n{}", sample_query(&graph, class)));
+            for class in self.classes() {
+                writeln!(std::io::stdout(), "# {class}\n{}", sample_query(&graph, class))?;
+            }
             return Ok(());
         }
         ensure!(self.rate > 0.0, "--rate must be above 0; for writes alone, use --mode peak-writes");
@@ -135,7 +136,7 @@ impl BenchArgs {
             return Ok(());
         }
         let report = runtime.block_on(async { Session::start(self, graph).await?.run().await })?;
-        print!("{report}");
+        println!("{}", report.to_string().trim_end());
         for (path, text) in [(json, serde_json::to_string_pretty(&report)? + "\n"), (plot, report.plot())] {
             std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
         }

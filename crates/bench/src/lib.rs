@@ -9,6 +9,10 @@
 //! - `traffic` sends them on schedule, `verdict` judges the replies, and `report` sums up the waits;
 //! - `session` joins those into a run (`hexad bench`), and `scenario` provokes the failures of scale.
 
+// Its `println!` and `eprintln!` replace the standard ones, which panic if they cannot write.
+#[macro_use]
+extern crate hexad_console;
+
 mod command;
 pub mod dice;
 mod generate;

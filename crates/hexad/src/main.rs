@@ -1,5 +1,9 @@
 //! The one binary: a node, the launcher of clusters, and their clients.
 
+// Its `println!` and `eprintln!` replace the standard ones, which panic if they cannot write.
+#[macro_use]
+extern crate hexad_console;
+
 mod allocator;
 mod certificates;
 mod client;
@@ -10,6 +14,7 @@ mod node;
 mod process;
 mod recover;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -97,7 +102,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Token(command) => block_on(command.run())?,
         Command::Certificates(args) => certificates::run(args)?,
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Command::command(), "hexad", &mut std::io::stdout());
+            // Into memory first, because the generator panics if it cannot write.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "hexad", &mut script);
+            std::io::stdout().write_all(&script)?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -16,6 +16,10 @@
 //!
 //! `export` goes the other way, for dumps and backups. A restore is a load.
 
+// Its `println!` and `eprintln!` replace the standard ones, which panic if they cannot write.
+#[macro_use]
+extern crate hexad_console;
+
 mod cluster;
 mod command;
 mod export;

@@ -1,6 +1,8 @@
 //! `hexad token`.
 
-use anyhow::{Context, Result};
+use std::io::{Write, stdout};
+
+use anyhow::{Context, Result, anyhow, bail};
 use reqwest::Method;
 use serde_json::Value;
 
@@ -37,20 +39,26 @@ impl Command {
         match self {
             Self::First => {
                 let token = hexad_server::new_token();
-                println!("{token}");
+                writeln!(stdout(), "{token}").map_err(|error| anyhow!("cannot print the token: {error}"))?;
                 let hash = hexad_server::token_hash(&token);
                 eprintln!("Put this under [http] in the cluster's file:\nadmin_token_sha256 = \"{hash}\"");
             }
             Self::Create { name, role, endpoint } => {
                 let path = format!("/admin/tokens/{name}?role={role}");
                 let made: Value = endpoint.call(Method::POST, &path).await?.json().await?;
-                println!("{}", made["token"].as_str().context("the answer holds no token")?);
+                let token = made["token"].as_str().context("the answer holds no token")?;
+                if let Err(error) = writeln!(stdout(), "{token}") {
+                    // Nobody can use it, and it would keep its name from a second try.
+                    let revoked = endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await;
+                    revoked.with_context(|| format!("cannot print the token ({error}); revoke {name}"))?;
+                    bail!("cannot print the token ({error}), so it has been revoked");
+                }
             }
             Self::List(endpoint) => {
                 let tokens: Vec<Value> = endpoint.call(Method::GET, "/admin/tokens").await?.json().await?;
                 let row =
                     |token: &Value| ["name", "role"].map(|key| token[key].as_str().unwrap_or("").to_owned());
-                println!("{}", table(["name", "role"]).add_rows(tokens.iter().map(row)));
+                writeln!(stdout(), "{}", table(["name", "role"]).add_rows(tokens.iter().map(row)))?;
             }
             Self::Revoke { name, endpoint } => {
                 endpoint.call(Method::DELETE, &format!("/admin/tokens/{name}")).await?;

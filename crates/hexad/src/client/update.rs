@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use hexad_load::OUTCOME_UNKNOWN;
 use reqwest::StatusCode;
 
@@ -33,11 +33,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             let is_in_doubt =
                 response.status().is_server_error() && response.status() != StatusCode::SERVICE_UNAVAILABLE;
             match checked(response, &text).await {
-                Ok(response) => {
-                    let commit = response.headers().get("hexad-commit").and_then(|value| value.to_str().ok());
-                    println!("Committed as {}.", commit.context("the endpoint is not hexad")?);
-                    return Ok(ExitCode::SUCCESS);
-                }
+                Ok(response) => match response.headers().get("hexad-commit").map(|value| value.to_str()) {
+                    Some(Ok(commit)) => {
+                        println!("Committed as {commit}.");
+                        return Ok(ExitCode::SUCCESS);
+                    }
+                    _ => anyhow!("the endpoint accepted the update but named no commit; is it hexad?"),
+                },
                 Err(error) if is_in_doubt => error,
                 Err(error) => return Err(error),
             }

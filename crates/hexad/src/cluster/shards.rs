@@ -1,5 +1,7 @@
 //! `hexad cluster shards` and `hexad cluster split`, which work on any cluster through one of its nodes.
 
+use std::io::Write;
+
 use anyhow::Result;
 use hexad_model::{NodeId, ShardId};
 use reqwest::Method;
@@ -22,7 +24,7 @@ pub async fn list(endpoint: &Endpoint) -> Result<()> {
             (false, false) => format!(", being built on {:?}", shard.building),
             (false, true) => String::new(),
         };
-        println!("{} on nodes {:?}{doing}", shard.shard, shard.serving);
+        writeln!(std::io::stdout(), "{} on nodes {:?}{doing}", shard.shard, shard.serving)?;
     }
     Ok(())
 }
