@@ -258,6 +258,45 @@ fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored()
 }
 
 #[test]
+fn the_protocols_dataset_applies_only_to_where_clauses() {
+    let cluster = Cluster::start(1);
+    let cases = [
+        ("ADD :a TO :b", "a1 b1 b2 c3"),
+        ("COPY :a TO :b", "a1 b1 c3"),
+        ("MOVE :a TO :b", "b1 c3"),
+        ("MOVE DEFAULT TO :b", "a1 b0 c3"),
+        ("CLEAR DEFAULT ; DROP GRAPH :b", "a1 c3"),
+        ("INSERT { GRAPH :b { ?s ?p ?o } } WHERE { ?s ?p ?o }", "a1 b2 b3 c3"),
+    ];
+    for (operation, expected) in cases {
+        let reset = "PREFIX : <urn:> DROP ALL ;
+            INSERT DATA { :s :p 0 GRAPH :a { :s :p 1 } GRAPH :b { :s :p 2 } GRAPH :c { :s :p 3 } }";
+        cluster.update(1, reset).ok();
+        let update = cluster.update_request(1, &format!("PREFIX : <urn:> {operation}"));
+        update.parameter("using-graph-uri", "urn:c").send().ok();
+        let all =
+            "SELECT (CONCAT(SUBSTR(STR(?g), 5), STR(?o)) AS ?v) { GRAPH ?g { ?s ?p ?o } } ORDER BY ?g ?o";
+        assert_eq!(cluster.select(1, all).concat().join(" ").replace('"', ""), expected, "{operation}");
+    }
+}
+
+#[test]
+fn each_operation_keeps_its_own_base() {
+    let cluster = Cluster::start(1);
+    let insert = "INSERT { <urn:a> <urn:z> ?o } WHERE { BIND(IRI('x') AS ?o) }";
+    cluster
+        .update(
+            1,
+            &format!("BASE <http://one/> {insert} ; BASE <http://two/> {insert} ; BASE <http://three/>"),
+        )
+        .ok();
+    assert_eq!(
+        cluster.select(1, "SELECT ?o { ?s ?p ?o } ORDER BY ?o").concat(),
+        ["<http://one/x>", "<http://two/x>"]
+    );
+}
+
+#[test]
 fn a_path_sees_the_nodes_that_earlier_operations_add() {
     let cluster = Cluster::start(1);
     for path in ["(:p?/:q?|:zz)", "^(:p?/:q?)", "(:p?/:q?)+", "(:p*/:q*|:zz)"] {

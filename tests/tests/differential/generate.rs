@@ -87,7 +87,8 @@ impl<'a> Generator<'a> {
         operations.join(" ; ")
     }
 
-    fn operation(&mut self, index: usize) -> String {
+    /// The operation at `index` of a request. Only the first has blank nodes in its data.
+    pub fn operation(&mut self, index: usize) -> String {
         self.used.clear();
         let (world, mut place) =
             (self.world, || pick(&["DEFAULT", ":g", ":h", ":n1", ":new"], &mut self.random));

@@ -14,6 +14,7 @@ mod departures;
 mod generate;
 mod libraries;
 mod reference;
+mod requests;
 mod shrink;
 mod templates;
 mod world;
