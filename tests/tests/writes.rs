@@ -2,8 +2,10 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
-use hexad_tests::{Cluster, NodeId, Request};
+use hexad_tests::{Cluster, NodeId, Request, wait_until};
 
 const TURTLE: &str = "text/turtle";
 const GRAPH: &str = "/store?graph=urn:g";
@@ -185,6 +187,60 @@ fn of_rivals_with_one_condition_exactly_one_writes() {
         let reply = cluster.request(1, "GET", GRAPH).send().ok();
         condition = ("If-Match", reply.header("ETag").unwrap().to_owned());
     }
+}
+
+/// Each client reads a counter and puts back one more, under a condition and a key, while leaders are killed.
+#[test]
+fn conditional_writes_lose_and_repeat_no_increment_while_nodes_crash() {
+    let cluster = Cluster::start(3);
+    put(&cluster, 1, 0).send().ok();
+    let (is_over, increments) = (AtomicBool::new(false), AtomicU32::new(0));
+    // Tries the nodes in turn until the outcome is known.
+    let settle = |first: u32, request: &dyn Fn(NodeId) -> Request| {
+        let (mut turn, mut settled) = (first, None);
+        wait_until("some node answers", || {
+            turn += 1;
+            let reply = request(1 + turn % 3).parameter("timeout", "2").send();
+            settled = Some(reply).filter(|reply| !matches!(reply.status, 0 | 409 | 429 | 503 | 504));
+            settled.is_some()
+        });
+        settled.unwrap()
+    };
+    let client = |client: u32| {
+        for number in (0..).take_while(|_| !is_over.load(Relaxed)) {
+            let get = |node| cluster.request(node, "GET", GRAPH).header("Accept", "application/n-triples");
+            let read = settle(number, &get).ok();
+            let next = read.text().split('"').nth(1).unwrap().parse::<u32>().unwrap() + 1;
+            let (tag, key) = (read.header("ETag").unwrap(), format!("{client}-{number}"));
+            let write = |node, value| {
+                put(&cluster, node, value).header("If-Match", tag).header("Idempotency-Key", &key)
+            };
+            let written = settle(number + client, &|node| write(node, next));
+            if written.status != 412 {
+                increments.fetch_add(1, Relaxed);
+                assert_eq!(settle(number + 1, &|node| write(node, next)).commit(), written.ok().commit());
+                assert_eq!(settle(number + 2, &|node| write(node, 0)).status, 422);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for number in 0..6 {
+            scope.spawn(move || client(number));
+        }
+        let crashes = scope.spawn(|| {
+            for _ in 0..3 {
+                let (before, leader) = (increments.load(Relaxed), cluster.leader());
+                wait_until("the counter goes up", || increments.load(Relaxed) > before + 20);
+                cluster.kill(leader);
+                wait_until("it goes up without the old leader", || increments.load(Relaxed) > before + 40);
+                cluster.up();
+            }
+        });
+        let outcome = crashes.join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+    assert_eq!(values(&cluster), [format!("\"{}\"", increments.into_inner())]);
 }
 
 #[test]

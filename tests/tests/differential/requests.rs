@@ -189,7 +189,7 @@ impl<'a> Session<'a> {
         let mut parameters = given.map_or_else(Vec::new, |(_, parameters)| parameters);
         let body = if self.chance(30) {
             parameters.push(("update", texts.join(" ; ")));
-            let encode = |text: &str| text.bytes().map(|byte| format!("%{byte:02X}")).collect::<String>();
+            let encode = |text: &str| text.replace('%', "%25").replace('&', "%26").replace('+', "%2B");
             let fields: Vec<_> =
                 parameters.drain(..).map(|(name, value)| format!("{name}={}", encode(&value))).collect();
             ("application/x-www-form-urlencoded".to_owned(), fields.join("&"))
