@@ -19,7 +19,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
-use hexad_model::NodeId;
+use hexad_model::{Epoch, NodeId};
+use hexad_node::Identity;
+use hexad_runtime::Disk;
 use rustix::process::Pid;
 
 use crate::config::Config;
@@ -74,6 +76,12 @@ impl Folder {
             Ok(entries) => entries.flatten().any(|entry| entry.file_name() != "lost+found"),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         }
+    }
+
+    /// The epoch of the node's folder, if it has one that can be read.
+    pub fn epoch(&self, id: NodeId) -> Option<Epoch> {
+        let disk = self.has_data(id).then(|| Disk::new(self.data_dir(id)))?.ok()?;
+        Some(Identity::read(&disk).ok()??.epoch)
     }
 
     /// Durably, because the cluster's name is in there, and its nodes' folders are no use without it.

@@ -1,10 +1,11 @@
 //! `hexad cluster retire`: takes a node out of a cluster for good, whether it still runs or not.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
 use hexad_model::NodeId;
+use hexad_server::Readiness;
 use reqwest::Method;
 
 use super::Folder;
@@ -19,6 +20,9 @@ pub struct Args {
     /// The nodes to retire
     #[arg(value_name = "ID", required = true)]
     nodes: Vec<NodeId>,
+    /// Go ahead even if a zone goes with them, and fewer than three are left to keep copies of the data
+    #[arg(long)]
+    fewer_zones: bool,
     /// An administrator's token, if the cluster needs one
     #[arg(long, env = "HEXAD_TOKEN", hide_env_values = true)]
     token: Option<String>,
@@ -34,23 +38,27 @@ pub async fn run(args: Args) -> Result<()> {
     let staying =
         || entries.iter().map(|entry| &entry.member).filter(|member| !args.nodes.contains(&member.id));
     let answers = Prober::new(&config)?.ask(staying()).await;
+    let is_member = |answer: &Option<Readiness>| answer.as_ref().is_some_and(|it| it.epoch.is_some());
     let (member, _) =
-        staying().zip(answers).find(|(_, answer)| answer.is_some()).context("no other node answers")?;
+        staying().zip(answers).find(|(_, answer)| is_member(answer)).context("no other node answers")?;
     let endpoint =
         Endpoint { endpoint: member.http.clone(), token: args.token.clone(), ca: config.authority() };
 
-    eprintln!(
-        "Moving their replicas and votes to the rest of their zones. Interrupting this stops only the wait."
-    );
-    let paths: Vec<String> = args.nodes.iter().map(|id| format!("/admin/nodes/{id}")).collect();
-    try_join_all(paths.iter().map(|path| endpoint.see_through(Method::DELETE, path))).await?;
+    // One order for all, which the cluster takes whole or refuses whole.
+    let nodes: Vec<String> = args.nodes.iter().map(NodeId::to_string).collect();
+    let path = format!("/admin/nodes/{}?fewer-zones={}", nodes.join(","), args.fewer_zones);
+    endpoint.call(Method::DELETE, &path).await?;
+    eprintln!("Moving their replicas and votes to other nodes. Interrupting this stops only the wait.");
+    endpoint.see_through(Method::DELETE, &path).await?;
 
     let _launcher = folder.lock()?;
     let mut config = folder.config()?;
     config.retired.extend(&args.nodes);
     folder.save(&config, None)?;
     super::stop(&folder, args.nodes).await?;
-    println!(
+    // They are retired whether or not this can be printed.
+    let _ = writeln!(
+        std::io::stdout(),
         "Retired; their folders can be deleted. The cluster's file now has: retired = {:?}",
         Vec::from_iter(config.retired)
     );

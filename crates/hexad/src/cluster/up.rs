@@ -7,7 +7,7 @@ use std::process::Child;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use hexad_model::{Member, NodeId};
+use hexad_model::{Epoch, Member, NodeId};
 use hexad_node::NodeState;
 
 use super::status::Prober;
@@ -18,6 +18,8 @@ use crate::{certificates, process};
 
 const DEFAULT_NODES: usize = 6;
 const DEFAULT_ZONES: usize = 3;
+/// Local zones are named by a letter.
+const ZONES_MAX: usize = 26;
 /// A node that is silent but holds its lock may be on its way out: killed a moment ago, or draining.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(5);
 /// On a new machine, nodes that have found no cluster after this long are taken to be waiting for its founding.
@@ -40,8 +42,8 @@ pub struct Args {
     /// How many nodes; more than before adds some [default: 6]
     #[arg(long, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=10_000))]
     pub nodes: Option<usize>,
-    /// How many zones, each of which keeps a copy of the data [default: 3]
-    #[arg(long, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=26))]
+    /// How many zones, each of which keeps a copy of the data; new nodes can bring new ones [default: 3]
+    #[arg(long, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=ZONES_MAX as u64))]
     pub zones: Option<usize>,
     /// The port of the first node, at 127.0.0.1 [default: 7878]
     #[arg(long)]
@@ -109,6 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
          mounted? Put the folders back, or start a new cluster elsewhere and restore a backup into it",
         args.dir.display()
     );
+    check_epochs(&folder, &here, &missing)?;
     folder.save(&config, host.as_deref())?;
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
@@ -178,20 +181,56 @@ fn zone_name(index: usize) -> String {
     char::from(b'a' + index as u8).into()
 }
 
+/// Adds the nodes that `--nodes` asks for, in the zones that `--zones` asks for.
 fn grown(mut config: Config, args: &Args) -> Result<Config> {
-    let zones = config.machines.iter().map(|machine| &machine.zone).collect::<BTreeSet<_>>().len();
     let (nodes, (port, _)) = (config.machines.len(), config.machines[0].first_ports());
     ensure!(args.port.is_none_or(|new| new == port), "this cluster's port is {port}, and cannot change");
-    ensure!(args.zones.is_none_or(|new| new.min(nodes) == zones), "this cluster has {zones} zones for good");
     let wanted = args.nodes.unwrap_or(nodes);
     ensure!(wanted >= nodes, "this cluster has had {nodes} nodes; `hexad cluster retire` removes some");
     ensure!(
         wanted == nodes || config.machines[0].is_loopback(),
         "add machines to the file, and pass --config"
     );
-    let machine = |index| Machine { joins: true, ..Machine::local(index, zone_name(index % zones), port) };
-    config.machines.extend((nodes..wanted).map(machine));
+
+    let mut zones: BTreeSet<String> = config.entries().into_iter().map(|entry| entry.member.zone).collect();
+    // As in a new cluster, there are no more zones than nodes.
+    let (had, zones_wanted) = (zones.len(), args.zones.map_or(zones.len(), |zones| zones.min(wanted)));
+    ensure!(
+        zones_wanted >= had,
+        "this cluster has {had} zones; `hexad cluster retire` removes one with its nodes"
+    );
+    ensure!(
+        zones_wanted - had <= wanted - nodes,
+        "this cluster has {had} zones, and its nodes stay where they are; each new zone needs a new node"
+    );
+    let unused =
+        (0..ZONES_MAX).map(zone_name).filter(|name| config.machines.iter().all(|it| it.zone != *name));
+    zones.extend(unused.take(zones_wanted - had));
+    ensure!(zones.len() == zones_wanted, "there is no letter left to name another zone");
+    for index in nodes..wanted {
+        let size = |zone: &&String| config.machines.iter().filter(|machine| machine.zone == **zone).count();
+        let smallest = zones.iter().min_by_key(size).context("the cluster has no node left")?.clone();
+        config.machines.push(Machine { joins: true, ..Machine::local(index, smallest, port) });
+    }
     Ok(config)
+}
+
+/// Refuses to start a node on a folder from before a recovery that another folder here has been through. The nodes
+/// find that out by themselves, but only while both run.
+fn check_epochs(folder: &Folder, here: &[&Entry<'_>], starting: &[&Member]) -> Result<()> {
+    let epochs: BTreeMap<NodeId, Epoch> =
+        here.iter().filter_map(|it| Some((it.member.id, folder.epoch(it.member.id)?))).collect();
+    for (id, own) in starting.iter().filter_map(|member| epochs.get_key_value(&member.id)) {
+        if let Some((other, later)) = epochs.iter().find(|(_, epoch)| epoch.supersedes(*own)) {
+            bail!(
+                "{} belongs to {own}, and node {other} has since been recovered into epoch {}. Move the folder \
+                 aside, and the node joins again",
+                folder.data_dir(*id).display(),
+                later.number
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Returns the nodes that neither answer nor exit, as when they are paused.

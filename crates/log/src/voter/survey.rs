@@ -47,7 +47,7 @@ pub(super) enum Finding {
         floor: Position,
         term: u64,
     },
-    /// Every voter's disk is empty, and this voter is the one to begin the log.
+    /// No member knows of any commit, and this voter is the one to begin the log.
     NoLog,
     /// No voter that answers has entries that are known to have been committed.
     Lost(String),
@@ -103,7 +103,7 @@ impl Surveyor<'_> {
         }
 
         let has_leader = super::quorum::has_confirmed_leader(&replies, voters.len());
-        let seen = if is_first && !has_leader { canvass(shared, &voters).await? } else { 0 };
+        let seen = if is_first && !has_leader { canvass(shared, &voters).await?.newest_commit } else { 0 };
         let seal = *self.seal.get_or_insert(highest_term(&replies) + 1);
         let seal = if first_basis.needs_seal() { seal } else { 0 };
         let (second_basis, more) = pass(shared, &voters, Survey { seal, ..question }).await?;
@@ -126,7 +126,9 @@ impl Surveyor<'_> {
             return Some(Finding::Lost(problem));
         }
         if floor.index == 0 && voters.first() == Some(&shared.env.node) {
-            return Some(Finding::NoLog);
+            // Empty voters are no proof that the cluster is new: a silent member may hold its data.
+            let Canvassed { newest_commit, have_all_answered } = canvass(shared, &voters).await?;
+            return (have_all_answered && newest_commit <= FOUNDING_COMMIT).then_some(Finding::NoLog);
         }
         Some(Finding::Floor { floor, term: highest_term(&replies) })
     }
@@ -151,8 +153,14 @@ async fn pass(shared: &Shared, voters: &[NodeId], question: Survey) -> Option<(B
     has_same_voters(shared, voters, newest).await.then_some((basis, replies))
 }
 
-/// The newest commit that any member that answers has seen.
-async fn canvass(shared: &Shared, voters: &[NodeId]) -> Option<Commit> {
+struct Canvassed {
+    /// The newest that any member that answers has seen.
+    newest_commit: Commit,
+    have_all_answered: bool,
+}
+
+/// Asks every member which commits it has seen. `None` if the voters turn out to be others.
+async fn canvass(shared: &Shared, voters: &[NodeId]) -> Option<Canvassed> {
     let ask = async |member: NodeId| {
         let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(member, Canvass)).await.ok()?.ok()?;
         shared.layouts.hear_of(reply.layout_version, member);
@@ -160,9 +168,11 @@ async fn canvass(shared: &Shared, voters: &[NodeId]) -> Option<Commit> {
     };
     let layout = shared.layouts.current();
     let replies = join_all(layout.placement.members().iter().map(|member| ask(member.id))).await;
+    let have_all_answered = replies.iter().all(Option::is_some);
     let replies = || replies.iter().flatten();
     let newest = replies().map(|reply| reply.layout_version).max().unwrap_or(0);
-    has_same_voters(shared, voters, newest).await.then(|| replies().map(|it| it.commit).max().unwrap_or(0))
+    let newest_commit = replies().map(|reply| reply.commit).max().unwrap_or(0);
+    has_same_voters(shared, voters, newest).await.then_some(Canvassed { newest_commit, have_all_answered })
 }
 
 /// Under a newer layout there may be other voters to ask.

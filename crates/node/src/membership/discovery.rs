@@ -73,6 +73,12 @@ impl Census {
         Self::take(bootstrap, &bootstrap.other_seeds(), FULL_TIMEOUT, |_| false).await
     }
 
+    /// Asks every seed, but waits only until the answers [vouch](Census::vouches_for) for `epoch`, if they do.
+    pub async fn until_vouched(bootstrap: &Bootstrap, epoch: Epoch, witnesses: &[NodeId]) -> Self {
+        let is_enough = |census: &Self| census.vouches_for(epoch, witnesses);
+        Self::take(bootstrap, &bootstrap.other_seeds(), FULL_TIMEOUT, is_enough).await
+    }
+
     /// Asks a few seeds at random, or all of them if those few are not of one history.
     pub async fn of_sample(bootstrap: &Bootstrap) -> Self {
         let mut seeds = bootstrap.other_seeds();

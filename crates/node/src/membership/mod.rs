@@ -174,7 +174,7 @@ impl Bootstrap {
             let witnesses = self.witnesses(identity);
             let census = match witnesses.is_empty() {
                 true => Census::of_sample(self).await,
-                false => Census::of_all(self).await,
+                false => Census::until_vouched(self, identity.epoch, &witnesses).await,
             };
             self.check_belongs(identity, &census).await?;
             if census.vouches_for(identity.epoch, &witnesses) {
@@ -182,8 +182,8 @@ impl Bootstrap {
             }
             self.report_obstacle(format!(
                 "the cluster was founded in this zone alone, and this folder may be from before other zones \
-                 joined. It waits for nodes {witnesses:?}: start them, or take them out of the cluster's file if \
-                 they never ran"
+                 joined. It waits for nodes {witnesses:?}: start them, or if they are gone for good, list them \
+                 as `retired` in the cluster's file"
             ));
             sleep(self.discovery_pause()).await;
         }

@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::{Member, NodeId, Placement, Replica, Shard, ShardId};
 
+/// With copies in three zones, one can fail and a write is still stored in two. Any further zone can be spared.
+pub const ZONES_WANTED: usize = 3;
+
 #[derive(Debug, Clone)]
 pub struct Draft {
     pub members: BTreeMap<NodeId, Member>,
@@ -36,6 +39,12 @@ impl Draft {
 
     pub fn zones(&self) -> BTreeSet<String> {
         self.members.values().map(|member| member.zone.clone()).collect()
+    }
+
+    /// The zones that will still have a node when the draining ones have left.
+    pub fn staying_zones(&self) -> BTreeSet<String> {
+        let staying = self.members.values().filter(|member| !self.draining.contains(&member.id));
+        staying.map(|member| member.zone.clone()).collect()
     }
 
     /// The shards of each member, including those that it is still building.

@@ -7,7 +7,7 @@ use hexad_log::{Outcome, Record};
 use hexad_model::{Commit, Error, Member, NodeId, Placement, Result, ShardId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::draft::Draft;
+use super::draft::{Draft, ZONES_WANTED};
 use crate::Node;
 
 const RETRY_GAP_MAX: Duration = Duration::from_millis(300);
@@ -17,8 +17,15 @@ pub enum PlacementOrder {
     /// Makes a node a member, without a vote. It gets shards once it answers. If it is a member already, this
     /// records its addresses.
     Add(Member),
-    /// Moves a node's replicas and vote to the rest of its zone, and then removes it.
+    /// Moves a node's replicas and vote to the rest of its zone, and then removes it. The last node of a zone
+    /// takes the zone with it, if three others remain.
     Drain(NodeId),
+    /// As [`PlacementOrder::Drain`] for several nodes, all or none. Those that are not members are passed over.
+    DrainAll {
+        nodes: Vec<NodeId>,
+        /// Whether the cluster may be left with fewer than three zones, and so fewer copies of its data.
+        allows_fewer_zones: bool,
+    },
     Split(ShardId),
 }
 
@@ -31,7 +38,7 @@ impl Node {
                 let point = self.log().read_commit().await?;
                 let layout = self.log().layout_at_least(point.layout_version).await?;
                 let placement = order.applied_to(&layout.placement)?;
-                if let Some(reason) = order.obstacle(&layout.placement) {
+                if let Some(reason) = order.obstacle(&placement) {
                     refusal = reason;
                     sleep(RETRY_GAP_MAX).await;
                     continue;
@@ -71,7 +78,9 @@ impl PlacementOrder {
         let mut draft = Draft::of(placement);
         match self {
             Self::Add(member) => add(&mut draft, member),
-            Self::Drain(node) => drain(&mut draft, *node),
+            Self::Drain(node) if placement.member(*node).is_none() => Err(format!("there is no node {node}")),
+            Self::Drain(node) => drain(&mut draft, &[*node], false),
+            Self::DrainAll { nodes, allows_fewer_zones } => drain(&mut draft, nodes, *allows_fewer_zones),
             Self::Split(shard) => split(&mut draft, *shard),
         }
         .map_err(Error::Invalid)?;
@@ -97,28 +106,38 @@ fn add(draft: &mut Draft, new: &Member) -> Result<(), String> {
     Ok(())
 }
 
-fn drain(draft: &mut Draft, node: NodeId) -> Result<(), String> {
-    let leaving = draft.members.get(&node).ok_or(format!("there is no node {node}"))?;
-    let staying = || {
-        let others = draft.members.values().filter(|other| other.id != node && other.zone == leaving.zone);
-        others.filter(|other| !draft.draining.contains(&other.id))
-    };
-    if staying().next().is_none() {
-        return Err(format!(
-            "no node in zone {} could take the place of node {node}; add one first",
-            leaving.zone
-        ));
+fn drain(draft: &mut Draft, nodes: &[NodeId], allows_fewer_zones: bool) -> Result<(), String> {
+    let is_new = |node: &&NodeId| draft.members.contains_key(node) && !draft.draining.contains(node);
+    let nodes: Vec<NodeId> = nodes.iter().filter(is_new).copied().collect();
+    draft.draining.extend(&nodes);
+    let zones = draft.staying_zones();
+    if zones.is_empty() {
+        return Err("no node would be left".into());
     }
-    let mut other_voters = draft.members.values().filter(|other| other.voter && other.id != node);
-    if let (true, Some(other), None) = (leaving.voter, other_voters.next(), other_voters.next())
-        && other.zone != leaving.zone
-    {
-        return Err(format!(
-            "while the vote of node {node} changed hands, one zone could acknowledge writes alone; \
-             add a node in a third zone first"
-        ));
+    let voters: Vec<&Member> = draft.members.values().filter(|member| member.voter).collect();
+    for node in nodes {
+        let leaving = &draft.members[&node];
+        if !zones.contains(&leaving.zone) && zones.len() < ZONES_WANTED && !allows_fewer_zones {
+            return Err(format!(
+                "no node in zone {} could take the place of node {node}; add one first. To give up that zone's \
+                 copy of the data and keep {}, pass --fewer-zones",
+                leaving.zone,
+                zones.len()
+            ));
+        }
+        // Two voters in two zones can become one voter only in a cluster of one zone.
+        if leaving.voter && voters.len() == 2 && voters[0].zone != voters[1].zone && zones.len() > 1 {
+            return Err(format!(
+                "while the vote of node {node} changed hands, one zone could acknowledge writes alone; \
+                 add a node in a third zone first"
+            ));
+        }
+        if leaving.voter && voters.iter().all(|voter| !zones.contains(&voter.zone)) {
+            return Err(format!(
+                "no zone that stays has a vote yet; retire node {node} when its nodes are ready"
+            ));
+        }
     }
-    draft.draining.insert(node);
     Ok(())
 }
 
@@ -128,6 +147,14 @@ fn split(draft: &mut Draft, shard: ShardId) -> Result<(), String> {
     }
     if shard.halves().is_none() {
         return Err(format!("shard {shard} is a single bucket"));
+    }
+    // A first copy for a zone beyond the third can wait, and the node that builds it may be dead.
+    let replicas = draft.shards[&shard].clone();
+    let serving = || replicas.iter().filter(|replica| replica.serving);
+    if serving().count() >= ZONES_WANTED {
+        let has_copy = |zone: &str| serving().any(|replica| draft.zone_of(replica.node) == zone);
+        let kept = replicas.iter().filter(|replica| has_copy(draft.zone_of(replica.node))).copied().collect();
+        draft.shards.insert(shard, kept);
     }
     draft.splitting.insert(shard);
     Ok(())
@@ -152,6 +179,12 @@ mod tests {
         assert!(
             refusal(PlacementOrder::Split(ShardId { start: 0, end: 5 }), &placement).contains("no shard")
         );
+
+        let both = |allows_fewer_zones| PlacementOrder::DrainAll { nodes: vec![0, 1, 7], allows_fewer_zones };
+        assert!(refusal(both(false), &placement).contains("add one first"));
+        assert_eq!(both(true).applied_to(&placement).unwrap().draining, [0, 1].into());
+        let all = PlacementOrder::DrainAll { nodes: vec![0, 1, 2, 3], allows_fewer_zones: true };
+        assert!(refusal(all, &placement).contains("no node would be left"));
 
         let impostor = Member { id: 0, zone: "elsewhere".into(), ..founders[0].clone() };
         assert!(refusal(PlacementOrder::Add(impostor), &placement).contains("already a member"));

@@ -9,9 +9,9 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Commit, NodeId, Placement, ShardId};
+use hexad_model::{Commit, NodeId, Placement, Replica, ShardId};
 
-use super::draft::Draft;
+use super::draft::{Draft, ZONES_WANTED};
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
 
 /// The most shards that are being split at once, as a share of all: a split doubles its shard on disk.
@@ -41,6 +41,7 @@ impl Review<'_> {
     pub fn next(&self, placement: &Placement) -> Option<Placement> {
         let mut draft = Draft::of(placement);
         self.finish_moves(&mut draft);
+        self.drop_leaving_zones(&mut draft);
         self.finish_splits(&mut draft);
         for zone in draft.zones() {
             self.restore_replicas(&mut draft, &zone);
@@ -126,9 +127,35 @@ impl Review<'_> {
         }
     }
 
+    /// Gives up the replicas of zones whose nodes are all draining, since nobody can take them over.
+    fn drop_leaving_zones(&self, draft: &mut Draft) {
+        let zones = draft.staying_zones();
+        for (shard, replicas) in draft.shards.clone() {
+            let (staying, leaving): (Vec<Replica>, Vec<Replica>) =
+                replicas.iter().partition(|replica| zones.contains(draft.zone_of(replica.node)));
+            let is_sound =
+                |replica: &&Replica| replica.serving && self.sound_replica(replica.node, shard).is_some();
+            // A copy that works is kept while it makes up the three. One that does not is kept only while it
+            // might be the second.
+            let wanted = if leaving.iter().any(|it| is_sound(&it)) { ZONES_WANTED } else { ZONES_WANTED - 1 };
+            if staying.iter().filter(is_sound).count() >= wanted.min(zones.len()).max(1) {
+                draft.shards.insert(shard, staying);
+            }
+        }
+    }
+
+    /// The replicas that a split of `shard` waits for. If three answer, it goes on without those that do not, whose
+    /// zones build the halves when they are back.
+    fn splitters(&self, draft: &Draft, shard: ShardId) -> Vec<Replica> {
+        let all = &draft.shards[&shard];
+        let answering: Vec<Replica> =
+            all.iter().filter(|it| self.status(it.node).is_some()).copied().collect();
+        if answering.len() >= ZONES_WANTED { answering } else { all.clone() }
+    }
+
     fn finish_splits(&self, draft: &mut Draft) {
         for shard in draft.splitting.clone() {
-            let replicas = draft.shards[&shard].clone();
+            let replicas = self.splitters(draft, shard);
             let halves = shard.halves().expect("only a shard with halves is marked as splitting");
             // A half that is short of the last load's commit would find that it cannot apply it.
             let is_built = |node, half| {
@@ -224,7 +251,7 @@ impl Review<'_> {
 
     fn start_split(&self, draft: &mut Draft, shard: ShardId) {
         let is_few = (draft.splitting.len() as f64) < draft.shards.len() as f64 * SPLITTING_SHARE_MAX;
-        let is_sound = draft.shards[&shard].iter().all(|replica| {
+        let is_sound = self.splitters(draft, shard).iter().all(|replica| {
             self.sound_replica(replica.node, shard).is_some() && self.can_build(draft, replica.node, shard)
         });
         if is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {

@@ -9,6 +9,7 @@
 mod audit;
 mod failover;
 mod leftovers;
+mod membership;
 mod moves;
 mod recovery;
 mod repair;

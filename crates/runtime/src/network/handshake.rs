@@ -2,6 +2,7 @@
 //! that has taken over the address of the one that was meant.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
@@ -108,9 +109,12 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
     if hello.to != network.node {
         return refuse(format!("this is node {}, not node {}", network.node, hello.to));
     }
+    if hello.from == network.node && network.seeks_duplicate.load(Relaxed) {
+        return refuse("this node has dialled itself".into());
+    }
     let epoch = network.epoch.get().copied();
     if hello.epoch == epoch {
-        if let Some(address) = &hello.address {
+        if let Some(address) = hello.address.as_ref().filter(|_| hello.from != network.node) {
             network.addresses.set(hello.from, Source::Handshake, address);
         }
     } else if !hello.is_discovery {

@@ -22,9 +22,10 @@ mod read_ahead;
 mod tcp;
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Epoch, Error, NodeId, Result};
@@ -38,11 +39,13 @@ use tokio::sync::SetOnce;
 use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
 pub use self::frame::MESSAGE_BYTES_MAX;
-use self::frame::{Kind, decode, encode};
+use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
 use crate::Tasks;
+
+const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Mark large byte fields as `bytes::Bytes`: serde copies a `Vec<u8>` one byte at a time.
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {
@@ -108,6 +111,8 @@ struct Shared {
     epoch: OnceLock<Epoch>,
     /// A later epoch of this cluster, in which a peer that was dialled turned out to be.
     superseded_by: SetOnce<Epoch>,
+    /// Set while [`Network::has_duplicate_at`] runs.
+    seeks_duplicate: AtomicBool,
     tasks: Tasks,
     dialer: Box<dyn Dialer>,
     handlers: Handlers,
@@ -145,6 +150,7 @@ impl Network {
             cluster: cluster.to_owned(),
             epoch: OnceLock::new(),
             superseded_by: SetOnce::new(),
+            seeks_duplicate: AtomicBool::new(false),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
             handlers: Handlers::default(),
@@ -256,6 +262,20 @@ impl Network {
     /// then this node has stopped handling messages.
     pub async fn superseded(&self) -> Epoch {
         *self.0.superseded_by.wait().await
+    }
+
+    /// Whether another process answers at `address` as this very node, of this very epoch.
+    pub async fn has_duplicate_at(&self, address: &str) -> bool {
+        let greeting = async {
+            let Stream { reader, mut writer } = self.0.dialer.dial(self.0.node, Some(address.into())).await?;
+            let mut reader = FrameReader::new(reader, &self.0.arriving);
+            handshake::greet(&self.0, self.0.node, Lane::Control, &mut reader, &mut writer).await
+        };
+        // The address may be another name for this process, which therefore refuses its own greeting.
+        self.0.seeks_duplicate.store(true, Relaxed);
+        let answer = tokio::time::timeout(DUPLICATE_TIMEOUT, greeting).await;
+        self.0.seeks_duplicate.store(false, Relaxed);
+        matches!(answer, Ok(Ok(())))
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -5,7 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
@@ -118,15 +118,22 @@ async fn cancel(
     was_running.then_some(StatusCode::NO_CONTENT).ok_or_else(not_running)
 }
 
-/// 202 while the node still hands over its replicas and its vote; 204 once it is no longer a member.
-async fn retire(State(server): State<Arc<Server>>, Path(node): Path<String>) -> Result<StatusCode, Problem> {
-    let node = node_id(&node)?;
-    let ordered =
-        server.node.order(&PlacementOrder::Drain(node), server.deadline(Instant::now(), None)).await;
-    // Only afterwards: it may leave at any moment, and the order then fails for want of the node.
-    if server.confirmed_layout().await?.placement.member(node).is_none() {
-        return Ok(StatusCode::NO_CONTENT);
-    }
-    ordered?;
-    Ok(StatusCode::ACCEPTED)
+/// Retires one node, or several as in `2,5`: all of them, or with a refusal none. It answers 202 while they still
+/// hand over their replicas and votes, and 204 once none is a member.
+async fn retire(
+    State(server): State<Arc<Server>>,
+    Path(nodes): Path<String>,
+    RawQuery(query): RawQuery,
+) -> Result<StatusCode, Problem> {
+    let nodes = nodes.split(',').map(node_id).collect::<Result<Vec<_>, _>>()?;
+    let allows_fewer_zones = match query.as_deref() {
+        None | Some("" | "fewer-zones=false") => false,
+        Some("fewer-zones=true") => true,
+        Some(_) => return Err(Problem::bad_request("the only parameter here is fewer-zones=true")),
+    };
+    let order = PlacementOrder::DrainAll { nodes: nodes.clone(), allows_fewer_zones };
+    server.node.order(&order, server.deadline(Instant::now(), None)).await?;
+    let placement = &server.confirmed_layout().await?.placement;
+    let have_left = nodes.iter().all(|&node| placement.member(node).is_none());
+    Ok(if have_left { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED })
 }

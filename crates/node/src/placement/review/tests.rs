@@ -256,6 +256,37 @@ fn nothing_is_built_on_a_full_disk_and_a_split_that_meets_one_is_called_off() {
     assert!(next.splitting.is_empty() && next.shard(shard).is_some());
 }
 
+#[test]
+fn a_fourth_zone_can_leave_but_not_while_its_copy_is_one_of_three() {
+    let mut model = Model::new(&[1, 1, 1, 1], None);
+    model.placement.draining.insert(3);
+    model.dead.insert(0);
+    while let Some(next) = model.review(&model.observe()) {
+        model.placement = next;
+    }
+    assert_eq!(model.buckets_of(3), 4096);
+
+    model.dead.clear();
+    while let Some(next) = model.review(&model.observe()) {
+        model.placement = next;
+    }
+    assert_eq!((model.placement.members().len(), model.voters().len()), (3, 3));
+}
+
+#[test]
+fn a_split_goes_on_without_a_silent_fourth_replica_but_waits_for_a_third() {
+    for (sizes, shards_then) in [(&[1, 1, 1, 1][..], 2), (&[1, 1, 1], 1)] {
+        let mut model = Model::new(sizes, None);
+        model.placement.splitting.insert(ShardId::ALL);
+        let mut observations = model.observe();
+        observations.insert(2, Observation::Silent);
+        model.placement = model.review(&observations).unwrap_or(model.placement.clone());
+        assert_eq!(model.placement.shards().len(), shards_then);
+        model.settle();
+        assert!(model.placement.shards().iter().all(|shard| shard.replicas.len() == sizes.len()));
+    }
+}
+
 proptest! {
     #[test]
     fn any_history_keeps_every_zone_whole_and_comes_to_rest(

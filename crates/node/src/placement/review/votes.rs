@@ -23,20 +23,28 @@ impl Review<'_> {
 
     /// Takes the vote from a node that is dead or retiring. It goes to another node of that zone if there is one.
     fn handover(&self, draft: &Draft, voters: &[NodeId]) -> Option<Changes> {
+        let zones = draft.staying_zones();
         voters.iter().filter(|&&voter| self.is_leaving(draft, voter)).find_map(|&leaving| {
             let staying = without(voters, leaving);
             let ready = staying.iter().filter(|&&voter| self.is_voting(voter)).count();
             let zone = draft.zone_of(leaving);
             let zone_keeps_a_vote = staying.iter().any(|&voter| draft.zone_of(voter) == zone);
+            let is_zone_leaving = !zones.contains(zone);
             match (voters.len(), self.heirs(draft, zone).next()) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
                 (1, Some(heir)) => Some(vec![(heir, true)]),
                 (2, _) if ready == 1 && zone_keeps_a_vote => Some(vec![(leaving, false)]),
+                // The cluster is being cut down to one zone, which will then acknowledge writes alone.
+                (2, _) if ready == 1 && zones.len() == 1 && zones.contains(draft.zone_of(staying[0])) => {
+                    is_zone_leaving.then(|| vec![(leaving, false)])
+                }
                 // The heir starts without a log, so for a while the others must make the majority.
                 (count, _) if ready <= count / 2 || !is_balanced(draft, voters, &staying) => None,
                 (_, Some(heir)) => Some(vec![(leaving, false), (heir, true)]),
                 // A dead voter only makes the majority larger, and a restart of the others would wait for it.
-                (_, None) if zone_keeps_a_vote || self.is_dead(leaving) => Some(vec![(leaving, false)]),
+                (_, None) if zone_keeps_a_vote || is_zone_leaving || self.is_dead(leaving) => {
+                    Some(vec![(leaving, false)])
+                }
                 (_, None) => None,
             }
         })

@@ -1,0 +1,171 @@
+//! Folders that are old, empty or from another epoch, at moments that only a simulation can arrange.
+
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::{Bootstrap, NodeConfig, PlacementOrder, recovery};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::for_each_seed;
+
+const LONG: Duration = Duration::from_secs(30);
+
+async fn write(cluster: &TestCluster, node: NodeId, name: &str) -> hexad_model::Result<u64> {
+    cluster.insert(node, &[[format!("<x:/{name}"), "<x:/p".into(), "<x:/o".into()]]).await
+}
+
+fn recover_from(world: &World, node: NodeId) {
+    let env = world.start(node);
+    let report = recovery::inspect(&env).unwrap().unwrap();
+    recovery::Plan::new(&[report]).unwrap().apply(&env).unwrap();
+}
+
+#[test]
+fn a_founders_folder_from_before_the_other_zones_waits_for_them() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let old = world.disk(1).image();
+        for id in 2..=3 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        write(&cluster, 1, "late").await.unwrap();
+        (1..=3).for_each(|id| world.crash(id));
+        world.disk(1).restore(&old);
+
+        let founder = cluster.boot(1);
+        let mut starting = std::pin::pin!(cluster.start_node(&founder));
+        assert!(timeout(LONG, &mut starting).await.is_err(), "alone, it would answer from the old folder");
+        assert!(founder.obstacle().await.contains("waits for nodes [2, 3]"));
+        for id in 2..=3 {
+            cluster.restart(id).await.unwrap();
+        }
+        let founder = starting.await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&founder, "?s <p> ?o").await, 2);
+    });
+}
+
+/// The three voters lose their disks. They get the cluster's id from a node that holds no log, and which then goes.
+#[test]
+fn voters_that_have_all_lost_their_logs_do_not_begin_the_log_again() {
+    for is_informant_old in [false, true] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::new(6);
+            config.settings.voters_max = 3;
+            let first_image = async {
+                while !world.disk(4).files().contains(&"identity.json".into()) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                world.disk(4).image()
+            };
+            let (cluster, first_image) = futures::join!(TestCluster::start_with(world, config), first_image);
+            write(&cluster, 1, "kept").await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            (1..=6).for_each(|id| world.crash(id));
+            (1..=3).for_each(|id| world.disk(id).wipe());
+            if is_informant_old {
+                // As it was a moment after the founding, when it knew of no commit.
+                world.disk(4).restore(&first_image);
+            }
+            for id in [4, 1, 2, 3] {
+                cluster.restart(id).await.unwrap();
+            }
+            world.kill(4);
+            sleep(LONG).await;
+            assert!(write(&cluster, 1, "stray").await.is_err());
+            assert!(cluster.running().iter().all(|node| !node.is_ready()));
+        });
+    }
+}
+
+#[test]
+fn an_old_folder_finds_the_cluster_when_every_member_that_it_knew_has_left() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 4).await;
+        let old = world.disk(4).image();
+        for id in 5..=7 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        let order = PlacementOrder::DrainAll { nodes: vec![1, 2, 3], allows_fewer_zones: false };
+        cluster.node(4).order(&order, Instant::now() + LONG).await.unwrap();
+        cluster
+            .wait_until("the founders have left", || cluster.layout().placement.members().len() == 4)
+            .await;
+        write(&cluster, 4, "kept").await.unwrap();
+        (1..=7).for_each(|id| world.crash(id));
+        world.disk(4).restore(&old);
+
+        // It starts first, so nobody answers its first questions.
+        for id in 4..=7 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(4), "?s <p> ?o").await, 1);
+    });
+}
+
+#[test]
+fn nodes_that_run_on_behind_a_cut_stop_when_they_meet_the_recovered_cluster() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 3, "kept").await.unwrap();
+        let old = [1, 2].map(|id| cluster.boot(id));
+        for node in &old {
+            cluster.start_node(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+
+        world.isolate(3);
+        recover_from(world, 3);
+        let survivor = cluster.restart(3).await.unwrap();
+        cluster.wait_until("the survivor is ready", || survivor.is_ready()).await;
+        assert!(survivor.identity().epoch.supersedes(cluster.node(1).identity().epoch));
+        world.rejoin(3);
+        for node in &old {
+            let reason = timeout(LONG, node.expelled()).await.expect("it stops");
+            assert!(reason.to_string().contains("recovered into epoch 2"), "{reason}");
+        }
+        write(&cluster, 3, "new").await.unwrap();
+        assert_eq!(count_rows(&survivor, "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
+fn two_recoveries_from_different_zones_do_not_both_serve() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 3, "kept").await.unwrap();
+        (1..=3).for_each(|id| world.crash(id));
+        (1..=2).for_each(|id| recover_from(world, id));
+        cluster.restart(1).await.unwrap();
+        let refusal = cluster.restart(2).await.err().expect("it is refused");
+        assert!(refusal.to_string().contains("recovered twice"), "{refusal}");
+        cluster.wait_ready().await;
+    });
+}
+
+#[test]
+fn machines_whose_files_name_different_coordinators_found_nothing() {
+    for_each_seed(async |world| {
+        let config = TestConfig::new(3);
+        let boot = |id| {
+            let mut own: NodeConfig = config.node(id);
+            own.founders.retain(|founder| id == 1 || founder.id != 1);
+            Bootstrap::new(world.start(id), own)
+        };
+        let nodes = [1, 2, 3].map(boot);
+        let _starting =
+            nodes.clone().map(|node| node.env().tasks.clone().spawn(async move { node.start().await }));
+        sleep(Duration::from_secs(1)).await;
+        let (one, other) = futures::join!(nodes[0].found(), nodes[2].found());
+        assert!(
+            matches!((&one, &other), (Err(Error::Invalid(_)), Err(Error::Invalid(_)))),
+            "{one:?} {other:?}"
+        );
+    });
+}

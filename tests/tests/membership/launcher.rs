@@ -1,0 +1,79 @@
+//! A local cluster, whose launcher founds it.
+
+use std::fs;
+
+use hexad_tests::Cluster;
+
+use crate::machines::said;
+
+const COUNT: &str = "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }";
+const INSERT: &str = "INSERT DATA { <urn:s> <urn:p> 1 }";
+
+fn manage(cluster: &Cluster, args: &[&str]) -> Result<String, String> {
+    let (dir, owner) = (cluster.dir().to_str().unwrap(), format!("--owner={}", std::process::id()));
+    let owner = if args[0] == "up" { vec![owner.as_str()] } else { Vec::new() };
+    said(cluster.hexad(&[&["cluster"], args, &["--dir", dir], &owner].concat()))
+}
+
+fn zones(cluster: &Cluster) -> String {
+    cluster.status().into_iter().map(|node| node.zone).collect()
+}
+
+#[test]
+fn a_folder_that_has_lost_every_nodes_data_founds_nothing() {
+    let cluster = Cluster::start(3);
+    cluster.update(1, INSERT).ok();
+    cluster.down();
+    let aside = |id| cluster.dir().join(format!("aside-{id}"));
+    for id in cluster.ids() {
+        fs::rename(cluster.data_dir(id), aside(id)).unwrap();
+    }
+    fs::create_dir(cluster.data_dir(1)).unwrap();
+    for args in [&["up"][..], &["up", "--only=1"], &["up", "--nodes=6"]] {
+        assert!(manage(&cluster, args).unwrap_err().contains("has lost every node's folder"));
+    }
+    assert!(cluster.status().iter().all(|node| node.state == "down"));
+
+    (2..=3).for_each(|id| fs::rename(aside(id), cluster.data_dir(id)).unwrap());
+    cluster.up();
+    assert_eq!(cluster.select(1, COUNT), [["1"]]);
+}
+
+#[test]
+fn when_every_founder_has_been_retired_new_and_emptied_nodes_still_find_the_cluster() {
+    let mut cluster = Cluster::builder().set("review_interval", "200ms").start();
+    cluster.update(1, INSERT).ok();
+    cluster.grow_to(6);
+    manage(&cluster, &["retire", "1", "2", "3"]).unwrap();
+    cluster.down();
+    fs::remove_dir_all(cluster.data_dir(5)).unwrap();
+    manage(&cluster, &["up", "--nodes=7"]).unwrap();
+    assert_eq!(zones(&cluster), "abca");
+    assert_eq!(cluster.select(5, COUNT), [["1"]]);
+}
+
+#[test]
+fn retiring_several_nodes_changes_nothing_unless_all_may_go() {
+    let cluster = Cluster::start(6);
+    assert!(manage(&cluster, &["retire", "2", "5"]).unwrap_err().contains("add one first"));
+    let overview = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
+    let retiring: Vec<_> = overview["nodes"].as_array().unwrap().iter().map(|it| &it["retiring"]).collect();
+    assert_eq!(retiring, [false; 6].map(serde_json::Value::from).each_ref());
+}
+
+#[test]
+fn a_cluster_of_one_grows_into_more_zones_and_shrinks_only_when_told_to() {
+    let cluster = Cluster::builder().nodes(1).set("review_interval", "200ms").start();
+    cluster.update(1, INSERT).ok();
+    assert!(manage(&cluster, &["up", "--nodes=3", "--zones=3"]).unwrap().contains("3 nodes in 3 zones"));
+    assert!(manage(&cluster, &["up", "--nodes=4", "--zones=2"]).unwrap_err().contains("has 3 zones"));
+    assert_eq!(zones(&cluster), "abc");
+
+    assert!(manage(&cluster, &["retire", "1"]).unwrap_err().contains("--fewer-zones"));
+    manage(&cluster, &["retire", "1", "3", "--fewer-zones"]).unwrap();
+    cluster.down();
+    cluster.up();
+    assert_eq!(zones(&cluster), "b");
+    let url = cluster.status().remove(0).http;
+    assert_eq!(said(cluster.hexad(&["query", COUNT, "--endpoint", &url])).unwrap(), "?n\n1\n");
+}

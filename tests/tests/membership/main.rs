@@ -1,0 +1,203 @@
+//! Founding, joining, moving and retiring, as an operator does them with the command line.
+
+mod launcher;
+mod machines;
+
+use std::fs;
+
+use hexad_tests::{NodeId, hexad, wait_until};
+
+use self::machines::{Machines, files, said};
+
+fn write_some(machines: &Machines, id: NodeId, numbers: std::ops::Range<usize>) {
+    numbers.for_each(|number| drop(machines.write(id, number).ok()));
+}
+
+fn cluster_id(machines: &Machines, id: NodeId) -> serde_json::Value {
+    machines.get(id, "/ready").json()["epoch"]["cluster_id"].clone()
+}
+
+#[test]
+fn nodes_serve_nothing_until_init_and_two_at_once_found_one_cluster() {
+    let machines = Machines::new(&["a", "b", "c"]);
+    assert!(machines.up(1, &[]).unwrap().contains("hexad cluster init"));
+    machines.start(&[2]);
+    assert!(machines.init(2).unwrap_err().contains("nodes [3] do not answer"));
+    machines.start(&[3]);
+    for id in 1..=3 {
+        assert_eq!((machines.get(id, "/health").status, machines.get(id, "/ready").status), (200, 503));
+        let refusal = machines.write(id, 0);
+        assert!(refusal.status == 503 && refusal.text().contains("hexad cluster init"), "{}", refusal.text());
+        assert!(files(&machines.data_dir(id)).is_empty());
+    }
+
+    let machines = &machines;
+    let outcomes = std::thread::scope(|threads| {
+        [1, 2, 3].map(|id| threads.spawn(move || machines.init(id))).map(|init| init.join().unwrap())
+    });
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1, "{outcomes:?}");
+    machines.wait_ready(&[1, 2, 3]);
+    assert!(cluster_id(machines, 1).is_string());
+    assert!((2..=3).all(|id| cluster_id(machines, id) == cluster_id(machines, 1)));
+    write_some(machines, 3, 0..1);
+    assert!(machines.init(2).unwrap_err().contains("founded already"));
+    assert_eq!(machines.count(1), 1);
+}
+
+#[test]
+fn an_emptied_founder_neither_starts_nor_can_be_made_to_start_a_second_cluster() {
+    let mut machines = Machines::new(&["a"]);
+    machines.up(1, &[]).unwrap();
+    machines.listed.extend([("b", 2), ("c", 3)]);
+    machines.start(&[2, 3]);
+    machines.wait_ready(&[1, 2, 3]);
+    write_some(&machines, 1, 0..20);
+    machines.stop(&[1, 2, 3]);
+    fs::remove_dir_all(machines.data_dir(1)).unwrap();
+
+    machines.start(&[1]);
+    assert_eq!((machines.get(1, "/ready").status, machines.write(1, 99).status), (503, 503));
+    assert!(machines.init(1).unwrap_err().contains("nodes [2, 3] do not answer"));
+    machines.start(&[2]);
+    assert!(machines.init(1).unwrap_err().contains("founded already"));
+    machines.start(&[3]);
+    machines.wait_ready(&[1, 2, 3]);
+    assert_eq!([1, 2, 3].map(|id| machines.count(id)), [20; 3]);
+}
+
+#[test]
+fn folders_of_two_clusters_with_one_name_never_mix() {
+    let machines = Machines::founded();
+    write_some(&machines, 1, 0..10);
+    machines.stop(&[1, 2, 3]);
+    let swap = |id: NodeId, away: &str, back: Option<&str>| {
+        fs::rename(machines.data_dir(id), machines.path(&format!("{away}-{id}"))).unwrap();
+        if let Some(back) = back {
+            fs::rename(machines.path(&format!("{back}-{id}")), machines.data_dir(id)).unwrap();
+        }
+    };
+    // The disks are not mounted, and the operator makes it worse by founding a cluster on what is there.
+    (1..=3).for_each(|id| swap(id, "real", None));
+    machines.start(&[1, 2, 3]);
+    assert_eq!(machines.write(1, 99).status, 503);
+    machines.init(1).unwrap();
+    machines.wait_ready(&[1, 2, 3]);
+    write_some(&machines, 1, 100..103);
+
+    machines.stop(&[1]);
+    swap(1, "stray", Some("real"));
+    let before = files(&machines.data_dir(1));
+    let refusal = machines.up(1, &[]).unwrap_err();
+    assert!(refusal.contains("most nodes in the cluster's file belong to"), "{refusal}");
+    assert!(files(&machines.data_dir(1)) == before, "a refused folder is left as it is");
+    assert_eq!(machines.count(2), 3);
+
+    machines.stop(&[2]);
+    swap(2, "stray", Some("real"));
+    machines.start(&[1, 2]);
+    wait_until("the last stray node has stopped", || machines.get(3, "/health").status == 0);
+    swap(3, "stray", Some("real"));
+    machines.start(&[3]);
+    machines.wait_ready(&[1, 2, 3]);
+    assert_eq!([1, 2, 3].map(|id| machines.count(id)), [10; 3]);
+}
+
+#[test]
+fn after_a_recovery_empty_founders_join_the_survivor_and_old_folders_stay_out() {
+    let mut machines = Machines::founded();
+    machines.listed.push(("d", 4));
+    machines.start(&[4]);
+    machines.wait_ready(&[4]);
+    wait_until("it has a vote", || machines.get(4, "/ready").json()["voter"] == true);
+    write_some(&machines, 4, 0..20);
+    assert_eq!(machines.count(4), 20);
+    machines.stop(&[1, 2, 3, 4]);
+    machines.recover_from(4);
+    machines.start(&[4]);
+    machines.wait_ready(&[4]);
+    write_some(&machines, 4, 20..25);
+
+    // These three are a majority of the old voters.
+    for id in 1..=3 {
+        assert!(machines.up(id, &[]).unwrap_err().contains("recovered into epoch 2"));
+    }
+    machines.stop(&[4]);
+    for id in 1..=3 {
+        assert!(machines.up(id, &[]).unwrap_err().contains("recovered into epoch 2"), "it is remembered");
+        fs::remove_dir_all(machines.data_dir(id)).unwrap();
+    }
+    machines.start(&[1, 2, 3]);
+    assert_eq!(machines.write(1, 99).status, 503);
+    assert!(machines.init(1).unwrap_err().contains("nodes [4] do not answer"));
+    machines.start(&[4]);
+    machines.wait_ready(&[1, 2, 3, 4]);
+    assert_eq!([1, 2, 3, 4].map(|id| machines.count(id)), [25; 4]);
+}
+
+#[test]
+fn queries_loads_and_restarts_work_after_every_address_has_changed() {
+    let mut machines = Machines::founded();
+    write_some(&machines, 1, 0..5);
+    let load = |machines: &Machines, number: usize| {
+        let file = machines.path("load.nt");
+        fs::write(&file, format!("<urn:loaded{number}> <urn:p> \"x\" .\n")).unwrap();
+        said(hexad().args(["load", "--endpoint", &machines.url(1)]).arg(file).output().unwrap()).unwrap();
+    };
+    // First to new addresses, with one disk lost on the way, and then each to its neighbour's.
+    for (round, hosts) in [[11, 12, 13], [12, 13, 11]].into_iter().enumerate() {
+        machines.stop(&[1, 2, 3]);
+        fs::remove_dir_all(machines.data_dir(2)).unwrap();
+        machines.listed.iter_mut().zip(hosts).for_each(|(machine, host)| machine.1 = host);
+        for restart in 0..2 {
+            machines.stop(&[1, 2, 3]);
+            machines.start(&[1, 2, 3]);
+            machines.wait_ready(&[1, 2, 3]);
+            load(&machines, round * 2 + restart);
+        }
+    }
+    assert_eq!([1, 2, 3].map(|id| machines.count(id)), [9; 3]);
+
+    // One moves, and the others keep running with the old file.
+    machines.stop(&[3]);
+    machines.listed[2].1 = 23;
+    machines.up(3, &[]).unwrap();
+    machines.stop(&[2]);
+    load(&machines, 4);
+    assert_eq!(machines.count(3), 10);
+}
+
+#[test]
+fn a_second_process_cannot_take_the_number_of_a_node_that_runs() {
+    let mut machines = Machines::founded();
+    fs::rename(machines.path("machine-3"), machines.path("original")).unwrap();
+    machines.listed[2].1 = 23;
+    let refusal = machines.up(3, &[]).unwrap_err();
+    fs::remove_dir_all(machines.path("machine-3")).unwrap();
+    fs::rename(machines.path("original"), machines.path("machine-3")).unwrap();
+    assert!(refusal.contains("node 3 is running at 127.1.0.3"), "{refusal}");
+}
+
+#[test]
+fn a_node_in_a_mistyped_zone_blocks_no_split_and_can_be_retired_alive_or_dead() {
+    let mut machines = Machines::founded();
+    write_some(&machines, 1, 0..20);
+    let members =
+        |machines: &Machines| machines.get(1, "/admin/cluster").json()["nodes"].as_array().unwrap().len();
+    for (id, zone) in [(4, "cc"), (5, "C")] {
+        machines.listed.push((zone, id));
+        machines.up(id, &[]).unwrap();
+        // So that the file on the first machine lists it too.
+        machines.up(1, &[]).unwrap();
+        if id == 5 {
+            machines.stop(&[5]);
+            let split = ["cluster", "split", "0000-4096", "--endpoint", &machines.url(1)];
+            said(hexad().args(split).output().unwrap()).unwrap();
+        }
+        machines.run(1, &["cluster", "retire", &id.to_string()]).unwrap();
+        assert_eq!(members(&machines), 3);
+    }
+    // Its own machine has not been told.
+    machines.up(5, &["--only=5"]).unwrap();
+    wait_until("it knows", || machines.log(5).contains("has been retired"));
+    assert_eq!((members(&machines), machines.count(2)), (3, 20));
+}
