@@ -56,7 +56,7 @@ eight entries and deltas are flushed five times a second, all through the run.
 | hostile queries | 2,000 `FILTER`s after an `OPTIONAL`, 900 computed aggregates, or 1,500 blank nodes in a template overflowed the stack and ended the node | The parser bounds depth and balances `&&`. The planner then made one level of each conjunct, argument and blank node. Plans now know their depth, and long runs of filters merge. |
 | hostile queries | thirty nested `GRAPH ?g` took 245 MB in five seconds on a node with 128 MiB | each graph added a branch of work still to do, and nesting multiplied them with nothing reserved. Beyond 64 they are now run. |
 | the fuzzer, after more than 200,000 queries | `?a :p ?u { SELECT ?u {} GROUP BY ?u }` left `?u` unbound | A grouping gives a column for each key, even one that no row binds. The coordinator did not know of that column, so it had the next pattern bind `?u` afresh, and the pattern found the column there and left it alone. |
-| the fuzzer | `xsd:decimal` of the float 2^59 was 576460750000000000 | The cast went through the shortest spelling, so that 0.1 would stay 0.1. Whole numbers are now exact. Fractions still take the shortest spelling, where XPath would keep 18 digits of the binary value. |
+| the fuzzer | `xsd:decimal` of the float 2^59 was 576460750000000000 | The cast went through the shortest spelling, so that 0.1 would stay 0.1. Whole numbers are now exact. Fractions take the shortest spelling of the double, where XPath would keep 18 digits of the binary value. |
 | the fuzzer | `FROM NAMED` of a graph without triples; `=` on dates | the reference was wrong, and the engine right |
 
 One run also got a 503, when the machine's load was over 200 and the log lost its leader. For a while the harness

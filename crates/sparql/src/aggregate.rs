@@ -10,7 +10,7 @@ use hexad_model::{Error, Id, Result, Term, TermRef};
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
-use crate::value::{Arithmetic, Number, Value, check_string_size};
+use crate::value::{Arithmetic, Meaning, Number, Value, check_digits, check_string_size};
 use crate::{Computed, sort_key};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ pub struct Accumulator(State);
 enum State {
     Count(u128),
     Total {
-        sum: Number,
+        sum: Sum,
         count: u128,
         is_average: bool,
     },
@@ -71,6 +71,24 @@ enum State {
         separator: String,
     },
     Failed,
+}
+
+/// A running total.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+enum Sum {
+    Short(Number),
+    /// An integer or decimal with more digits than a [`Number`] holds.
+    Long(Term),
+}
+
+impl Sum {
+    #[inline]
+    fn value(&self) -> Value<'_> {
+        match self {
+            Self::Short(number) => Value::Number(*number),
+            Self::Long(term) => Value::Borrowed(Id::UNBOUND, term.as_ref()),
+        }
+    }
 }
 
 /// One of the values, or an unbound id until there is one. It has its text if its id is [`Id::nameless`].
@@ -94,9 +112,11 @@ impl Accumulator {
     pub fn new(kind: &AggregateKind) -> Self {
         Self(match kind {
             AggregateKind::Count => State::Count(0),
-            AggregateKind::Sum | AggregateKind::Avg => {
-                State::Total { sum: Number::Integer(0), count: 0, is_average: *kind == AggregateKind::Avg }
-            }
+            AggregateKind::Sum | AggregateKind::Avg => State::Total {
+                sum: Sum::Short(Number::Integer(0)),
+                count: 0,
+                is_average: *kind == AggregateKind::Avg,
+            },
             AggregateKind::Min | AggregateKind::Max => {
                 State::Extreme { best: Kept::default(), key: Vec::new(), is_max: *kind == AggregateKind::Max }
             }
@@ -108,7 +128,7 @@ impl Accumulator {
     }
 
     /// Adds a value that occurs `times` times. For `COUNT(*)`, any bound id will do. Fails only if
-    /// `GROUP_CONCAT` passes [`STRING_BYTES_MAX`](crate::STRING_BYTES_MAX).
+    /// `GROUP_CONCAT` passes [`STRING_BYTES_MAX`](crate::STRING_BYTES_MAX), or a sum has too many digits.
     #[inline]
     pub fn add(&mut self, id: Id, term: Option<TermRef<'_>>, times: u64) -> Result<()> {
         match &mut self.0 {
@@ -117,11 +137,19 @@ impl Accumulator {
             State::Sample(sample) if id > sample.id => *sample = Kept::new(id, term),
             State::Sample(_) | State::Failed => {}
             _ if !id.is_bound() => self.0 = State::Failed,
-            State::Total { .. } => {
-                let number = Value::of(id, term).and_then(|value| value.as_number());
-                let product =
-                    number.and_then(|n| n.apply(Arithmetic::Multiply, Number::Integer(times.into())));
-                self.add_to_total(product, times.into());
+            State::Total { sum, count, .. } => {
+                let value = Value::of(id, term).expect("the id is bound");
+                let meaning = value.meaning();
+                // Nearly every sum stays short, and can be kept in place.
+                if let (Sum::Short(sum), Meaning::Number(number)) = (sum, meaning)
+                    && let Some(product) = number.apply(Arithmetic::Multiply, Number::Integer(times.into()))
+                    && let Some(total) = sum.apply(Arithmetic::Add, product)
+                {
+                    (*sum, *count) = (total, *count + u128::from(times));
+                    return Ok(());
+                }
+                let product = Arithmetic::Multiply.apply(meaning, Value::integer(times).meaning())?;
+                self.add_to_total(product.as_ref().map_or(Meaning::Unknown, Value::meaning), times.into())?;
             }
             State::Extreme { best, key, is_max } => {
                 // The candidate's key goes after the best one, to share its allocation.
@@ -154,7 +182,9 @@ impl Accumulator {
             (State::Count(count), State::Count(more)) => *count += more,
             (State::Sample(sample), State::Sample(other)) if other.id > sample.id => *sample = other,
             (State::Sample(_), State::Sample(_)) => {}
-            (State::Total { .. }, State::Total { sum, count, .. }) => self.add_to_total(Some(sum), count),
+            (State::Total { .. }, State::Total { sum, count, .. }) => {
+                self.add_to_total(sum.value().meaning(), count)?
+            }
             (State::Extreme { best, key, is_max }, State::Extreme { best: other, key: other_key, .. }) => {
                 if other.id.is_bound() && is_better((&other_key, other.id), (key, best.id), *is_max) {
                     (*best, *key) = (other, other_key);
@@ -169,17 +199,26 @@ impl Accumulator {
         Ok(())
     }
 
-    fn add_to_total(&mut self, number: Option<Number>, values: u128) {
-        let State::Total { sum, count, .. } = &mut self.0 else { return };
-        match number.and_then(|number| sum.apply(Arithmetic::Add, number)) {
-            Some(total) => (*sum, *count) = (total, *count + values),
-            None => self.0 = State::Failed,
+    /// Adds `subtotal`, which is the sum of this many values.
+    fn add_to_total(&mut self, subtotal: Meaning<'_>, values: u128) -> Result<()> {
+        let State::Total { sum, count, .. } = &mut self.0 else { return Ok(()) };
+        *count += values;
+        match Arithmetic::Add.apply(sum.value().meaning(), subtotal)? {
+            Some(Value::Number(total)) => *sum = Sum::Short(total),
+            Some(Value::Owned(total)) => {
+                // The limit on digits is met here, where it can fail the query, and not in the final division.
+                check_digits(Meaning::of(total.as_ref().parts()))?;
+                *sum = Sum::Long(total);
+            }
+            _ => self.0 = State::Failed,
         }
+        Ok(())
     }
 
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
             State::Extreme { key, best, .. } => key.capacity() + best.heap_bytes(),
+            State::Total { sum, .. } => sum.value().text_bytes(),
             State::Sample(sample) => sample.heap_bytes(),
             State::Concat { text, separator } => text.capacity() + separator.len(),
             _ => 0,
@@ -191,9 +230,10 @@ impl Accumulator {
         let value = match &self.0 {
             State::Count(count) => Value::integer(i128::try_from(*count).ok()?),
             State::Total { sum, count: count @ 1.., is_average: true } => {
-                Value::Number(sum.apply(Arithmetic::Divide, Number::Integer(i128::try_from(*count).ok()?))?)
+                let count = Value::integer(i128::try_from(*count).ok()?);
+                Arithmetic::Divide.apply(sum.value().meaning(), count.meaning()).ok()??
             }
-            State::Total { sum, .. } => Value::Number(*sum),
+            State::Total { sum, .. } => sum.value(),
             State::Extreme { best: Kept { id, text }, .. } | State::Sample(Kept { id, text }) => {
                 return text.clone().map(Computed::Term).or(id.is_bound().then_some(Computed::Id(*id)));
             }

@@ -6,7 +6,7 @@ use oxrdf::Variable;
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::{self, Expression, GraphPattern};
 
-use crate::eval::check_regex;
+use crate::eval::{Math, check_regex, is_cast, math};
 use crate::value::{Arithmetic, XSD};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub enum Expr {
     Inline(Id),
     /// Any other constant.
     Constant(Term),
-    /// An error whatever the row: a variable that is never bound, or a function that nobody defined.
+    /// An error whatever the row: a variable that is never bound.
     Error,
     Bound(usize),
     /// A column that holds an inline boolean.
@@ -69,6 +69,7 @@ functions! {
     UnaryMinus,
     /// To the XSD datatype with this local name.
     Cast(String),
+    Math(Math),
 }
 
 /// What the variables and subpatterns of an expression mean where it stands.
@@ -127,14 +128,22 @@ impl Expr {
             }
             return Ok(Self::Call(function, arguments));
         };
-        match name.as_str().strip_prefix(XSD) {
-            Some(datatype) if crate::eval::is_cast(datatype) && arguments.len() == 1 => {
-                Ok(Self::Call(Function::Cast(datatype.to_owned()), arguments))
-            }
-            Some(datatype) if crate::eval::is_cast(datatype) => Ok(Self::Error),
-            // Treating it as an error in each row would give an empty answer and no hint of the reason.
-            _ => Err(Error::Invalid(format!("the function {name} is not supported"))),
+        let (function, expected) =
+            match (name.as_str().strip_prefix(XSD), name.as_str().strip_prefix(math::NAMESPACE)) {
+                (Some(datatype), _) if is_cast(datatype) => (Function::Cast(datatype.to_owned()), 1),
+                (_, Some(name)) if let Some((function, expected)) = Math::named(name) => {
+                    (Function::Math(function), expected)
+                }
+                // Treating it as an error in each row would give an empty answer and no hint of the reason.
+                _ => return Err(Error::Invalid(format!("the function {name} is not supported"))),
+            };
+        if arguments.len() != expected {
+            let given = arguments.len();
+            return Err(Error::Invalid(format!(
+                "the function {name} takes {expected} argument(s), not {given}"
+            )));
         }
+        Ok(Self::Call(function, arguments))
     }
 
     /// `self && other`. Adding many to one makes it wider, not deeper.

@@ -13,7 +13,7 @@ mod update;
 mod value;
 
 pub use aggregate::{Accumulator, AggregateKind};
-pub use eval::{Context, Evaluator, Row, Toll};
+pub use eval::{Context, Evaluator, Math, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope};
 pub use parse::{
     DEPTH_MAX, Reserve, parse_query, parse_query_within, parse_update, parse_update_within, service_text,

@@ -4,9 +4,11 @@
 //! nodes, IRIs, then literals by class. No key is a prefix of another, so keys can be joined, and inverted
 //! for `DESC`. Equal values tie (`1`, `1.0` and `1e0`), which leaves them to the next key.
 
+use ethnum::I256;
 use hexad_model::{Id, TermRef};
+use oxsdatatypes::Decimal;
 
-use crate::value::{Digits, Meaning, Number, Value};
+use crate::value::{Digits, Duration, Meaning, Moment, Number, Value};
 
 #[repr(u8)]
 enum Class {
@@ -19,16 +21,14 @@ enum Class {
     NotNegative,
     Infinity,
     Boolean,
-    DateTime,
-    Date,
-    Time,
+    Moment,
     Duration,
     String,
     Unknown,
 }
 
 /// The mean length of a month, which orders durations as `<` does wherever that is defined.
-const SECONDS_PER_MONTH: f64 = 2_629_746.0;
+const SECONDS_PER_MONTH: i128 = 2_629_746;
 
 /// Appends the key of a term. `term` is needed unless `id` is inline or unbound.
 pub fn sort_key(id: Id, term: Option<TermRef<'_>>, out: &mut Vec<u8>) {
@@ -37,18 +37,10 @@ pub fn sort_key(id: Id, term: Option<TermRef<'_>>, out: &mut Vec<u8>) {
         Meaning::Blank(label) => strings(Class::Blank, &[label], out),
         Meaning::Iri(iri) => strings(Class::Iri, &[iri], out),
         Meaning::Number(value) => number(value, out),
-        Meaning::LongNumber(spelling) => numeral(spelling, out),
+        Meaning::LongNumber(number) => numeral(number.digits, out),
         Meaning::Boolean(value) => out.extend([Class::Boolean as u8, value.into()]),
-        Meaning::DateTime(value) => instant(Class::DateTime, value.to_be_bytes(), out),
-        Meaning::Date(value) => instant(Class::Date, value.to_be_bytes(), out),
-        Meaning::Time(value) => instant(Class::Time, value.to_be_bytes(), out),
-        Meaning::Duration(value) => {
-            let months = value.years() as f64 * 12.0 + value.months() as f64;
-            let minutes = (value.days() as f64 * 24.0 + value.hours() as f64) * 60.0 + value.minutes() as f64;
-            let seconds = minutes * 60.0 + Number::Decimal(value.seconds()).to_double();
-            out.push(Class::Duration as u8);
-            number(Number::Double(months * SECONDS_PER_MONTH + seconds), out);
-        }
+        Meaning::Moment(value) => moment(value, out),
+        Meaning::Duration(value) => duration(value, out),
         Meaning::String(value) => strings(Class::String, &[value, ""], out),
         Meaning::Tagged { value, language } => strings(Class::String, &[value, language], out),
         Meaning::Unknown => {
@@ -68,26 +60,37 @@ fn strings(class: Class, strings: &[&str], out: &mut Vec<u8>) {
 }
 
 /// The binary form begins with signed seconds in UTC, and a time without a zone counts as UTC.
-fn instant(class: Class, bytes: [u8; 18], out: &mut Vec<u8>) {
-    out.extend([class as u8, bytes[0] ^ 0x80]);
+fn moment(value: Moment, out: &mut Vec<u8>) {
+    let bytes = value.at.to_be_bytes();
+    out.extend([Class::Moment as u8, value.kind as u8, bytes[0] ^ 0x80]);
     out.extend(&bytes[1..16]);
 }
 
+fn duration(value: Duration, out: &mut Vec<u8>) {
+    let units = |value: Decimal| I256::from(i128::from_be_bytes(value.to_be_bytes()));
+    let mut bytes = (units(value.months.into()) * SECONDS_PER_MONTH + units(value.seconds)).to_be_bytes();
+    bytes[0] ^= 0x80;
+    out.push(Class::Duration as u8);
+    out.extend(bytes);
+}
+
 fn number(value: Number, out: &mut Vec<u8>) {
+    let spelled = |spelling: String, out: &mut Vec<u8>| {
+        numeral(Digits::parse(&spelling).expect("a number is spelled with digits"), out);
+    };
     match value {
-        Number::Integer(_) | Number::Decimal(_) => numeral(&value.to_string(), out),
+        Number::Integer(_) | Number::Decimal(_) => spelled(value.to_string(), out),
         Number::Float(_) | Number::Double(_) => match value.to_double() {
             f64::INFINITY => out.push(Class::Infinity as u8),
             f64::NEG_INFINITY => out.push(Class::NegativeInfinity as u8),
             value if value.is_nan() => out.push(Class::NotANumber as u8),
-            value => numeral(&value.to_string(), out),
+            value => spelled(value.to_string(), out),
         },
     }
 }
 
 /// The count of whole digits, then all the digits, two to a byte.
-fn numeral(spelling: &str, out: &mut Vec<u8>) {
-    let digits = Digits::parse(spelling).expect("a number is spelled with digits");
+fn numeral(digits: Digits<'_>, out: &mut Vec<u8>) {
     out.push(if digits.is_negative { Class::Negative } else { Class::NotNegative } as u8);
     let start = out.len();
     out.push(u8::try_from(digits.whole.len()).unwrap_or(u8::MAX));
@@ -125,6 +128,10 @@ mod tests {
             typed("-?[019]\\.[05]", "float"),
             typed("-?200[01]-01-0[12]T[01]0:00:00(\\.5)?(Z|[+-]1[02]:00)?", "dateTime"),
             typed("-?P([01]Y)?(1?[12]M)?([34]0D)?", "duration"),
+            typed("-?PT1{12}\\.0{8}[12]S", "dayTimeDuration"),
+            typed("-?[01]999(Z|[+-]14:00)?", "gYear"),
+            typed("1?200[01]-0[12](Z|[+-]14:00)?", "gYearMonth"),
+            typed("--0[12]-(01|29)", "gMonthDay"),
             typed("[\\x00aé]{0,3}", "string"),
         ]
     }

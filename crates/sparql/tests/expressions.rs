@@ -8,6 +8,8 @@ use spargebra::algebra::GraphPattern;
 
 const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 
+const MATH: &str = "http://www.w3.org/2005/xpath-functions/math#";
+
 /// `?iri` is column 0, and no other variable is bound.
 struct OneIri;
 
@@ -32,7 +34,8 @@ impl Row for OneIri {
 }
 
 fn compile(text: &str) -> Result<Expr> {
-    let query = parse_query(&format!("PREFIX xsd: <{XSD}> ASK {{ FILTER({text}) }}"), None)?;
+    let query =
+        parse_query(&format!("PREFIX xsd: <{XSD}> PREFIX math: <{MATH}> ASK {{ FILTER({text}) }}"), None)?;
     let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else { panic!("{query}") };
     let GraphPattern::Filter { expr, .. } = *inner else { panic!("{inner}") };
     Expr::compile(&expr, &mut OneIri)
@@ -73,7 +76,7 @@ fn arithmetic() {
         10 - 3 - 2 => 5 integer
         10 -3 -2 => 5 integer
         1 / 4 * 100 => 25 decimal
-        (1 / 3) * (1 / 3) => 0.11111111111111111 decimal
+        (1 / 3) * (1 / 3) => 0.111111111111111110888888888888888889 decimal
         1 / 0 => error
         1e0 / 0 => INF double
         0.1 + 0.2 => 0.3 decimal
@@ -89,6 +92,123 @@ fn arithmetic() {
         FLOOR(-0.1) => -1 decimal
         CEIL(-1.1) => -1 decimal
         ABS(-01) => 1 integer
+        "#,
+    );
+}
+
+#[test]
+fn long_numbers_are_exact() {
+    check(
+        r#"
+        0.1234567890123456789012 + 1 => 1.1234567890123456789012 decimal
+        0.0000000001 * 0.0000000001 => 0.00000000000000000001 decimal
+        170141183460469231731687303715884105727 + 1 => 170141183460469231731687303715884105728 integer
+        sameTerm(1000000000000000000000000000000000000000001 - 1000000000000000000000000000000000000000000, 1) => true boolean
+        1000000000000000000000000 / 8 => 125000000000000000000000 decimal
+        1 / 3 => 0.333333333333333333 decimal
+        1 / 1048576 => 0.00000095367431640625 decimal
+        -1 / 300000000000000000000 < 0 => true boolean
+        0.0000000000000000000001 / 0 => error
+        0.5000000000000000000001 * 2e0 => 1 double
+        "0.1"^^xsd:float = 0.1000000000000000000001 => true boolean
+        !0.0000000000000000000000 => true boolean
+        -(0.0000000000000000000001) => -0.0000000000000000000001 decimal
+        ROUND(-2.5000000000000000000001) => -3 decimal
+        CEIL(0.0000000000000000000001) => 1 decimal
+        FLOOR(-0.0000000000000000000001) => -1 decimal
+        SUBSTR("abc", 2, 1000000000000000000000000000000000000000001) => "bc"
+        "#,
+    );
+}
+
+#[test]
+fn dates_and_durations_have_arithmetic() {
+    check(
+        r#"
+        "2020-03-01"^^xsd:date - "2019-03-01"^^xsd:date => P366D dayTimeDuration
+        "2020-01-01T00:00:00+01:00"^^xsd:dateTime - "2020-01-01T00:00:00.5"^^xsd:dateTime => -PT1H0.5S dayTimeDuration
+        "11:12:00Z"^^xsd:time - "04:00:00-05:00"^^xsd:time => PT2H12M dayTimeDuration
+        "2020-01-31"^^xsd:date + "P1M"^^xsd:yearMonthDuration => 2020-02-29 date
+        "P1M1DT1H"^^xsd:duration + "2021-01-31T00:00:00Z"^^xsd:dateTime => 2021-03-01T01:00:00Z dateTime
+        "2020-03-01+05:00"^^xsd:date - "PT1S"^^xsd:dayTimeDuration => 2020-02-29+05:00 date
+        "23:12:00"^^xsd:time + "P1DT3H"^^xsd:dayTimeDuration = "02:12:00"^^xsd:time => true boolean
+        "23:12:00"^^xsd:time + "P1M"^^xsd:yearMonthDuration => error
+        "2020-01-01"^^xsd:date - "2020-01-01T00:00:00"^^xsd:dateTime => error
+        YEAR("2000-01-01"^^xsd:date + "P146097000000000D"^^xsd:duration) => 400000002000 integer
+        "P146097000000000D"^^xsd:duration > "P1Y"^^xsd:duration => true boolean
+        "P1M"^^xsd:duration < "P30D"^^xsd:duration => error
+        "P1Y"^^xsd:yearMonthDuration = "P12M"^^xsd:duration => true boolean
+        "P1Y"^^xsd:dayTimeDuration < "P2Y"^^xsd:duration => error
+        "P1Y"^^xsd:yearMonthDuration - "P12M"^^xsd:yearMonthDuration => P0M yearMonthDuration
+        "P1Y"^^xsd:yearMonthDuration + "PT36H"^^xsd:dayTimeDuration => P1Y1DT12H duration
+        "P1Y"^^xsd:duration - "P1D"^^xsd:duration => error
+        -"P1D"^^xsd:dayTimeDuration => -P1D dayTimeDuration
+        "P2Y11M"^^xsd:yearMonthDuration * 2.3 => P6Y9M yearMonthDuration
+        2.1e0 * "PT2H10M"^^xsd:dayTimeDuration => PT4H33M dayTimeDuration
+        "P1D"^^xsd:dayTimeDuration / 0 => error
+        "P3D"^^xsd:dayTimeDuration / "P2D"^^xsd:dayTimeDuration => 1.5 decimal
+        DAY("2020-03-01"^^xsd:date - "2020-01-01"^^xsd:date) => 60 integer
+        "#,
+    );
+}
+
+#[test]
+fn partial_dates_compare_and_have_fields() {
+    check(
+        r#"
+        "-0044"^^xsd:gYear < "0014"^^xsd:gYear && "1999-12"^^xsd:gYearMonth < "2000-01"^^xsd:gYearMonth => true boolean
+        "--02-29"^^xsd:gMonthDay < "--03-01"^^xsd:gMonthDay && "---02"^^xsd:gDay != "---03"^^xsd:gDay => true boolean
+        "2000Z"^^xsd:gYear = "2000+00:00"^^xsd:gYear => true boolean
+        "2000"^^xsd:gYear < "2001-01"^^xsd:gYearMonth => error
+        YEAR("1999-05:00"^^xsd:gYear) => 1999 integer
+        MONTH("1999"^^xsd:gYear) => error
+        MONTH("1999-02"^^xsd:gYearMonth) + MONTH("--03"^^xsd:gMonth) + DAY("--02-29"^^xsd:gMonthDay) => 34 integer
+        HOURS("13:20:00+02:00"^^xsd:time) => 13 integer
+        TZ("2020-01-01-05:00"^^xsd:date) => "-05:00"
+        "#,
+    );
+}
+
+#[test]
+fn every_cast_gives_the_canonical_form() {
+    check(
+        r#"
+        xsd:string("2000-01-01T24:00:00Z"^^xsd:dateTime) => "2000-01-02T00:00:00Z"
+        xsd:string("2000-01-01T00:00:00.5000000000000000000000000000000+00:00"^^xsd:dateTime) => "2000-01-01T00:00:00.5Z"
+        xsd:string("24:00:00"^^xsd:time) => "00:00:00"
+        xsd:string("2000-01-01-00:00"^^xsd:date) => "2000-01-01Z"
+        xsd:string("P13MT36H"^^xsd:duration) => "P1Y1M1DT12H"
+        xsd:string("0a"^^xsd:hexBinary) => "0A"
+        xsd:string(+00.12345678901234567890120) => "0.1234567890123456789012"
+        xsd:decimal("+00.12345678901234567890120") => 0.1234567890123456789012 decimal
+        xsd:integer("+01000000000000000000000000000000000000000001") => 1000000000000000000000000000000000000000001 integer
+        xsd:int(-0.1234567890123456789012) => 0 int
+        xsd:string("1e-6"^^xsd:float) => "0.000001"
+        xsd:duration("P1YT") => error
+        xsd:long(1e40) => error
+        xsd:integer(1e40) => 10000000000000000303786028427003666890752 integer
+        xsd:decimal(1e-30) => 0.000000000000000000000000000001 decimal
+        xsd:decimal(-0e0) => 0 decimal
+        xsd:decimal("INF"^^xsd:double) => error
+        xsd:gYear("2020-12-31T23:00:00-05:00"^^xsd:dateTime) => 2020-05:00 gYear
+        xsd:dayTimeDuration("P1YT24H"^^xsd:duration) => P1D dayTimeDuration
+        xsd:yearMonthDuration(" P13M ") => P1Y1M yearMonthDuration
+        xsd:dateTimeStamp("2020-01-01T00:00:00") => error
+        xsd:time("2020-01-01"^^xsd:date) => error
+        "#,
+    );
+}
+
+#[test]
+fn math_functions_give_doubles() {
+    check(
+        r#"
+        math:pow(2, 10) + math:sqrt(16.0) + math:log10(1000) + math:exp10(2) => 1131 double
+        math:log(0) => -INF double
+        math:sqrt(-1) => NaN double
+        math:atan2(0, -1) = math:pi() && math:acos(-1) = math:pi() => true boolean
+        math:exp(0) + math:sin(0) + math:cos(0) + math:tan(0) + math:asin(0) + math:atan(0) => 2 double
+        math:sqrt("4") => error
         "#,
     );
 }
@@ -167,7 +287,7 @@ fn strings_times_and_casts() {
         xsd:integer("1.5") => error
         xsd:byte(128) => error
         xsd:decimal(0.1e0) => 0.1 decimal
-        xsd:decimal("0.1"^^xsd:float) => 0.1 decimal
+        xsd:decimal("0.1"^^xsd:float) => 0.10000000149011612 decimal
         xsd:decimal(xsd:float(576460752303423488)) => 576460752303423488 decimal
         xsd:boolean(0.0) => false boolean
         xsd:double(true) => 1 double
@@ -288,7 +408,17 @@ fn limits_end_the_query_even_where_errors_are_absorbed() {
     {
         assert!(matches!(evaluate(&format!("COALESCE({text}, 1)")), Err(Error::OverBudget(_))), "{text:.40}");
     }
-    assert!(matches!(evaluate("<x:unknown>(1)"), Err(Error::Invalid(_))));
+    let long_sum = format!("COALESCE({} + 1, 1)", "9".repeat(1001));
+    assert!(matches!(evaluate(&long_sum), Err(Error::OverBudget(_))));
+}
+
+#[test]
+fn a_call_that_can_never_work_is_refused_by_name() {
+    for (call, name) in
+        [("<x:unknown>(1)", "x:unknown"), ("xsd:integer(1, 2)", "#integer"), ("math:pow(2)", "#pow")]
+    {
+        assert!(matches!(compile(call), Err(Error::Invalid(why)) if why.contains(name)), "{call}");
+    }
 }
 
 #[test]
@@ -311,7 +441,23 @@ fn only_some_columns_need_their_terms() {
 #[test]
 fn aggregates_give_the_same_however_the_rows_are_split() {
     let concat = AggregateKind::GroupConcat { separator: "|".into() };
-    let cases: [(_, &[(&str, u64)], _); 10] = [
+    let cases: [(_, &[(&str, u64)], _); 14] = [
+        (
+            AggregateKind::Sum,
+            &[("0.1234567890123456789012", 2), ("1", 1)],
+            "1.2469135780246913578024 decimal",
+        ),
+        (
+            AggregateKind::Sum,
+            &[("99999999999999999999.5", 2), ("-99999999999999999999.5", 1)],
+            "99999999999999999999.5 decimal",
+        ),
+        (
+            AggregateKind::Avg,
+            &[("0.0000000000000000000001", 1), ("0", 1)],
+            "0.00000000000000000000005 decimal",
+        ),
+        (AggregateKind::Max, &[("'9999'^^xsd:gYear", 1), ("'10000'^^xsd:gYear", 1)], "10000 gYear"),
         (AggregateKind::Count, &[("1", 3), ("?none", 2), ("?iri", 1)], "4 integer"),
         (AggregateKind::Sum, &[("1", 3), ("0.5", 1)], "3.5 decimal"),
         (AggregateKind::Sum, &[("1", 1), ("'a'", 1)], "error"),
@@ -330,7 +476,7 @@ fn aggregates_give_the_same_however_the_rows_are_split() {
                 let value = evaluate(text).unwrap();
                 let id = match value {
                     Some(Computed::Id(id)) => id,
-                    Some(Computed::Term(_)) => Id::temporary(TermKind::Literal, 0, index as u64),
+                    Some(Computed::Term(_)) => Id::nameless(TermKind::Literal),
                     None => Id::UNBOUND,
                 };
                 let term = value.map(term);

@@ -34,6 +34,8 @@ pub enum Departure {
     CountOfDistinctSolutions,
     /// §17.3.1: an extension, which the W3C's tests cover.
     OperatorsOnDates,
+    /// §17.3.1: an extension, whose result XPath makes an `xsd:dayTimeDuration`.
+    DifferenceOfDates,
     /// §16.4: left to the store.
     Describe,
     /// Left to the store: `2`, `2.0` or `2.0e0`.
@@ -46,8 +48,6 @@ pub enum Departure {
     CastOfUnknownValue,
     /// §18.5.1.7: the empty string.
     ConcatOfNothing,
-    /// §17.4.5: an error, unless the store extends it.
-    TimeOfDate,
     /// §18.5: an unbound variable does not make two solutions compatible in the others.
     MinusWithUnbound,
     /// §18.6: `EXISTS` substitutes the row's values everywhere, in nested groups too.
@@ -77,6 +77,12 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Spareval, OrderOfEqualTerms, "ASK { ?s :p ?o FILTER(?s <= ?s) } ON :a :p 1"),
         (Spareval, CountOfDistinctSolutions, "SELECT (COUNT(DISTINCT *) AS ?n) { ?s :p [] } ON :a :p 1, 2"),
         (Spareval, OperatorsOnDates, "ASK { FILTER('2019-03-01'^^xsd:date < '2020-02-29'^^xsd:date) } ON "),
+        (
+            Spareval,
+            DifferenceOfDates,
+            "SELECT (?o - ?o AS ?none) { ?s :p ?o } ON :a :p '2020-02-29'^^xsd:date",
+        ),
+        (Jena, DifferenceOfDates, "SELECT (?o - ?o AS ?none) { ?s :p ?o } ON :a :p '2020-02-29'^^xsd:date"),
         (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
         (Jena, ZeroStepsFromAbsentValue, "SELECT * { :b :p* ?x . ?x :p* ?y } ON :a :p 1"),
         (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
@@ -88,7 +94,6 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         (Jena, TieOfEqualNumbers, "SELECT ?s { ?s :p ?o } ORDER BY ?o STR(?s) ON :a :p 1 . :b :p 01"),
         (Jena, CastOfUnknownValue, "ASK { FILTER(xsd:boolean('1'^^:type)) } ON "),
         (Jena, ConcatOfNothing, "SELECT (GROUP_CONCAT(DISTINCT ?o) AS ?all) { ?s :p ?o } ON "),
-        (Jena, TimeOfDate, "SELECT (TZ('2020-02-29'^^xsd:date) AS ?zone) {} ON "),
         (
             Jena,
             MinusWithUnbound,

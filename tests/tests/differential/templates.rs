@@ -91,6 +91,8 @@ pub const TERMS: &[&str] = &[
     "COALESCE( V , T )",
     "IF( B , T , T )",
     "TIMEZONE( ?u )",
+    "( ?u - '2019-12-31'^^xsd:date )",
+    "( ?u - '2019-12-31T22:00:00.25-03:00'^^xsd:dateTime )",
 ];
 pub const AGGREGATES: &[&str] = &[
     "COUNT( * )",

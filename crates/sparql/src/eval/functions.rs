@@ -4,13 +4,12 @@
 use hexad_model::{Term, TermKind, TermParts};
 use oxilangtag::LanguageTag;
 use oxiri::Iri;
-use oxrdf::vocab::{rdf, xsd};
-use oxsdatatypes::DateTime;
+use oxrdf::vocab::rdf;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{State, cast};
 use crate::Function;
-use crate::value::{Meaning, Number, Value};
+use crate::value::{Meaning, Number, Unary, Value};
 
 impl State {
     /// Not inlined, so that its large frame is not part of the recursion over an expression.
@@ -50,24 +49,18 @@ impl State {
             (F::StrUuid, []) => text(self.uuid()),
             (F::Rand, []) => Value::Number(Number::Double((self.draw() >> 75) as f64 / (1u64 << 53) as f64)),
             (F::Now, []) => Value::Owned(self.now.clone()),
-            (F::UnaryPlus, [a]) => Value::Number(a.as_number()?),
-            (F::UnaryMinus, [a]) => Value::Number(a.as_number()?.negate()?),
-            (F::Abs, [a]) => Value::Number(a.as_number()?.abs()?),
-            (F::Round, [a]) => Value::Number(a.as_number()?.round()?),
-            (F::Ceil, [a]) => Value::Number(a.as_number()?.ceil()?),
-            (F::Floor, [a]) => Value::Number(a.as_number()?.floor()?),
-            (F::Year, [a]) => Value::integer(day(a)?.year()),
-            (F::Month, [a]) => Value::integer(day(a)?.month()),
-            (F::Day, [a]) => Value::integer(day(a)?.day()),
-            (F::Hours, [a]) => Value::integer(date_time(a)?.hour()),
-            (F::Minutes, [a]) => Value::integer(date_time(a)?.minute()),
-            (F::Seconds, [a]) => Value::Number(Number::Decimal(date_time(a)?.second())),
-            (F::Timezone, [a]) => Value::Owned(Term::typed(
-                &date_time(a)?.timezone()?.to_string(),
-                xsd::DAY_TIME_DURATION.as_str(),
-            )),
-            (F::Tz, [a]) => {
-                text(date_time(a)?.timezone_offset().map(|zone| zone.to_string()).unwrap_or_default())
+            (F::UnaryPlus, [a]) => self.within_limits(Unary::Plus.apply(a.meaning()))??,
+            (F::UnaryMinus, [a]) => self.within_limits(Unary::Minus.apply(a.meaning()))??,
+            (F::Abs, [a]) => self.within_limits(Unary::Abs.apply(a.meaning()))??,
+            (F::Round, [a]) => self.within_limits(Unary::Round.apply(a.meaning()))??,
+            (F::Ceil, [a]) => self.within_limits(Unary::Ceil.apply(a.meaning()))??,
+            (F::Floor, [a]) => self.within_limits(Unary::Floor.apply(a.meaning()))??,
+            (F::Year | F::Month | F::Day | F::Hours | F::Minutes | F::Seconds | F::Timezone | F::Tz, [a]) => {
+                field(function, a.meaning())?
+            }
+            (F::Math(function), _) => {
+                let doubles: Option<Vec<_>> = arguments.iter().map(|a| a.meaning().to_double()).collect();
+                Value::Number(Number::Double(function.apply(&doubles?)?))
             }
             (F::Cast(datatype), [a]) => cast::cast(a, datatype)?,
             _ => self.call_on_strings(function, arguments)?,
@@ -103,15 +96,30 @@ fn blank(number: u128) -> Value<'static> {
     Value::Owned(Term::new(TermParts::Blank(&format!("b{number:032x}"))))
 }
 
-fn date_time(value: &Value<'_>) -> Option<DateTime> {
-    if let Meaning::DateTime(value) = value.meaning() { Some(value) } else { None }
-}
-
-/// `YEAR`, `MONTH` and `DAY` of a date are not in SPARQL 1.1, but are much used.
-fn day(value: &Value<'_>) -> Option<DateTime> {
-    match value.meaning() {
-        Meaning::DateTime(value) => Some(value),
-        Meaning::Date(value) => value.try_into().ok(),
-        _ => None,
-    }
+/// `YEAR` and its relatives. SPARQL defines them on `xsd:dateTime`. Here they take any date or time that has the
+/// field, and durations.
+fn field(function: &Function, value: Meaning<'_>) -> Option<Value<'static>> {
+    use Function as F;
+    let seconds = |seconds| Value::Number(Number::Decimal(seconds));
+    Some(match (function, value) {
+        (F::Year, Meaning::Moment(moment)) => Value::integer(moment.year()?),
+        (F::Month, Meaning::Moment(moment)) => Value::integer(moment.month()?),
+        (F::Day, Meaning::Moment(moment)) => Value::integer(moment.day()?),
+        (F::Hours, Meaning::Moment(moment)) => Value::integer(moment.time_of_day()?.hour()),
+        (F::Minutes, Meaning::Moment(moment)) => Value::integer(moment.time_of_day()?.minute()),
+        (F::Seconds, Meaning::Moment(moment)) => seconds(moment.time_of_day()?.second()),
+        (F::Timezone, Meaning::Moment(moment)) => {
+            Value::typed(&moment.at.timezone()?.to_string(), "dayTimeDuration")
+        }
+        (F::Tz, Meaning::Moment(moment)) => {
+            text(moment.at.timezone_offset().map(|zone| zone.to_string()).unwrap_or_default())
+        }
+        (F::Year, Meaning::Duration(duration)) => Value::integer(duration.fields().years()),
+        (F::Month, Meaning::Duration(duration)) => Value::integer(duration.fields().months()),
+        (F::Day, Meaning::Duration(duration)) => Value::integer(duration.fields().days()),
+        (F::Hours, Meaning::Duration(duration)) => Value::integer(duration.fields().hours()),
+        (F::Minutes, Meaning::Duration(duration)) => Value::integer(duration.fields().minutes()),
+        (F::Seconds, Meaning::Duration(duration)) => seconds(duration.fields().seconds()),
+        _ => return None,
+    })
 }

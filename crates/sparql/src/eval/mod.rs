@@ -6,6 +6,7 @@
 
 mod cast;
 mod functions;
+pub(crate) mod math;
 mod regex;
 mod strings;
 mod work;
@@ -18,6 +19,7 @@ use oxiri::Iri;
 use oxsdatatypes::{DateTime, DayTimeDuration, Decimal};
 use serde::{Deserialize, Serialize};
 
+pub use self::math::Math;
 pub(crate) use self::regex::check as check_regex;
 pub use self::work::Toll;
 use crate::value::Value;
@@ -198,8 +200,9 @@ impl State {
                 self.truth(expr, row).map(Value::Boolean)
             }
             Expr::Arithmetic(operator, pair) => {
-                let left = self.operand(&pair[0], row)?.as_number()?;
-                left.apply(*operator, self.operand(&pair[1], row)?.as_number()?).map(Value::Number)
+                let (left, right) = (self.operand(&pair[0], row)?, self.operand(&pair[1], row)?);
+                let value = self.within_limits(operator.apply(left.meaning(), right.meaning()))??;
+                if matches!(value, Value::Number(_)) { Some(value) } else { self.built(value) }
             }
             Expr::If(operands) => {
                 let branch = if self.truth(&operands[0], row)? { &operands[1] } else { &operands[2] };
@@ -212,10 +215,15 @@ impl State {
                 let arguments: Option<Vec<_>> =
                     operands.iter().map(|operand| self.value(operand, row)).collect();
                 let value = self.call(function, &arguments?)?;
-                let built = self.work.build(value.text_bytes(), value.text_bytes());
-                self.within_limits(built).map(|()| value)
+                self.built(value)
             }
         }
+    }
+
+    /// Charges for the text of a value that was just computed.
+    fn built(&mut self, value: Value<'static>) -> Option<Value<'static>> {
+        let built = self.work.build(value.text_bytes(), value.text_bytes());
+        self.within_limits(built).map(|()| value)
     }
 
     /// Takes its arguments one by one, so that it never holds more than the limit.

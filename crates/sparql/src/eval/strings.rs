@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256, Sha384, Sha512};
 use super::State;
 use super::functions::text;
 use crate::Function;
-use crate::value::Value;
+use crate::value::{Number, Value};
 
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
@@ -79,7 +79,8 @@ fn language_matches(tag: &str, range: &str) -> bool {
 
 /// The characters whose positions, from 1, lie in the range: which may begin before the string does.
 fn substring(value: &str, start: &Value<'_>, length: Option<&Value<'_>>) -> Option<String> {
-    let rounded = |number: &Value<'_>| Some(number.as_number()?.round()?.to_double());
+    let rounded =
+        |number: &Value<'_>| Some(Number::Double(number.meaning().to_double()?).round()?.to_double());
     let start = rounded(start)?;
     let range = start..length.map_or(Some(f64::INFINITY), |length| Some(start + rounded(length)?))?;
     Some(

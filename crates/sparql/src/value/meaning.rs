@@ -2,15 +2,16 @@
 //! compare by it. Dates, times, durations and strings of one language compare too, as the specification
 //! allows.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use hexad_model::{Inline, TermParts};
-use oxsdatatypes::{Date, DateTime, Decimal, Duration, Time};
+use oxsdatatypes::Decimal;
 
-use super::{Digits, Number, XSD, integer_range};
+use super::{Digits, Duration, DurationKind, LongNumber, Moment, MomentKind, Number, XSD, integer_range};
 
 /// Longer spellings of times are not handed to the parser, whose arithmetic on them could overflow.
-const TIME_SPELLING_BYTES_MAX: usize = 48;
+const TIME_SPELLING_BYTES_MAX: usize = 80;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Meaning<'a> {
@@ -23,11 +24,8 @@ pub(crate) enum Meaning<'a> {
     },
     Boolean(bool),
     Number(Number),
-    /// An integer or decimal with too many digits for arithmetic. It still compares exactly.
-    LongNumber(&'a str),
-    DateTime(DateTime),
-    Date(Date),
-    Time(Time),
+    LongNumber(LongNumber<'a>),
+    Moment(Moment),
     Duration(Duration),
     /// A literal of another datatype, or one whose spelling its datatype does not allow.
     Unknown,
@@ -49,7 +47,6 @@ impl<'a> Meaning<'a> {
 
     /// `datatype` is a local name in the XSD namespace.
     pub fn parse(value: &'a str, datatype: &str) -> Option<Self> {
-        let time = (value.len() <= TIME_SPELLING_BYTES_MAX && value.is_ascii()).then_some(value);
         Some(match datatype {
             "boolean" => match value {
                 "true" | "1" => Self::Boolean(true),
@@ -57,23 +54,30 @@ impl<'a> Meaning<'a> {
                 _ => return None,
             },
             "decimal" => {
-                Digits::parse(value)?;
-                value.parse().map_or(Self::LongNumber(value), |value| Self::Number(Number::Decimal(value)))
+                let long = LongNumber { digits: Digits::parse(value)?, is_integer: false };
+                value.parse().map_or(Self::LongNumber(long), |value| Self::Number(Number::Decimal(value)))
             }
             "double" => Self::Number(Number::Double(floating_spelling(value)?.parse().ok()?)),
             "float" => Self::Number(Number::Float(floating_spelling(value)?.parse().ok()?)),
-            "dateTime" | "dateTimeStamp" => Self::DateTime(time?.parse().ok()?),
-            "date" => Self::Date(time?.parse().ok()?),
-            "time" => Self::Time(time?.parse().ok()?),
-            "duration" | "dayTimeDuration" | "yearMonthDuration" => Self::Duration(time?.parse().ok()?),
+            _ if let Some(kind) = MomentKind::of(datatype) => {
+                let moment = Moment::parse(&time_spelling(value)?, kind)?;
+                if datatype == "dateTimeStamp" {
+                    moment.at.timezone_offset()?;
+                }
+                Self::Moment(moment)
+            }
+            _ if let Some(kind) = DurationKind::of(datatype) => {
+                Self::Duration(Duration::parse(&time_spelling(value)?, kind)?)
+            }
             _ => {
                 let range = integer_range(datatype)?;
                 if let Ok(integer) = value.parse() {
                     return range.contains(&integer).then_some(Self::Number(Number::Integer(integer)));
                 }
                 let limit = if value.starts_with('-') { i128::MIN } else { i128::MAX };
-                Digits::parse(value).filter(|_| !value.contains('.') && range.contains(&limit))?;
-                Self::LongNumber(value)
+                let digits =
+                    Digits::parse(value).filter(|_| !value.contains('.') && range.contains(&limit))?;
+                Self::LongNumber(LongNumber { digits, is_integer: true })
             }
         })
     }
@@ -85,23 +89,55 @@ impl<'a> Meaning<'a> {
             Inline::Decimal { digits, scale } => Self::Number(Number::from_digits(digits, scale)),
             Inline::Boolean(value) => Self::Boolean(value),
             Inline::Date { year, month, day } => instant(year, month, day, 0, false)
-                .map_or(Self::Unknown, |bytes| Self::Date(Date::from_be_bytes(bytes))),
+                .map_or(Self::Unknown, |bytes| Self::Moment(Moment::from_bytes(MomentKind::Date, bytes))),
             Inline::DateTime { year, month, day, second_of_day, utc } => {
-                instant(year, month, day, second_of_day, utc)
-                    .map_or(Self::Unknown, |bytes| Self::DateTime(DateTime::from_be_bytes(bytes)))
+                instant(year, month, day, second_of_day, utc).map_or(Self::Unknown, |bytes| {
+                    Self::Moment(Moment::from_bytes(MomentKind::DateTime, bytes))
+                })
             }
+        }
+    }
+
+    /// The [effective boolean value](https://www.w3.org/TR/sparql11-query/#ebv) of a valid literal.
+    #[inline]
+    pub fn truth(self) -> Option<bool> {
+        match self {
+            Self::Boolean(value) => Some(value),
+            Self::Number(number) => Some(number.truth()),
+            Self::LongNumber(number) => Some(number.digits.len() > 0),
+            Self::String(value) | Self::Tagged { value, .. } => Some(!value.is_empty()),
+            _ => None,
+        }
+    }
+
+    /// The nearest double, if it is a number.
+    pub fn to_double(self) -> Option<f64> {
+        match self {
+            Self::Number(number) => Some(number.to_double()),
+            Self::LongNumber(number) => number.digits.to_string().parse().ok(),
+            _ => None,
+        }
+    }
+
+    /// Its spelling as a decimal, if it is a finite number.
+    pub fn to_exact_spelling(self) -> Option<String> {
+        match self {
+            Self::Number(number) => number.to_exact_spelling(),
+            Self::LongNumber(number) => Some(number.digits.to_string()),
+            _ => None,
         }
     }
 
     /// Neither may be [`Meaning::Unknown`].
     #[inline]
     pub fn equals(&self, other: &Meaning<'_>) -> Option<bool> {
-        use Meaning::{Date, DateTime, LongNumber, Number, Time};
+        use Meaning::{Duration, LongNumber, Moment, Number};
         match (self, other) {
-            (Number(_) | LongNumber(_), Number(_) | LongNumber(_))
-            | (DateTime(_), DateTime(_))
-            | (Date(_), Date(_))
-            | (Time(_), Time(_)) => Some(self.compare(other)? == Some(Ordering::Equal)),
+            (Number(_) | LongNumber(_), Number(_) | LongNumber(_)) => {
+                Some(self.compare(other)? == Some(Ordering::Equal))
+            }
+            (Moment(a), Moment(b)) if a.kind == b.kind => a.compare(*b).map(Ordering::is_eq),
+            (Duration(a), Duration(b)) => Some(a.equals(*b)),
             _ => Some(self == other),
         }
     }
@@ -109,25 +145,33 @@ impl<'a> Meaning<'a> {
     /// `None` is an error. `Some(None)` is for NaN, with which every comparison is false.
     #[inline]
     pub fn compare(&self, other: &Meaning<'_>) -> Option<Option<Ordering>> {
-        use Meaning::{Boolean, Date, DateTime, Duration, LongNumber, Number, String, Tagged, Time};
+        use Meaning::{Boolean, Duration, LongNumber, Moment, Number, String, Tagged};
         Some(Some(match (self, other) {
             (Number(a), Number(b)) => return Some(a.compare(*b)),
-            (LongNumber(a), Number(b)) => return Some(b.compare_with_long(a).map(Ordering::reverse)),
-            (Number(a), LongNumber(b)) => return Some(a.compare_with_long(b)),
-            (LongNumber(a), LongNumber(b)) => Digits::parse(a)?.compare(&Digits::parse(b)?),
+            (LongNumber(a), Number(b)) => return Some(a.compare(*b)),
+            (Number(a), LongNumber(b)) => return Some(b.compare(*a).map(Ordering::reverse)),
+            (LongNumber(a), LongNumber(b)) => a.digits.compare(&b.digits),
             (String(a), String(b)) => a.cmp(b),
             (Tagged { value: a, language }, Tagged { value: b, language: other }) if language == other => {
                 a.cmp(b)
             }
             (Boolean(a), Boolean(b)) => a.cmp(b),
-            // A time without a zone is neither before nor after one within fourteen hours of it.
-            (DateTime(a), DateTime(b)) => a.partial_cmp(b)?,
-            (Date(a), Date(b)) => a.partial_cmp(b)?,
-            (Time(a), Time(b)) => a.partial_cmp(b)?,
-            (Duration(a), Duration(b)) => a.partial_cmp(b)?,
+            (Moment(a), Moment(b)) => a.compare(*b)?,
+            (Duration(a), Duration(b)) => a.compare(*b)?,
             _ => return None,
         }))
     }
+}
+
+/// Seconds are kept to 18 fraction digits, as XML Schema allows. The library refuses more, so they are cut here.
+fn time_spelling(value: &str) -> Option<Cow<'_, str>> {
+    let mut spelling = Cow::Borrowed(value);
+    if let Some((whole, fraction)) = value.split_once('.')
+        && let digits @ 19.. = fraction.bytes().take_while(u8::is_ascii_digit).count()
+    {
+        spelling = format!("{whole}.{}{}", &fraction[..18], &fraction[digits..]).into();
+    }
+    (spelling.len() <= TIME_SPELLING_BYTES_MAX && spelling.is_ascii()).then_some(spelling)
 }
 
 /// Rust also reads `inf`, `infinity` and `nan`, which XSD does not.

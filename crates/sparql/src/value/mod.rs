@@ -1,13 +1,21 @@
 //! What an expression works on. A [`Value`] is a term in whichever form was cheapest to get, and keeps its
 //! spelling: `COALESCE(01)` is `01`. Its [`Meaning`] is what operators compare.
 
+mod arithmetic;
+mod duration;
+mod long_number;
 mod meaning;
+mod moment;
 mod number;
 
 use std::borrow::Cow;
 
+pub(crate) use arithmetic::Unary;
+pub(crate) use duration::{Duration, DurationKind};
 use hexad_model::{Error, Id, Inline, Term, TermKind, TermParts, TermRef};
+pub(crate) use long_number::{LongNumber, check_digits};
 pub(crate) use meaning::Meaning;
+pub(crate) use moment::{Moment, MomentKind};
 pub use number::Arithmetic;
 pub(crate) use number::{Digits, Number, integer_range};
 use oxrdf::vocab::{rdf, xsd};
@@ -58,6 +66,11 @@ impl<'a> Value<'a> {
 
     pub fn integer(value: impl Into<i128>) -> Self {
         Self::Number(Number::Integer(value.into()))
+    }
+
+    /// `datatype` is a local name in the XSD namespace.
+    pub fn typed(spelling: &str, datatype: &str) -> Self {
+        Self::Owned(Term::typed(spelling, &[XSD, datatype].concat()))
     }
 
     /// A simple literal, or one with a language tag.
@@ -156,29 +169,17 @@ impl<'a> Value<'a> {
         self.as_string().and_then(|(value, language)| language.is_none().then_some(value))
     }
 
-    #[inline]
-    pub fn as_number(&self) -> Option<Number> {
-        match self.meaning() {
-            Meaning::Number(number) => Some(number),
-            _ => None,
-        }
-    }
-
     /// The [effective boolean value](https://www.w3.org/TR/sparql11-query/#ebv).
     #[inline]
     pub fn truth(&self) -> Option<bool> {
         match self.meaning() {
-            Meaning::Boolean(value) => Some(value),
-            Meaning::Number(number) => Some(number.truth()),
-            Meaning::LongNumber(_) => Some(true),
-            Meaning::String(value) | Meaning::Tagged { value, .. } => Some(!value.is_empty()),
             Meaning::Unknown => {
                 let datatype = self.datatype()?.strip_prefix(XSD)?;
                 let is_misspelt = matches!(datatype, "boolean" | "decimal" | "float" | "double")
                     || integer_range(datatype).is_some();
                 is_misspelt.then_some(false)
             }
-            _ => None,
+            meaning => meaning.truth(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Numbers, and [type promotion](https://www.w3.org/TR/xpath20/#promotion) among them.
 //!
-//! Integers have 128 bits, and decimals 18 digits after the point and 20 before it. An exact result that
-//! does not fit is an error; one that needs more fraction digits is cut off.
+//! Integers have 128 bits, and decimals 18 digits after the point and 20 before it. An operation whose result does
+//! not fit gives `None`, and is then repeated with long numbers.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// A decimal is a count of these parts of one.
 const DECIMAL_UNIT: i128 = 10i128.pow(18);
+/// A quotient of fewer units than this would keep under ten significant digits.
+const QUOTIENT_UNITS_MIN: i128 = 10i128.pow(9);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Arithmetic {
@@ -97,14 +99,19 @@ impl Number {
     }
 
     pub fn to_float(self) -> f32 {
-        self.to_double() as f32
+        match self {
+            Self::Integer(value) => value as f32,
+            Self::Decimal(value) => value.to_string().parse().unwrap_or(f32::NAN),
+            Self::Float(value) => value,
+            Self::Double(value) => value as f32,
+        }
     }
 
-    pub fn to_decimal(self) -> Option<Self> {
+    /// Its spelling as a decimal, or `None` for NaN and the infinities.
+    pub fn to_exact_spelling(self) -> Option<String> {
         match self {
-            Self::Float(value) => nearest_decimal(value),
-            Self::Double(value) => nearest_decimal(value),
-            _ => self.units()?.try_into().ok().map(Self::from_units),
+            Self::Integer(_) | Self::Decimal(_) => Some(self.to_string()),
+            Self::Float(_) | Self::Double(_) => nearest_decimal(self.to_double()),
         }
     }
 
@@ -130,14 +137,6 @@ impl Number {
         }
     }
 
-    /// Compares with an integer or decimal of any length.
-    pub fn compare_with_long(self, spelling: &str) -> Option<Ordering> {
-        match self {
-            Self::Float(_) | Self::Double(_) => self.to_double().partial_cmp(&spelling.parse().ok()?),
-            _ => Some(Digits::parse(&self.to_string())?.compare(&Digits::parse(spelling)?)),
-        }
-    }
-
     #[inline]
     pub fn apply(self, operator: Arithmetic, other: Self) -> Option<Self> {
         use Arithmetic::{Add, Divide, Multiply, Subtract};
@@ -158,13 +157,15 @@ impl Number {
                 Some(Self::Float(floating(self.to_float().into(), other.to_float().into()) as f32))
             }
             _ => {
-                // In 256 bits, because `Decimal`'s own product fails when it needs over 18 fraction digits.
                 let (a, b) = (self.units()?, other.units()?);
                 let units = match operator {
                     Add => a + b,
                     Subtract => a - b,
-                    Multiply => a.checked_mul(b)? / DECIMAL_UNIT,
-                    Divide => a.checked_mul(DECIMAL_UNIT.into())?.checked_div(b)?,
+                    Multiply => {
+                        let (product, lost) = a.checked_mul(b)?.checked_div_rem(DECIMAL_UNIT.into())?;
+                        (lost == 0).then_some(product)?
+                    }
+                    Divide => divide(a, b)?,
                 };
                 units.try_into().ok().map(Self::from_units)
             }
@@ -223,10 +224,17 @@ impl fmt::Display for Number {
     }
 }
 
+/// A quotient that goes on, as a third does, is cut off after 18 fraction digits. This gives `None` if that would
+/// leave few significant digits, or if 18 more would make it exact.
+fn divide(dividend: I256, divisor: I256) -> Option<I256> {
+    let (quotient, remainder) = (dividend * DECIMAL_UNIT).checked_div_rem(divisor)?;
+    let is_close_enough = || quotient.abs() >= QUOTIENT_UNITS_MIN && remainder * DECIMAL_UNIT % divisor != 0;
+    (remainder == 0 || is_close_enough()).then_some(quotient)
+}
+
 /// A whole number exactly. A fraction by its shortest spelling, so that 0.1 stays 0.1.
-fn nearest_decimal(value: impl Copy + Into<f64> + fmt::Display) -> Option<Number> {
-    let shortest = (value.into().fract() != 0.0).then(|| value.to_string().parse().ok()).flatten();
-    shortest.or_else(|| format!("{value:.18}").parse().ok()).map(Number::Decimal)
+fn nearest_decimal(value: f64) -> Option<String> {
+    value.is_finite().then(|| if value.fract() == 0.0 { format!("{value:.0}") } else { value.to_string() })
 }
 
 fn write_floating<T>(value: T, f: &mut fmt::Formatter<'_>) -> fmt::Result
@@ -237,14 +245,17 @@ where
     if double.is_infinite() {
         return f.write_str(if double < 0.0 { "-INF" } else { "INF" });
     }
-    if double.is_nan() || double == 0.0 || (1e-6..1e6).contains(&double.abs()) {
+    // The exponent decides, because the float that is spelled 0.000001 is a little less than that.
+    let spelling = format!("{value:E}");
+    let exponent = spelling.split_once('E').and_then(|(_, exponent)| exponent.parse::<i32>().ok());
+    if exponent.is_none_or(|exponent| (-6..6).contains(&exponent)) {
         return write!(f, "{value}");
     }
-    let spelling = format!("{value:E}");
     f.write_str(&if spelling.contains('.') { spelling } else { spelling.replace('E', ".0E") })
 }
 
 /// A decimal numeral of any length, without the zeros at either end.
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) struct Digits<'a> {
     pub is_negative: bool,
     pub whole: &'a str,
@@ -265,6 +276,16 @@ impl<'a> Digits<'a> {
         Some(Self { is_negative, whole, fraction })
     }
 
+    /// The number of digits, which is none for zero.
+    pub fn len(self) -> usize {
+        self.whole.len() + self.fraction.len()
+    }
+
+    /// Drops the fraction.
+    pub fn truncate(self) -> Self {
+        Self { is_negative: self.is_negative && !self.whole.is_empty(), whole: self.whole, fraction: "" }
+    }
+
     pub fn compare(&self, other: &Digits<'_>) -> Ordering {
         let size = (self.whole.len(), self.whole, self.fraction).cmp(&(
             other.whole.len(),
@@ -272,6 +293,16 @@ impl<'a> Digits<'a> {
             other.fraction,
         ));
         other.is_negative.cmp(&self.is_negative).then(if self.is_negative { size.reverse() } else { size })
+    }
+}
+
+/// The canonical form.
+impl fmt::Display for Digits<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sign = if self.is_negative { "-" } else { "" };
+        let whole = if self.whole.is_empty() { "0" } else { self.whole };
+        let point = if self.fraction.is_empty() { "" } else { "." };
+        write!(f, "{sign}{whole}{point}{}", self.fraction)
     }
 }
 

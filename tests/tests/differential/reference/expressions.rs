@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use hexad_tests::answers::Solution;
 use oxrdf::vocab::xsd;
 use oxrdf::{Dataset, Literal, NamedNodeRef, Term, Variable};
+use oxsdatatypes::{DateTime, TimezoneOffset};
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::Query;
 use spargebra::algebra::{Expression as E, Function, GraphPattern};
@@ -90,6 +91,7 @@ impl Reference<'_> {
             E::Multiply(a, b) => binary(E::Multiply, a, b)?,
             E::Divide(a, b) => binary(E::Divide, a, b)?,
             E::UnaryMinus(a) | E::UnaryPlus(a) => match value(a)? {
+                Some(a) if has_type(&a, xsd::DAY_TIME_DURATION) => return Err(Unusable::Open),
                 Some(a) if matches!(expression, E::UnaryPlus(_)) => {
                     self.library(E::UnaryPlus(self.operand(a)?.into()))
                 }
@@ -114,6 +116,13 @@ impl Reference<'_> {
     pub(super) fn binary(&self, make: fn(Box<E>, Box<E>) -> E, a: Term, b: Term) -> Result<Option<Term>> {
         if [&a, &b].into_iter().any(|term| has_type(term, xsd::DAY_TIME_DURATION)) {
             return Err(Unusable::Open);
+        }
+        let operator = make(E::Coalesce(Vec::new()).into(), E::Coalesce(Vec::new()).into());
+        if matches!(operator, E::Subtract(..))
+            && let Some(difference) = difference_of_dates(&a, &b)
+        {
+            self.note(Departure::DifferenceOfDates);
+            return Ok(Some(difference));
         }
         // Dates compare as their first moments do, but only with each other.
         if [&a, &b].into_iter().any(|term| has_type(term, xsd::DATE)) {
@@ -147,7 +156,12 @@ impl Reference<'_> {
         let result = self.library(expression.clone());
         // How many digits a number may have is up to the implementation.
         let is_out_of_digits = result.is_none() && x.is_some() && y.is_some() && !is_division_by_zero;
-        if is_out_of_digits {
+        let has_many_digits =
+            |term: &Term| matches!(term, Term::Literal(literal) if literal.value().len() > 6);
+        let is_long_quotient = matches!(expression, E::Divide(..))
+            && result.as_ref().is_some_and(|quotient| has_type(quotient, xsd::DECIMAL))
+            && (has_many_digits(&b) || has_type(&a, xsd::DECIMAL) && has_many_digits(&a));
+        if is_out_of_digits || is_long_quotient {
             return Err(Unusable::Open);
         }
         if is_order && a == b && result.is_none() {
@@ -165,11 +179,9 @@ impl Reference<'_> {
     }
 
     pub(super) fn call(&self, function: &Function, arguments: Vec<Term>) -> Result<Option<Term>> {
-        if matches!(&arguments[..], [Term::Literal(date)] if date.datatype() == xsd::DATE)
-            && matches!(function, Function::Hours | Function::Seconds | Function::Tz)
-        {
-            self.note(Departure::TimeOfDate);
-            return Ok(None);
+        // Whether functions take durations is up to the implementation.
+        if arguments.iter().any(|term| has_type(term, xsd::DAY_TIME_DURATION)) {
+            return Err(Unusable::Open);
         }
         if *function == Function::Hours
             || matches!(
@@ -180,7 +192,7 @@ impl Reference<'_> {
             self.note(Departure::SpellingOfComputedNumber);
         }
         Ok(match (function, &arguments[..]) {
-            (Function::Year, [date]) if has_type(date, xsd::DATE) => {
+            (Function::Year | Function::Tz, [date]) if has_type(date, xsd::DATE) => {
                 self.note(Departure::OperatorsOnDates);
                 self.call(function, vec![midnight(date.clone())])?
             }
@@ -297,6 +309,19 @@ fn midnight(term: Term) -> Term {
         }
         _ => term,
     }
+}
+
+/// `a - b`, if both are dates or both are dates with times. A missing time zone is UTC.
+fn difference_of_dates(a: &Term, b: &Term) -> Option<Term> {
+    [xsd::DATE, xsd::DATE_TIME]
+        .into_iter()
+        .find(|&datatype| has_type(a, datatype) && has_type(b, datatype))?;
+    let instant = |term: &Term| {
+        let Term::Literal(literal) = midnight(term.clone()) else { return None };
+        literal.value().parse::<DateTime>().ok()?.adjust(Some(TimezoneOffset::UTC))
+    };
+    let difference = instant(a)?.checked_sub(instant(b)?)?;
+    Some(Literal::new_typed_literal(difference.to_string(), xsd::DAY_TIME_DURATION).into())
 }
 
 fn is_huge(literal: &Literal) -> bool {
