@@ -1,7 +1,8 @@
 //! `hexad recover`: two zones are destroyed, and the third becomes a whole cluster again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use hexad_tests::{Cluster, NodeId, NodeStatus, wait_until};
 
@@ -104,4 +105,61 @@ fn a_zone_that_lacks_a_shard_is_refused() {
     assert!(refusal.contains("no surviving replica of shard"), "{refusal}");
     cluster.up();
     assert_eq!(writes(&cluster, 1), [0]);
+}
+
+/// The contents of every file in a folder and below it.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let of = |path: PathBuf| {
+        if path.is_dir() { contents(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+    };
+    paths.flat_map(of).collect()
+}
+
+#[test]
+fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "100ms").start();
+    let commit = write(&cluster, 1, 0);
+    wait_until("it has synced", || cluster.metric(1, "hexad_replica_durable_commit") >= commit as f64);
+    let node = cluster.status().remove(0);
+    cluster.down();
+    let snapshot = node.data_dir.join("log/voter/base");
+    let mut bytes = fs::read(&snapshot).unwrap();
+    bytes[10] ^= 1;
+    fs::write(&snapshot, &bytes).unwrap();
+
+    let before = contents(cluster.dir());
+    assert!(recover(&cluster, &["--zone", &node.zone, "--report"]).unwrap().contains("fails its checksum"));
+    assert!(recover(&cluster, &["--zone", &node.zone]).unwrap_err().contains("--roll-back"));
+    assert!(contents(cluster.dir()) == before);
+
+    recover(&cluster, &["--zone", &node.zone, "--roll-back"]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 2), [0]);
+    assert_eq!(fs::read(node.data_dir.join("before-recovery/1/log/voter/base")).unwrap(), bytes);
+}
+
+#[test]
+fn a_report_from_an_earlier_drill_is_refused_and_changes_nothing() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    let zone = cluster.status().remove(0).zone;
+    cluster.down();
+    let report = cluster.dir().join("drill.json");
+    fs::write(&report, recover(&cluster, &["--zone", &zone, "--report"]).unwrap()).unwrap();
+    cluster.up();
+    write(&cluster, 1, 1);
+    assert_eq!(writes(&cluster, 1), [0, 1]);
+    cluster.down();
+
+    let before = contents(cluster.dir());
+    let refusal = recover(&cluster, &["--zone", &zone, "--roll-back", report.to_str().unwrap()]).unwrap_err();
+    assert!(refusal.contains("stale"), "{refusal}");
+    assert!(contents(cluster.dir()) == before);
+
+    // Running it twice does no harm either.
+    recover(&cluster, &["--zone", &zone]).unwrap();
+    recover(&cluster, &["--zone", &zone]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0, 1]);
 }

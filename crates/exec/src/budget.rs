@@ -88,9 +88,7 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(env: &Env, mut limits: Limits) -> Result<Arc<Self>> {
-        if env.disk.exists(SPILL_DIR) {
-            env.disk.remove_dir(SPILL_DIR)?;
-        }
+        env.disk.remove_dir(SPILL_DIR)?;
         limits.operator_bytes = limits.operator_bytes.min(env.memory.limit(Pool::Query) / 4);
         (limits.batch_rows, limits.long_tasks) = (limits.batch_rows.max(1), limits.long_tasks.max(1));
         Ok(Arc::new(Self {

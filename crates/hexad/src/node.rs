@@ -237,7 +237,12 @@ impl Plan {
             bootstrap.env().tasks.spawn(async move { founder.found_when_possible().await }).detach();
         }
         let starting = hexad_server::start_node(&bootstrap, &self.http, &listener);
-        let Some(node) = stop.run_until_cancelled(starting).await.transpose()? else { return Ok(()) };
+        let started = tokio::select! {
+            biased;
+            reason = bootstrap.env().halted() => return Err(reason.into()),
+            started = stop.run_until_cancelled(starting) => started,
+        };
+        let Some(node) = started.transpose()? else { return Ok(()) };
         // Before any write is taken. From then on, empty folders mean that data has been lost.
         if let Some(path) = &self.founding_permit {
             remove_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
@@ -245,6 +250,7 @@ impl Plan {
         tracing::info!(node = me.id, zone = me.zone, http = me.http, threads = self.threads, "listening");
         tokio::select! {
             biased;
+            reason = bootstrap.env().halted() => return Err(reason.into()),
             reason = bootstrap.expelled() => return Err(reason.into()),
             served = Server::run(node.clone(), self.http, listener, stop) => served?,
         }

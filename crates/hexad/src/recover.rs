@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hexad_model::NodeId;
+use hexad_model::{Epoch, NodeId};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_runtime::{Disk, Env};
 
 use crate::cluster::Folder;
-use crate::config::Config;
+use crate::config::{Config, Entry};
 
 const MEMORY_BYTES: usize = 512 << 20;
 
@@ -24,6 +24,9 @@ On several, write a report on each machine that survives, copy all the reports t
   hexad recover --dir D --report > $(hostname).json
   hexad recover --dir D *.json
 
+It reads every file before it changes any, and keeps each folder's former contents in `before-recovery`. If it is
+cut short, run it again.
+
 Then `hexad cluster up --dir D`. The cluster is in a new epoch, which keeps the lost nodes out until they are
 emptied. Until nodes of another zone have joined, it keeps a single copy of what is written. Those
 nodes are ready once their zone has its vote and a copy of every shard.")]
@@ -37,63 +40,100 @@ pub struct Args {
     /// Use only this zone's folders, and set the others aside [default: use all that hold data]
     #[arg(long, conflicts_with = "config")]
     zone: Vec<String>,
-    /// Only print a report on this machine's folders
+    /// Only print a report on this machine's folders, and change nothing
     #[arg(long, conflicts_with = "reports")]
     report: bool,
-    /// Go ahead even if parts of the newest commits, which not every shard has, must be dropped
+    /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
     /// The reports of all the machines that survive, this one included
     reports: Vec<PathBuf>,
 }
 
+/// A folder to recover from. It stays locked, so its report stays true.
+struct Survivor {
+    path: PathBuf,
+    env: Env,
+    report: Report,
+}
+
 pub fn run(args: Args) -> Result<()> {
+    ensure!(args.dir.is_dir(), "there is no folder {}", args.dir.display());
     let folder = Folder::new(&args.dir)?;
     let config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
-    let _launcher = args.config.is_none().then(|| folder.lock()).transpose()?;
-    let (survivors, lost) = sort_folders(&args, &folder, &config)?;
-
-    let mut here: Vec<(Report, &PathBuf)> = Vec::new();
-    for path in &survivors {
-        let report = with_folder(path, inspect)?;
-        here.extend(report.map(|report| (report, path)));
+    let _launcher = (args.config.is_none() && !args.report).then(|| folder.lock()).transpose()?;
+    let (paths, lost) = sort_folders(&args, &folder, &config)?;
+    let mut survivors = Vec::new();
+    for path in paths {
+        survivors.extend(
+            inspect_folder(&path).with_context(|| format!("in {}; nothing was changed", path.display()))?,
+        );
     }
-    let mut reports: Vec<Report> = here.iter().map(|(report, _)| report.clone()).collect();
-    ensure!(!reports.is_empty(), "no such folder in {} holds a node's data", args.dir.display());
+    ensure!(!survivors.is_empty(), "no such folder in {} holds a node's data", args.dir.display());
     if args.report {
+        let reports: Vec<&Report> = survivors.iter().map(|survivor| &survivor.report).collect();
         return Ok(serde_json::to_writer(std::io::stdout().lock(), &reports)?);
     }
-    if args.reports.is_empty() {
-        ensure!(
-            args.config.is_none() && folder.host().is_none(),
-            "name the reports of all machines; see --help"
-        );
-    } else {
-        reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
-    }
 
+    let reports = all_reports(&args, &folder, &config, &survivors)?;
     let is_ours = |report: &Report| report.identity.cluster == config.cluster;
     ensure!(reports.iter().all(is_ours), "not every report is about the cluster {}", config.cluster);
-    let plan = Plan::new(&reports)?;
+    let plan = Plan::new(&reports).context("nothing was changed")?;
+    survivors.iter().try_for_each(|survivor| plan.check(&survivor.report)).context("nothing was changed")?;
     ensure!(
-        args.roll_back || plan.newest_seen == plan.commit,
-        "all shards reach commit {}, and only some reach {}. Nothing was changed. Bring more folders if there \
-         are any, or add --roll-back to drop the later commits",
+        args.roll_back || plan.keeps_everything(),
+        "all shards reach commit {}, but the folders may hold later writes:{}\nNothing was changed. Bring more \
+         folders if there are any, or add --roll-back to go on without those writes",
         plan.commit,
-        plan.newest_seen
+        losses(&plan)
     );
 
-    here.sort_by_key(|(report, _)| report.identity.node != plan.voter());
-    for (_, path) in here {
-        with_folder(path, |env| plan.apply(env))?;
+    for Survivor { path, env, report } in &survivors {
+        let kept =
+            plan.apply(env, report).with_context(|| format!("in {}; run this again", path.display()))?;
+        eprintln!("The former files are in {}, which can be deleted.", path.join(kept).display());
     }
-    for path in lost {
-        let aside = path.with_extension(format!("before-epoch-{}", plan.epoch.number));
-        std::fs::rename(&path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
-        eprintln!("Set aside as {}, which can be deleted.", aside.display());
-    }
+    lost.iter().try_for_each(|path| set_aside(path, plan.epoch))?;
     println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
     println!("It is now {}.", plan.epoch);
+    Ok(())
+}
+
+/// The reports that the plan is made from.
+fn all_reports(args: &Args, folder: &Folder, config: &Config, survivors: &[Survivor]) -> Result<Vec<Report>> {
+    let host = folder.host();
+    if args.reports.is_empty() {
+        ensure!(args.config.is_none() && host.is_none(), "name the reports of all machines; see --help");
+        return Ok(survivors.iter().map(|survivor| survivor.report.clone()).collect());
+    }
+    let reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
+    let is_here =
+        |entry: &Entry<'_>| args.config.is_none() && host.as_ref().is_none_or(|it| *it == entry.machine.host);
+    for node in config.entries().into_iter().filter(is_here).map(|entry| entry.member.id) {
+        let is_about_it = |report: &Report| report.identity.node == node;
+        ensure!(
+            !reports.iter().any(is_about_it)
+                || survivors.iter().any(|survivor| is_about_it(&survivor.report)),
+            "the report on node {node} is stale: its folder is empty or left out. Nothing was changed"
+        );
+    }
+    Ok(reports)
+}
+
+/// One line for each thing that the plan loses, or may lose.
+fn losses(plan: &Plan) -> String {
+    let later = (plan.newest_seen > plan.commit).then(|| format!("some know of commit {}", plan.newest_seen));
+    later.iter().chain(&plan.doubts).map(|loss| format!("\n  {loss}")).collect()
+}
+
+/// Moves a folder that takes no part in the recovery out of its node's way.
+fn set_aside(path: &Path, epoch: Epoch) -> Result<()> {
+    let mut aside = path.with_extension(format!("before-epoch-{}", epoch.number));
+    while aside.try_exists()? {
+        aside.add_extension("again");
+    }
+    std::fs::rename(path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
+    eprintln!("Set aside as {}, which can be deleted.", aside.display());
     Ok(())
 }
 
@@ -110,16 +150,20 @@ fn sort_folders(args: &Args, folder: &Folder, config: &Config) -> Result<(Vec<Pa
         ensure!(entries.iter().any(|entry| entry.member.zone == *zone), "there is no zone {zone}");
     }
     let (mut survivors, mut lost) = (Vec::new(), Vec::new());
-    for member in entries.iter().map(|entry| &entry.member).filter(|it| folder.data_dir(it.id).exists()) {
+    for member in entries.iter().map(|entry| &entry.member) {
+        if !folder.data_dir(member.id).try_exists()? {
+            continue;
+        }
         let survives = args.zone.is_empty() || args.zone.contains(&member.zone);
         if survives { &mut survivors } else { &mut lost }.push(folder.data_dir(member.id));
     }
     Ok((survivors, lost))
 }
 
-fn with_folder<T>(path: &Path, work: impl FnOnce(&Env) -> hexad_model::Result<T>) -> Result<T> {
-    let locked = || work(&Env { disk: Disk::exclusive(path)?, ..Env::offline(0, path, MEMORY_BYTES)? });
-    locked().with_context(|| format!("in {}", path.display()))
+/// `None` if no node has used the folder.
+fn inspect_folder(path: &Path) -> Result<Option<Survivor>> {
+    let env = Env { disk: Disk::exclusive(path)?, ..Env::offline(0, path, MEMORY_BYTES)? };
+    Ok(inspect(&env)?.map(|report| Survivor { path: path.to_owned(), env, report }))
 }
 
 fn read_reports(path: &Path) -> Result<Vec<Report>> {

@@ -54,7 +54,9 @@ impl Slice {
     }
 
     pub fn decode(&self) -> Result<ShardEvent> {
-        decode::<PackedEvent<'_>>(&self.event).map(ShardEvent::from)
+        let Self { commit, shard, event } = self;
+        let unknown = |_| Error::UnknownFormat(format!("commit {commit} of shard {shard} does not decode"));
+        decode::<PackedEvent<'_>>(event).map(ShardEvent::from).map_err(unknown)
     }
 }
 
@@ -85,15 +87,35 @@ pub(crate) fn size_bytes(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len() + entry.context.len()
 }
 
+/// Checks the layout of the whole payload, and decodes its effect.
 pub(crate) fn effect_of(entry: &Entry) -> Result<Effect> {
     let payload = payload(entry);
     if payload.is_empty() {
         return Ok(Effect::default());
     }
-    decode(&payload[LENGTH_BYTES..][..length_at(payload, 0)])
+    let unknown = || unknown_entry(entry);
+    let (length, rest) = payload.split_first_chunk().ok_or_else(unknown)?;
+    let (effect, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or_else(unknown)?;
+    // `slices_of` relies on the table, so its rows must divide up exactly the bytes that follow it.
+    let (count, rest) = rest.split_first_chunk().ok_or_else(unknown)?;
+    let table_bytes = u32::from_le_bytes(*count) as usize * TABLE_ROW_BYTES;
+    let (table, slices) = rest.split_at_checked(table_bytes).ok_or_else(unknown)?;
+    let mut ends = table.as_chunks::<TABLE_ROW_BYTES>().0.iter().map(|row| length_at(row, 4));
+    let last_end = ends.try_fold(payload.len() - slices.len(), |start, end| (start <= end).then_some(end));
+    if last_end != Some(payload.len()) {
+        return Err(unknown());
+    }
+    decode(effect).map_err(|_| unknown())
 }
 
-/// The slices of the shards that overlap `range`. The entry must have passed its checksum.
+fn unknown_entry(entry: &Entry) -> Error {
+    Error::UnknownFormat(format!(
+        "entry {} of the commit log passes its checksum but does not decode",
+        entry.index
+    ))
+}
+
+/// The slices of the shards that overlap `range`. The entry must have passed [`effect_of`].
 pub(crate) fn slices_of(entry: &Entry, range: ShardId) -> impl Iterator<Item = Slice> {
     let payload = payload(entry);
     let (table_start, count) = if payload.is_empty() {
@@ -128,6 +150,11 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the log's own types can be encoded")
 }
 
+/// Decodes bytes that are known to be intact. Bytes left over count as a failure: they are a field that this
+/// version does not know.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| Error::Corrupt(format!("in the commit log: {error}")))
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Error::UnknownFormat("a record of the commit log does not decode".into())),
+    }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, ShardChanges, TermKind, TermList, Token,
+    BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, RaftTerms, ShardChanges, TermKind, TermList,
+    Token,
 };
 use serde::{Deserialize, Serialize};
 
@@ -206,6 +207,10 @@ pub struct Tick {
     pub through: Commit,
     /// In order, and at most one for each commit.
     pub events: Vec<(Commit, ShardEvent)>,
+    /// The Raft terms of all the commits in this stretch, with or without an event.
+    pub terms: RaftTerms,
+    /// A layout of this version or a later one knows of every layout change up to `through`.
+    pub layout_version: Commit,
     /// Whether `through` was the newest commit that the sender knew of.
     pub is_current: bool,
 }

@@ -1,57 +1,66 @@
-//! Giving the log a new start on the disks that are left, while every node is stopped.
+//! The commit log's part in a disaster recovery: reporting what a folder holds, and giving the log a new start.
 //!
-//! One survivor becomes the only voter. Its log is kept to its very end, since an entry that was not yet known
-//! to be committed here may have been acknowledged elsewhere, and one more entry brings in the new layout. Only
-//! entries whose numbers some survivor knows to belong to a later term are dropped.
+//! One survivor becomes the only voter. It keeps its entries as far as the plan says, which may be past those that
+//! it knew to be committed, since they may have been acknowledged elsewhere. One more entry brings in the new layout.
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Id, Layout, NodeId, Result};
+use hexad_model::{BUCKETS, Commit, Error, Id, Layout, NodeId, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::client::{LAYOUT_FILE, TERM_STARTS_FILE, TermStarts, read_term_starts};
-use crate::entry::{Effect, effect_of, encode_payload};
-use crate::loads::LoadRecord;
+use crate::client::LAYOUT_FILE;
+use crate::entry::{Effect, effect_of, encode_payload, slices_of};
+use crate::loads::{LoadId, LoadRecord};
+use crate::record::ShardEvent;
 use crate::state::{FOUNDING_COMMIT, LayoutChange, State};
 use crate::storage::{
-    self, Ballot, Base, FOLDER, Job, Opened, Position, Writer, read_checked, write_checked,
+    self, HardState, Job, Position, RaftSnapshot, Scan, ScanOptions, Scanned, Writer, read_checked,
+    write_checked,
 };
 
+/// The folder, within a node's, that holds all of the log's files.
+pub const FOLDER: &str = "log";
+/// The folder that holds a voter's entries.
+pub const VOTER_FOLDER: &str = storage::FOLDER;
+
 /// What one node's folder holds of the log.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Remains {
-    entries: Option<Entries>,
-    /// The entries that were not known to be committed.
-    unsettled: Vec<Position>,
-    term_starts: TermStarts,
-    /// The layout that its last entry brings in, if [`restart`] wrote that.
-    pub restarted_with: Option<Arc<Layout>>,
-    /// The layout at the end of its entries, and the one that it saved.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogReport {
+    /// `None` unless the node is a voter whose Raft snapshot is intact.
+    pub entries: Option<Entries>,
+    /// The highest Raft term that the voter has taken part in.
+    pub term: u64,
+    /// The last commit that the folder shows to have been made, even if it no longer holds it.
+    pub known_committed: Commit,
+    /// Layouts that are known to be committed.
     pub layouts: Vec<Arc<Layout>>,
+    /// The files of entries that are damaged.
+    pub damage: Vec<String>,
 }
 
-impl Remains {
-    /// What this folder can replay, in view of what `all` the survivors have heard.
-    pub fn entries<'a>(&self, all: impl Iterator<Item = &'a Self>) -> Option<Entries> {
-        let entries = self.entries?;
-        let starts: Vec<_> = all.flat_map(|other| &other.term_starts).collect();
-        let is_overtaken =
-            |it: &Position| starts.iter().any(|&(&term, &first)| it.term < term && it.index >= first);
-        let first_dropped = self.unsettled.iter().find(|entry| is_overtaken(entry));
-        Some(first_dropped.map_or(entries, |entry| Entries { last: entry.index - 1, ..entries }))
-    }
-}
-
-/// The commits that a voter can replay.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The entries that a voter can replay.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entries {
-    /// The term of its last entry, and that entry's number, even if it is not to be replayed.
-    pub end: (u64, Commit),
-    pub last: Commit,
     /// A replica must have synced this commit to go on from the log.
     pub trimmed_through: Commit,
+    /// The entries after this one may never have been committed.
+    pub committed: Commit,
+    pub last: Commit,
+    pub terms: RaftTerms,
+    /// The layout at `committed`, and those that the later entries bring in.
+    pub layouts: Vec<Arc<Layout>>,
+    pub adoptions: Vec<Adoption>,
+}
+
+/// A commit of a bulk load. A replica can replay it only if it has these staged files.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    pub commit: Commit,
+    pub load: LoadId,
+    pub shard: ShardId,
+    pub files: Vec<String>,
 }
 
 /// How the log goes on. It is the same for every survivor.
@@ -59,86 +68,98 @@ pub struct Entries {
 pub struct Restart {
     /// The only voter.
     pub voter: NodeId,
-    /// Its entries, if they are kept. If not, the log begins again just before `layout`, without the
-    /// idempotency keys.
-    pub entries: Option<Entries>,
+    /// Whether its entries before `layout` are kept. If not, the log begins again without the idempotency keys.
+    pub keeps_entries: bool,
+    /// The Raft term of the first new commit. It is higher than any that a survivor knows of.
+    pub term: u64,
     /// Its version is the first new commit.
     pub layout: Arc<Layout>,
     /// Ids that some dictionary holds, and that must not be given out again.
     pub used_ids: Vec<Id>,
 }
 
-/// It cuts a damaged log at the damage, as a start of the node would.
-pub fn inspect(disk: &Disk) -> Result<Remains> {
-    let mut remains = Remains {
-        entries: None,
-        unsettled: Vec::new(),
-        term_starts: read_term_starts(disk),
-        restarted_with: None,
-        layouts: Vec::new(),
-    };
-    remains.layouts.extend(read_checked(disk, LAYOUT_FILE).unwrap_or_default());
-    if let Some((opened, state, last)) = read_through(disk, Commit::MAX)? {
-        let trimmed_through = Some(opened.store.base()).filter(|&base| base > FOUNDING_COMMIT).unwrap_or(0);
-        remains.entries = Some(Entries { end: (last.term, last.index), last: last.index, trimmed_through });
-        let unsettled = opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
-        remains.unsettled =
-            unsettled.iter().map(|entry| Position { term: entry.term, index: entry.index }).collect();
-        let last_entry = opened.store.read(last.index, last.index)?.and_then(|mut entries| entries.pop());
-        if let Some(entry) = last_entry
-            && let Some(LoadRecord::Expire { idle_since: Commit::MAX }) = effect_of(&entry)?.load
-        {
-            remains.restarted_with = Some(state.layout.clone());
+/// Reads and checks all of the log's files, and changes nothing. This blocks.
+pub fn inspect(disk: &Disk) -> Result<LogReport> {
+    let disk = &disk.read_only();
+    let (mut entries, mut layouts) = (Entries::default(), Vec::new());
+    let options = ScanOptions { is_unreadable_damaged: false, through: Commit::MAX };
+    let scan = Scan::run(disk, options, |scanned| {
+        match scanned {
+            Scanned::Snapshot(RaftSnapshot { position, state }) => {
+                entries.trimmed_through = if position.index > FOUNDING_COMMIT { position.index } else { 0 };
+                entries.last = position.index;
+                entries.terms.push(position.index, position.term);
+                layouts.push(state.layout.clone());
+            }
+            Scanned::Entry(entry) => entries.push(entry)?,
+            Scanned::Applied { .. } => {}
         }
-        remains.layouts.push(state.layout);
+        Ok(())
+    })?;
+
+    if let Some(state) = &scan.state {
+        entries.committed = scan.applied;
+        entries.layouts.push(state.layout.clone());
+        for entry in scan.uncommitted() {
+            let before = entries.layouts.last().expect("there is one at `committed`");
+            let layout = effect_of(entry)?.layout.map(|change| Arc::new(change.apply(before)));
+            entries.layouts.extend(layout);
+        }
     }
-    Ok(remains)
+    match read_checked(disk, LAYOUT_FILE) {
+        // Every node has a copy, and a plan is refused unless it has a layout that is new enough.
+        Err(Error::Corrupt(_)) => {}
+        saved => layouts.extend(saved?),
+    }
+    Ok(LogReport {
+        entries: scan.state.is_some().then_some(entries),
+        term: scan.hard_state.term,
+        known_committed: scan.known_committed.max(scan.hard_state.lost_through),
+        layouts,
+        damage: scan.damage,
+    })
 }
 
-/// The log, the state at `through` or at its end, and its end.
-fn read_through(disk: &Disk, through: Commit) -> Result<Option<(Opened, State, Position)>> {
-    if !disk.exists(FOLDER) {
-        return Ok(None);
+impl Entries {
+    fn push(&mut self, entry: &Entry) -> Result<()> {
+        self.last = entry.index;
+        self.terms.push(entry.index, entry.term);
+        for slice in slices_of(entry, ShardId { start: 0, end: BUCKETS as u16 }) {
+            if let ShardEvent::Adopt { load, files } = slice.decode()? {
+                self.adoptions.push(Adoption { commit: entry.index, load, shard: slice.shard, files });
+            }
+        }
+        Ok(())
     }
-    let mut opened = storage::open(disk, true)?;
-    let Some(mut state) = opened.state.take() else { return Ok(None) };
-    for entry in opened.store.cached(opened.applied + 1, through, usize::MAX).unwrap_or_default() {
+}
+
+/// Writes one survivor's new log into a folder that no node uses yet. This blocks.
+///
+/// If the survivor keeps its entries, the folder must hold its [`VOTER_FOLDER`] already. Those files may be hard
+/// links, since none is changed in place.
+pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
+    disk.create_dir(FOLDER)?;
+    if node == restart.voter {
+        if !restart.keeps_entries {
+            disk.create_dir(VOTER_FOLDER)?;
+            let position = Position { term: restart.term - 1, index: restart.layout.version - 1 };
+            RaftSnapshot { position, state: State::founding(&restart.layout.placement) }.write(disk)?;
+        }
+        append_layout(disk, restart)?;
+    }
+    write_checked(disk, LAYOUT_FILE, &restart.layout)
+}
+
+/// The new layout takes the place of all entries from its own number on.
+fn append_layout(disk: &Disk, Restart { term, layout, used_ids, .. }: &Restart) -> Result<()> {
+    let opened = storage::open_through(disk, layout.version - 1)?;
+    let mut state = opened
+        .state
+        .filter(|_| opened.store.last().index == layout.version - 1)
+        .ok_or_else(|| Error::Invalid("the commit log has changed since it was inspected".into()))?;
+    for entry in opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default() {
         state.apply(entry.index, &effect_of(&entry)?);
     }
-    let last = opened.store.last();
-    Ok(Some((opened, state, last)))
-}
-
-/// Rewrites one survivor's files. If it is cut short, it can be run again.
-pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
-    let Restart { voter, entries, layout, used_ids } = restart;
-    disk.create_dir("log")?;
-    if node != *voter || entries.is_none() {
-        disk.remove_dir(FOLDER)?;
-        disk.sync_dir("log")?;
-    }
-    if node == *voter {
-        if entries.is_none() {
-            disk.create_dir(FOLDER)?;
-            let position = Position { term: 1, index: layout.version - 1 };
-            Base { position, state: State::founding(&layout.placement) }.write(disk)?;
-        }
-        append_layout(disk, layout, entries.map_or(layout.version - 1, |entries| entries.end.1), used_ids)?;
-    }
-    disk.remove(TERM_STARTS_FILE)?;
-    write_checked(disk, LAYOUT_FILE, layout)
-}
-
-/// It takes the place of any entries from its own number up to `end`.
-fn append_layout(disk: &Disk, layout: &Layout, end: Commit, used_ids: &[Id]) -> Result<()> {
-    let changed = || Error::Invalid("the commit log has changed since it was inspected".into());
-    let (_, state, last) = read_through(disk, Commit::MAX)?.ok_or_else(changed)?;
-    if last.index == layout.version && *state.layout == *layout {
-        return Ok(());
-    } else if !(layout.version - 1..=end).contains(&last.index) {
-        return Err(changed());
-    }
-    let (opened, state, _) = read_through(disk, layout.version - 1)?.ok_or_else(changed)?;
 
     let is_new =
         |id: &Id| id.kind().is_some_and(|kind| id.counter() >= state.counters.get(kind, id.bucket()));
@@ -150,15 +171,13 @@ fn append_layout(disk: &Disk, layout: &Layout, end: Commit, used_ids: &[Id]) -> 
         .with_loads(Vec::new());
     let names = state.layout.tokens.keys().chain(layout.tokens.keys());
     let change = names.fold(change, |change, name| change.with_token(name, layout.tokens.get(name).cloned()));
-    // No other entry does this, so it also marks this one.
     let abort_loads = LoadRecord::Expire { idle_since: Commit::MAX };
     let effect = Effect { new_ids, layout: Some(change), load: Some(abort_loads), ..Effect::default() };
 
-    let term = opened.ballot.term + 1;
     let data = encode_payload(&effect, &[]).into();
     Writer::new(opened.store, u64::MAX).run(&Job {
-        ballot: Some(Ballot { term, ..Ballot::default() }),
-        entries: vec![Entry { term, index: layout.version, data, ..Entry::default() }],
+        hard_state: Some(HardState { term: *term, ..HardState::default() }),
+        entries: vec![Entry { term: *term, index: layout.version, data, ..Entry::default() }],
         committed: layout.version,
         ..Job::default()
     })

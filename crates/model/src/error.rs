@@ -41,10 +41,15 @@ pub enum Error {
     /// Out of time. The outcome of a write is unknown.
     #[error("timed out: {0}")]
     Timeout(String),
-    /// Stored or received bytes fail their checks.
+    /// Stored or received bytes fail their checksum, or a file is missing or too short. Such a file is set aside
+    /// until a good copy is safe.
     #[error("corrupt data: {0}")]
     Corrupt(String),
-    /// The disk failed or is full.
+    /// Bytes pass their checksum but do not decode, so another version of hexad wrote them. A node that finds such
+    /// bytes in its own folder stops, and leaves them as they are.
+    #[error("unknown format: {0}; start the version of hexad that wrote it")]
+    UnknownFormat(String),
+    /// An I/O error, or a full disk. It says nothing about what is stored, so the operation is tried again.
     #[error("disk error: {0}")]
     Disk(String),
     /// Our bug.

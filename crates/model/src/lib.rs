@@ -11,6 +11,7 @@ mod id;
 mod inline;
 mod placement;
 mod quad;
+mod raft_terms;
 mod term;
 mod token;
 
@@ -24,5 +25,6 @@ pub use id::{BUCKETS, Bucket, Id, TermKind};
 pub use inline::Inline;
 pub use placement::{Layout, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
+pub use raft_terms::RaftTerms;
 pub use term::{Term, TermList, TermParts, TermRef};
 pub use token::{Role, TOKENS_MAX, Token, Tokens};

@@ -38,6 +38,7 @@ impl Node {
 
     /// Opens a folder whose identity has been checked, without waiting for any other node.
     pub(crate) async fn open(env: Env, config: NodeConfig, identity: Identity) -> Result<Arc<Self>> {
+        env.retry_io(crate::recovery::make_final).await?;
         let log_config = LogConfig {
             known_commit: identity.known_commit,
             ..LogConfig::new(identity.founding.placement()?)

@@ -4,6 +4,8 @@
 //! a power cut only after [`File::sync`]; its name (after a create, rename, link or remove) only after
 //! [`Disk::sync_dir`] on its folder. After a failed sync, what was unsynced may be gone for good, even if a
 //! later sync succeeds.
+//!
+//! An I/O error is always [`Error::Disk`], and is never taken to mean that a file is missing or damaged.
 
 use std::fs::{OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
@@ -18,7 +20,9 @@ use hexad_model::{Error, Result};
 pub(crate) trait Volume: Send + Sync {
     fn create(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
     fn open(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
-    fn exists(&self, path: &Path) -> bool;
+    fn open_read_only(&self, path: &Path) -> io::Result<Box<dyn OpenFile>>;
+    /// Fails with [`ErrorKind::NotFound`] if nothing has that name.
+    fn is_dir(&self, path: &Path) -> io::Result<bool>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
@@ -45,20 +49,30 @@ pub(crate) trait OpenFile: Send + Sync {
     fn truncate(&self, len: u64) -> io::Result<()>;
 }
 
+/// A node's folder, or a folder within it.
 #[derive(Clone)]
-pub struct Disk(pub(crate) Arc<dyn Volume>);
+pub struct Disk {
+    volume: Arc<dyn Volume>,
+    /// Where this handle's paths begin, within the volume.
+    root: PathBuf,
+    is_read_only: bool,
+}
 
 impl Disk {
+    pub(crate) fn of(volume: impl Volume + 'static) -> Self {
+        Self { volume: Arc::new(volume), root: PathBuf::new(), is_read_only: false }
+    }
+
     /// A real folder, which is made if it is missing.
     pub fn new(root: impl AsRef<Path>) -> Result<Self> {
-        Ok(Self(Arc::new(Folder::open(root.as_ref())?)))
+        Ok(Self::of(Folder::open(root.as_ref())?))
     }
 
     /// As [`Disk::new`], but it fails if the folder is locked, and locks it until the last clone is dropped.
     pub fn exclusive(root: impl AsRef<Path>) -> Result<Self> {
         let folder = Folder::open(root.as_ref())?;
         match folder.handle.try_lock() {
-            Ok(()) => Ok(Self(Arc::new(folder))),
+            Ok(()) => Ok(Self::of(folder)),
             Err(TryLockError::WouldBlock) => {
                 Err(Error::Invalid(format!("{} is in use by another process", folder.root.display())))
             }
@@ -66,31 +80,54 @@ impl Disk {
         }
     }
 
+    /// A handle through which every change fails, for code that must only look.
+    pub fn read_only(&self) -> Self {
+        Self { is_read_only: true, ..self.clone() }
+    }
+
+    /// A handle whose paths are relative to `folder`.
+    pub fn within(&self, folder: impl AsRef<Path>) -> Self {
+        Self { root: self.root.join(folder), ..self.clone() }
+    }
+
+    fn writable(&self) -> Result<&dyn Volume> {
+        if self.is_read_only {
+            return Err(Error::Internal("a folder that was opened read-only cannot be changed".into()));
+        }
+        Ok(&*self.volume)
+    }
+
     /// Makes an empty file, in place of any of that name. Hard links to the old one keep its contents.
     pub fn create(&self, path: impl AsRef<Path>) -> Result<File> {
-        let path = path.as_ref();
-        self.remove(path)?;
-        Ok(File { open: self.0.create(path).map_err(failed("create", path))?, path: path.to_owned() })
+        self.remove(&path)?;
+        let path = self.root.join(path);
+        Ok(File { open: self.writable()?.create(&path).map_err(failed("create", &path))?, path })
     }
 
-    /// Opens a file for reading and appending.
+    /// Opens a file for reading and, unless this handle is read-only, for appending.
     pub fn open(&self, path: impl AsRef<Path>) -> Result<File> {
-        let path = path.as_ref();
-        Ok(File { open: self.0.open(path).map_err(failed("open", path))?, path: path.to_owned() })
+        let path = self.root.join(path);
+        Ok(File { open: self.open_file(&path).map_err(failed("open", &path))?, path })
     }
 
-    pub fn exists(&self, path: impl AsRef<Path>) -> bool {
-        self.0.exists(path.as_ref())
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        if self.is_read_only { self.volume.open_read_only(path) } else { self.volume.open(path) }
+    }
+
+    /// Whether there is a file or a folder of that name. If the disk cannot say, that is an error.
+    pub fn exists(&self, path: impl AsRef<Path>) -> Result<bool> {
+        let path = self.root.join(path);
+        unless_missing(self.volume.is_dir(&path).map(|_| true)).map_err(failed("look for", &path))
     }
 
     /// The whole of a small file, or `None` if there is no such file.
     pub fn read(&self, path: impl AsRef<Path>) -> Result<Option<Vec<u8>>> {
-        let path = path.as_ref();
-        let open = match self.0.open(path) {
+        let path = self.root.join(path);
+        let open = match self.open_file(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            open => open.map_err(failed("open", path))?,
+            open => open.map_err(failed("open", &path))?,
         };
-        let file = File { open, path: path.to_owned() };
+        let file = File { open, path };
         let mut bytes = vec![0; file.len()? as usize];
         file.read_at(0, &mut bytes)?;
         Ok(Some(bytes))
@@ -109,43 +146,67 @@ impl Disk {
 
     /// Renames a file, over any that has the new name, or a folder.
     pub fn rename(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
-        self.0.rename(from.as_ref(), to.as_ref()).map_err(failed("rename", from.as_ref()))
+        let (from, to) = (self.root.join(from), self.root.join(to));
+        self.writable()?.rename(&from, &to).map_err(failed("rename", &from))
     }
 
+    /// Gives a file a second name.
     pub fn hard_link(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
-        self.0.hard_link(from.as_ref(), to.as_ref()).map_err(failed("link", from.as_ref()))
+        let (from, to) = (self.root.join(from), self.root.join(to));
+        self.writable()?.hard_link(&from, &to).map_err(failed("link", &from))
+    }
+
+    /// Copies a file, or a folder with everything in it, by making hard links. The names within a copied folder
+    /// are durable when it returns.
+    pub fn hard_link_all(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
+        let (from, to) = (from.as_ref(), to.as_ref());
+        if !self.volume.is_dir(&self.root.join(from)).map_err(failed("look for", from))? {
+            return self.hard_link(from, to);
+        }
+        self.create_dir(to)?;
+        for name in self.list(from)? {
+            self.hard_link_all(from.join(&name), to.join(&name))?;
+        }
+        self.sync_dir(to)
     }
 
     /// Removes a file, if it is there. Those who have it open can still read it.
     pub fn remove(&self, path: impl AsRef<Path>) -> Result<()> {
-        unless_missing(self.0.remove(path.as_ref())).map_err(failed("remove", path.as_ref()))
+        let path = self.root.join(path);
+        unless_missing(self.writable()?.remove(&path)).map_err(failed("remove", &path))
     }
 
     /// Removes a folder with everything in it, if it is there.
     pub fn remove_dir(&self, path: impl AsRef<Path>) -> Result<()> {
-        unless_missing(self.0.remove_dir(path.as_ref())).map_err(failed("remove", path.as_ref()))
+        let path = self.root.join(path);
+        unless_missing(self.writable()?.remove_dir(&path)).map_err(failed("remove", &path))
     }
 
     /// The names in a folder, sorted; none if it is missing. The root is `""`.
     pub fn list(&self, path: impl AsRef<Path>) -> Result<Vec<String>> {
-        let mut names = unless_missing(self.0.list(path.as_ref())).map_err(failed("list", path.as_ref()))?;
+        let path = self.root.join(path);
+        let mut names = unless_missing(self.volume.list(&path)).map_err(failed("list", &path))?;
         names.sort();
         Ok(names)
     }
 
     /// Makes a folder and its parents, durably, if they are missing.
     pub fn create_dir(&self, path: impl AsRef<Path>) -> Result<()> {
-        let path = path.as_ref();
-        self.0.create_dir(path).map_err(failed("create", path))?;
-        path.ancestors().skip(1).try_for_each(|parent| self.sync_dir(parent))
+        let (volume, path) = (self.writable()?, self.root.join(path));
+        volume.create_dir(&path).map_err(failed("create", &path))?;
+        path.ancestors()
+            .skip(1)
+            .try_for_each(|parent| volume.sync_dir(parent).map_err(failed("sync", parent)))
     }
 
+    /// Makes the names in a folder durable.
     pub fn sync_dir(&self, path: impl AsRef<Path>) -> Result<()> {
-        self.0.sync_dir(path.as_ref()).map_err(failed("sync", path.as_ref()))
+        let path = self.root.join(path);
+        self.writable()?.sync_dir(&path).map_err(failed("sync", &path))
     }
 
     pub fn free_bytes(&self) -> Result<u64> {
-        self.0.free_bytes().map_err(failed("measure", Path::new(".")))
+        self.volume.free_bytes().map_err(failed("measure", Path::new(".")))
     }
 }
 
@@ -156,10 +217,14 @@ pub struct File {
 }
 
 impl File {
-    /// Fills `buffer`. A file that ends too soon, or cannot be read, is [`Error::Corrupt`].
+    /// Fills `buffer`. A file that ends too soon is [`Error::Corrupt`], and any other failure [`Error::Disk`].
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.open.read_at(offset, buffer).map_err(|error| {
-            Error::Corrupt(format!("cannot read {} at byte {offset}: {error}", self.path.display()))
+        let end = offset.saturating_add(buffer.len() as u64);
+        self.open.read_at(offset, buffer).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => {
+                Error::Corrupt(format!("{} ends before byte {end}", self.path.display()))
+            }
+            _ => Error::Disk(format!("cannot read {} at byte {offset}: {error}", self.path.display())),
         })
     }
 
@@ -241,8 +306,12 @@ impl Volume for Folder {
         Ok(Box::new(OpenOptions::new().read(true).append(true).open(self.root.join(path))?))
     }
 
-    fn exists(&self, path: &Path) -> bool {
-        self.root.join(path).exists()
+    fn open_read_only(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        Ok(Box::new(std::fs::File::open(self.root.join(path))?))
+    }
+
+    fn is_dir(&self, path: &Path) -> io::Result<bool> {
+        Ok(std::fs::metadata(self.root.join(path))?.is_dir())
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -1,10 +1,16 @@
 //! The bundle of seams that one node runs on.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use hexad_model::{NodeId, Result};
+use hexad_model::{Error, NodeId, Result};
+use tokio::sync::watch;
 
 use crate::{Disk, Memory, Network, PeerTls, Random, Tasks};
+
+/// How often, and how far apart, [`Env::retry_io`] tries.
+const IO_TRIES: usize = 10;
+const IO_RETRY_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Env {
@@ -14,6 +20,8 @@ pub struct Env {
     pub memory: Memory,
     pub tasks: Tasks,
     pub random: Random,
+    /// Why the node has stopped itself, if it has. See [`Env::halt`].
+    pub fatal: watch::Sender<Option<Error>>,
 }
 
 #[derive(Debug, Clone)]
@@ -41,6 +49,7 @@ impl Env {
             memory: Memory::new(config.memory_bytes),
             tasks,
             random: Random::from_entropy(),
+            fatal: watch::Sender::default(),
         })
     }
 
@@ -55,7 +64,40 @@ impl Env {
             memory: Memory::new(memory_bytes),
             tasks,
             random: Random::from_entropy(),
+            fatal: watch::Sender::default(),
         })
+    }
+
+    /// Runs blocking work on the disk, and repeats it for two seconds while it fails with an I/O error. It is for
+    /// work that has no loop of its own to try it again, such as that of a node's start.
+    pub async fn retry_io<T: Send + 'static>(
+        &self,
+        work: impl Fn(&Disk) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let mut tries_left = IO_TRIES;
+        loop {
+            tries_left -= 1;
+            let (work, disk) = (work.clone(), self.disk.clone());
+            match self.tasks.blocking(move || work(&disk)).await {
+                Err(error @ Error::Disk(_)) if tries_left > 0 => tracing::warn!("{error}; trying again"),
+                outcome => return outcome,
+            }
+            tokio::time::sleep(IO_RETRY_GAP).await;
+        }
+    }
+
+    /// Stops the node at once, because going on could harm what it has stored.
+    pub fn halt(&self, error: Error) {
+        tracing::error!("stopping: {error}");
+        self.fatal.send_modify(|fatal| _ = fatal.get_or_insert(error));
+        self.shutdown();
+    }
+
+    /// Completes with the reason if the node [halts](Env::halt).
+    pub async fn halted(&self) -> Error {
+        let mut fatal = self.fatal.subscribe();
+        let fatal = fatal.wait_for(Option::is_some).await.expect("`self` holds the sender");
+        fatal.clone().expect("it was waited for")
     }
 
     /// Ends every task and connection, and drops the message handlers with all that they keep alive.

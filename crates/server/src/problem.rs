@@ -44,9 +44,11 @@ impl From<Error> for Problem {
             Error::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Error::OverBudget(_) | Error::KeyReused { .. } => StatusCode::UNPROCESSABLE_ENTITY,
             Error::Overloaded(_) | Error::Exhausted(_) => StatusCode::TOO_MANY_REQUESTS,
-            Error::Unreachable { .. } | Error::Unavailable(_) | Error::Corrupt(_) | Error::Disk(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Error::Unreachable { .. }
+            | Error::Unavailable(_)
+            | Error::Corrupt(_)
+            | Error::UnknownFormat(_)
+            | Error::Disk(_) => StatusCode::SERVICE_UNAVAILABLE,
             Error::Timeout(_) => StatusCode::GATEWAY_TIMEOUT,
             Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
         };

@@ -99,8 +99,14 @@ impl ShardStore {
         merge.step(usize::MAX)?;
         merge.finish()?;
 
-        let mut manifest =
-            Manifest { durable: at, horizon: at, next_run_number: dictionary + 1, ..Manifest::empty(child) };
+        let lineage = self.state.lock().lineage.through(at);
+        let mut manifest = Manifest {
+            durable: at,
+            horizon: at,
+            lineage,
+            next_run_number: dictionary + 1,
+            ..Manifest::empty(child)
+        };
         for number in 0..=dictionary {
             let run = Run::open(&self.disk, dir, number, at, &self.cache)?;
             manifest.runs.extend((!run.is_empty()).then_some(run.file().name));

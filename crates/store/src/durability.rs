@@ -166,6 +166,11 @@ impl ShardStore {
         clears.retain(|&(commit, target)| {
             commit <= durable && runs.indexes.iter().flatten().any(|run| run.is_touched_by(commit, target))
         });
+        let lineage = if durable > on_disk.manifest.durable {
+            self.state.lock().lineage.through(durable)
+        } else {
+            on_disk.manifest.lineage.clone()
+        };
         let manifest = Manifest {
             shard: self.shard(),
             durable,
@@ -173,6 +178,7 @@ impl ShardStore {
             next_run_number: self.next_run_number.load(Relaxed),
             runs: runs.iter().map(|run| run.file().name).collect(),
             clears,
+            lineage,
         };
         on_disk.maybe_listed.extend(&change.added);
         manifest.write(&self.disk, &self.dir)?;

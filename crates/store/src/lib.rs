@@ -39,7 +39,7 @@ pub use codec::exercise_decoders;
 pub use copy::Checkpoint;
 pub use estimate::Estimate;
 pub use file::{DictionaryWriter, RunWriter, verify_file};
-pub use manifest::MANIFEST_FILE;
+pub use manifest::{Lineage, MANIFEST_FILE};
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use snapshot::Snapshot;

@@ -1,7 +1,7 @@
 //! The one file of a store that is ever replaced. It says which runs make up the durable state; any other
 //! run in the folder is left over from a crash.
 
-use hexad_model::{Commit, Error, GraphTarget, Result, ShardId};
+use hexad_model::{Commit, Error, GraphTarget, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,31 @@ use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
 pub const MANIFEST_FILE: &str = "manifest";
+
+/// The most Raft terms that a store remembers.
+const TERMS_MAX: usize = 1024;
+
+/// Where a store's commits came from. It is written together with them, for disaster recovery.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The Raft terms of the latest commits.
+    pub terms: RaftTerms,
+    /// A layout of this version or a later one knows of every layout change among the commits.
+    pub layout_version: Commit,
+}
+
+impl Lineage {
+    pub(crate) fn extend(&mut self, terms: &RaftTerms, layout_version: Commit) {
+        self.terms.extend(terms);
+        self.terms.keep_last(TERMS_MAX);
+        self.layout_version = self.layout_version.max(layout_version);
+    }
+
+    /// The lineage of the commits up to `last`.
+    pub(crate) fn through(&self, last: Commit) -> Self {
+        Self { terms: self.terms.slice(0, last), layout_version: self.layout_version.min(last) }
+    }
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -23,16 +48,25 @@ pub(crate) struct Manifest {
     /// Within each list, oldest first.
     pub runs: Vec<RunName>,
     pub clears: Vec<(Commit, GraphTarget)>,
+    pub lineage: Lineage,
 }
 
 impl Manifest {
     pub fn empty(shard: ShardId) -> Self {
-        Self { shard, durable: 0, horizon: 0, next_run_number: 0, runs: Vec::new(), clears: Vec::new() }
+        Self {
+            shard,
+            durable: 0,
+            horizon: 0,
+            next_run_number: 0,
+            runs: Vec::new(),
+            clears: Vec::new(),
+            lineage: Lineage::default(),
+        }
     }
 
     pub fn read(disk: &Disk, dir: &str) -> Result<Option<Self>> {
         let path = format!("{dir}/{MANIFEST_FILE}");
-        disk.exists(&path).then(|| Ok(unseal(&disk.open(&path)?)?.0)).transpose()
+        disk.exists(&path)?.then(|| Ok(unseal(&disk.open(&path)?)?.0)).transpose()
     }
 
     /// After an error the folder may hold either manifest, so the runs of both must be kept.

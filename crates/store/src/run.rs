@@ -68,7 +68,7 @@ pub(crate) enum Run {
 impl Run {
     pub fn open(disk: &Disk, dir: &str, number: u64, adopted_at: Commit, cache: &Cache) -> Result<Self> {
         let path = format!("{dir}/{}", run_name(number));
-        if !disk.exists(&path) {
+        if !disk.exists(&path)? {
             return Err(Error::Corrupt(format!("{path} is missing")));
         }
         let file = Arc::new(disk.open(path)?);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardChanges, ShardId};
+use hexad_model::{Commit, Error, GraphTarget, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
 use hexad_runtime::{Disk, Env, Memory, Pool};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ use crate::clears::Clears;
 use crate::compaction::Job;
 use crate::delta::Delta;
 use crate::durability::Durable;
-use crate::manifest::Manifest;
-use crate::run::Runs;
+use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
+use crate::run::{RUN_EXTENSION, Runs};
 use crate::snapshot::View;
 use crate::{Cache, Snapshot};
 
@@ -47,6 +47,8 @@ pub(crate) struct State {
     pub horizon: Commit,
     /// The deltas up to this commit are being flushed, and must not be merged with later ones.
     pub flushing: Commit,
+    /// It may run ahead of `applied`, but never lags behind it.
+    pub lineage: Lineage,
 }
 
 /// One replica of one shard. Every method may be called from any thread, and those that return a `Result`
@@ -84,19 +86,35 @@ pub struct Stats {
 }
 
 impl ShardStore {
-    /// Opens the store in `dir` at its durable commit, or makes an empty one if there is no manifest.
+    /// Opens the store in `dir` at its durable commit, or makes an empty one if the folder holds none.
     pub fn open(env: &Env, dir: &str, shard: ShardId, cache: &Cache) -> Result<Self> {
-        let disk = env.disk.clone();
+        let disk = &env.disk;
         disk.create_dir(dir)?;
-        let stored = Manifest::read(&disk, dir)?;
-        let manifest = stored.clone().unwrap_or_else(|| Manifest::empty(shard));
+        // Runs without a manifest are a damaged store, not a new one.
+        if disk.list(dir)?.iter().all(|name| name != MANIFEST_FILE && !name.ends_with(RUN_EXTENSION)) {
+            Manifest::empty(shard).write(disk, dir)?;
+        }
+        let store = Self::open_existing(env, dir, shard, cache)?;
+        store.remove_leftovers()?;
+        Ok(store)
+    }
+
+    /// Removes the runs that a crash left unlisted. It must come before the first change to the store.
+    pub fn remove_leftovers(&self) -> Result<()> {
+        // A process that was killed may have left a manifest that is visible but not yet durable.
+        self.disk.sync_dir(&self.dir)?;
+        self.on_disk.lock().manifest.remove_unlisted_runs(&self.disk, &self.dir)
+    }
+
+    /// Opens the store in `dir` without writing anything. If there is none, that is [`Error::Corrupt`].
+    pub fn open_existing(env: &Env, dir: &str, shard: ShardId, cache: &Cache) -> Result<Self> {
+        let disk = env.disk.clone();
+        let missing = || Error::Corrupt(format!("{dir} has lost its manifest"));
+        let manifest = Manifest::read(&disk, dir)?.ok_or_else(missing)?;
         if manifest.shard != shard {
             return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
         }
         let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
-        // A process that was killed may have left a manifest that is visible but not yet durable.
-        if stored.is_some() { disk.sync_dir(dir) } else { manifest.write(&disk, dir) }?;
-        manifest.remove_unlisted_runs(&disk, dir)?;
         let state = State {
             layers: Arc::new(Layers {
                 runs: runs.clone(),
@@ -107,6 +125,7 @@ impl ShardStore {
             durable: manifest.durable,
             horizon: manifest.horizon,
             flushing: 0,
+            lineage: manifest.lineage.clone(),
         };
         Ok(Self {
             shard,
@@ -147,6 +166,17 @@ impl ShardStore {
     pub fn set_horizon(&self, commit: Commit) {
         let mut state = self.state.lock();
         state.horizon = commit.min(state.applied).max(state.horizon);
+    }
+
+    /// Records where the next commits come from. It must be called before they are applied, since the store may
+    /// flush at any commit.
+    pub fn note_lineage(&self, terms: &RaftTerms, layout_version: Commit) {
+        self.state.lock().lineage.extend(terms, layout_version);
+    }
+
+    /// Where the commits up to the durable one came from.
+    pub fn lineage(&self) -> Lineage {
+        self.on_disk.lock().manifest.lineage.clone()
     }
 
     /// Notes that no commit up to `commit` has anything more for this shard.

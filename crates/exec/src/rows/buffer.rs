@@ -89,7 +89,7 @@ struct SpillFile {
 impl SpillFile {
     fn create(share: &Arc<Share>) -> Result<Self> {
         let (budget, path) = (&share.budget, share.budget.next_spill_path());
-        if !budget.disk().exists(SPILL_DIR) {
+        if !budget.disk().exists(SPILL_DIR).map_err(|error| budget.cannot_spill(error))? {
             budget.disk().create_dir(SPILL_DIR).map_err(|error| budget.cannot_spill(error))?;
         }
         let file = budget.disk().create(&path).map_err(|error| budget.cannot_spill(error))?;

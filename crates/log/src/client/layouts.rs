@@ -65,10 +65,8 @@ struct History {
 
 impl Layouts {
     pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
-        let disk = env.disk.clone();
-        let saved = env
-            .tasks
-            .blocking(move || disk.create_dir("log").and_then(|()| read_checked(&disk, LAYOUT_FILE)));
+        let saved =
+            env.retry_io(|disk| disk.create_dir("log").and_then(|()| read_checked(disk, LAYOUT_FILE)));
         let layout = match saved.await {
             Err(error @ Error::Corrupt(_)) => {
                 tracing::error!("{error}; asking the founders for the layout instead");

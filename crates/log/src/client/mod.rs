@@ -4,7 +4,6 @@ mod append;
 mod detour;
 mod layouts;
 mod read;
-mod term_starts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +19,6 @@ use tokio::time::Instant;
 pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 use self::read::Reader;
-pub use self::term_starts::TermStarts;
-pub(crate) use self::term_starts::{TERM_STARTS_FILE, read_term_starts};
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
 use crate::record::{Outcome, ReadPoint, Record};
@@ -59,13 +56,14 @@ pub(crate) struct Shared {
     pub limits: Limits,
     pub layouts: Layouts,
     pub voter: Mutex<Option<Handle>>,
+    /// Why the voter could not open its log when it last tried.
+    pub voter_failure: Mutex<Option<Error>>,
     /// Whether this node is about to stop, and so should not lead.
     pub is_resigning: AtomicBool,
     pub relays: Relays,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
     heard: Mutex<Heard>,
-    term_starts: watch::Sender<term_starts::Noted>,
     reader: Reader,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
 }
@@ -83,12 +81,12 @@ impl Log {
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
             layouts: Layouts::open(&env, &config.founding).await?,
-            term_starts: term_starts::open(&env).await,
             limits: Limits::of(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             env,
             config,
             voter: Mutex::default(),
+            voter_failure: Mutex::default(),
             is_resigning: AtomicBool::new(false),
             relays: Relays::default(),
             heard: Mutex::default(),
@@ -100,7 +98,6 @@ impl Log {
         detour::serve(&shared);
         layouts::start(&shared);
         shared.env.tasks.spawn(read::run(shared.clone())).detach();
-        shared.env.tasks.spawn(term_starts::keep_saved(shared.clone())).detach();
         shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();
         shared.env.tasks.spawn(report_durable(shared.clone())).detach();
         Ok(Self(shared))
@@ -195,7 +192,11 @@ impl Log {
             is_abstaining: !view.is_voting && self.0.layouts.voters().contains(&self.0.env.node),
             is_in_touch: heard.in_touch_at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR),
             disk_bytes: voter.map_or(0, |voter| voter.store.disk_bytes()),
-            problem: view.problem,
+            problem: view.problem.or_else(|| {
+                let failure = self.0.voter_failure.lock().clone()?;
+                let is_voter = self.0.layouts.voters().contains(&self.0.env.node);
+                is_voter.then(|| format!("the commit log cannot be opened: {failure}"))
+            }),
         }
     }
 }
@@ -219,7 +220,6 @@ impl Shared {
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
-        self.note_term_start(news.term_start);
         let mut heard = self.heard.lock();
         if let Some(leader) = news.leader.filter(|_| heard.leader.is_none_or(|(_, term)| term < news.term)) {
             heard.leader = Some((leader, news.term));

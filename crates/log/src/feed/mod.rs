@@ -19,7 +19,7 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, ShardId};
+use hexad_model::{Commit, RaftTerms, ShardId};
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,6 @@ use self::upstream::Upstream;
 use crate::client::Shared;
 use crate::entry::Slice;
 use crate::record::{Tick, Trimmed};
-use crate::storage::Position;
 use crate::voter::messages::News;
 
 /// The longest that a source keeps a question without answering.
@@ -66,8 +65,8 @@ struct Batch {
     /// Never less than what was asked after.
     through: Commit,
     slices: Vec<Slice>,
-    /// Of the terms that begin in this batch. That of `news` may be left out.
-    term_starts: Vec<Position>,
+    /// Of the commits in this batch.
+    terms: RaftTerms,
     /// Its `commit` is the last that the source could serve.
     news: News,
     /// Whether the source learns of commits promptly.
@@ -102,11 +101,21 @@ impl Feed {
             let needs_hubs = batch.slices.iter().any(|slice| !self.range.covers(slice.shard));
             let version = if needs_hubs { batch.news.layout_version } else { 0 };
             let Ok(layout) = self.shared.layouts.at_least(version).await else { continue };
-            let events = narrow::events_for(self.range, &batch.slices, &layout.hubs)?;
-            // A store may sync at any commit. With a broken disk it cannot, and should go on serving reads.
-            let _ = self.shared.term_starts_saved().await;
+            let events = match narrow::events_for(self.range, &batch.slices, &layout.hubs) {
+                Ok(events) => events.ok_or(Trimmed)?,
+                Err(error) => {
+                    self.shared.env.halt(error);
+                    return std::future::pending().await;
+                }
+            };
             self.after = batch.through;
-            return Ok(Tick { through: batch.through, events, is_current: batch.is_current() });
+            return Ok(Tick {
+                through: batch.through,
+                events,
+                layout_version: batch.news.layout_version.min(batch.through),
+                is_current: batch.is_current(),
+                terms: batch.terms,
+            });
         }
     }
 }

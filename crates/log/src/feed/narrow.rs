@@ -2,40 +2,34 @@
 //!
 //! The halves of a split follow the log before they are in the placement, and the whole after it has left.
 
-use hexad_model::{Commit, HubState, Hubs, Quad, ShardChanges, ShardId, Side};
+use hexad_model::{Commit, HubState, Hubs, Quad, Result, ShardChanges, ShardId, Side};
 
 use crate::entry::Slice;
-use crate::record::{ShardEvent, Trimmed};
+use crate::record::ShardEvent;
 
-/// One event for each commit. A load's files cannot be cut, so a range that they do not fit must be copied.
+/// One event for each commit. A load's files cannot be cut, so a range that they do not fit gets `None`.
 pub(super) fn events_for(
     range: ShardId,
     slices: &[Slice],
     hubs: &Hubs,
-) -> Result<Vec<(Commit, ShardEvent)>, Trimmed> {
+) -> Result<Option<Vec<(Commit, ShardEvent)>>> {
     let mut events = Vec::new();
     for slices in slices.chunk_by(|a, b| a.commit == b.commit) {
         let commit = slices[0].commit;
-        let decode = |slice: &Slice| {
-            slice.decode().map_err(|error| {
-                tracing::error!("commit {commit} of shard {}: {error}", slice.shard);
-                Trimmed
-            })
-        };
         if slices[0].shard == range {
-            events.push((commit, decode(&slices[0])?));
+            events.push((commit, slices[0].decode()?));
             continue;
         }
         let mut fitted = ShardChanges::default();
         for slice in slices {
-            let ShardEvent::Changes(changes) = decode(slice)? else { return Err(Trimmed) };
+            let ShardEvent::Changes(changes) = slice.decode()? else { return Ok(None) };
             add_within(range, changes, |quad| hubs.state(quad.object, commit), &mut fitted, slice.shard);
         }
         if !fitted.is_empty() {
             events.push((commit, ShardEvent::Changes(fitted)));
         }
     }
-    Ok(events)
+    Ok(Some(events))
 }
 
 /// Adds what [`ShardChanges::split`] would have given to `range`, out of what it gave to `shard`.

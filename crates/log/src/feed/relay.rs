@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Result, ShardId};
+use hexad_model::{Commit, RaftTerms, Result, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -17,7 +17,6 @@ use super::upstream::Upstream;
 use super::{BATCH_BYTES, Batch, Fetch, FetchReply, HOLD};
 use crate::client::Shared;
 use crate::entry::Slice;
-use crate::storage::Position;
 use crate::voter::messages::News;
 
 const IDLE_AFTER: Duration = Duration::from_secs(10);
@@ -36,6 +35,7 @@ struct Buffer {
     /// It holds every slice after this commit, up to `news.commit`.
     after: Commit,
     slices: VecDeque<Slice>,
+    terms: RaftTerms,
     bytes: usize,
     news: News,
     /// When its own source last said that it was up to date.
@@ -58,11 +58,14 @@ impl Buffer {
             self.bytes -= oldest.size_bytes();
             self.after = oldest.commit;
         }
+        self.terms.extend(&batch.terms);
+        self.terms = self.terms.slice(self.after + 1, Commit::MAX);
     }
 
-    fn batch(&self, range: ShardId, after: Commit, term_starts: Vec<Position>) -> Batch {
+    fn batch(&self, range: ShardId, after: Commit) -> Batch {
         let (through, is_fresh) = (self.news.commit.max(after), self.is_fresh());
-        let mut batch = Batch { through, slices: Vec::new(), term_starts, news: self.news, is_fresh };
+        let mut batch =
+            Batch { through, slices: Vec::new(), terms: RaftTerms::default(), news: self.news, is_fresh };
         let mut bytes = 0;
         let later = self.slices.range(self.slices.partition_point(|slice| slice.commit <= after)..);
         for slice in later.filter(|slice| slice.shard.overlaps(range)) {
@@ -73,6 +76,7 @@ impl Buffer {
             bytes += slice.size_bytes();
             batch.slices.push(slice.clone());
         }
+        batch.terms = self.terms.slice(after + 1, batch.through);
         batch
     }
 }
@@ -95,7 +99,7 @@ pub(super) async fn answer(shared: &Arc<Shared>, group: ShardId, fetch: Fetch) -
     if has_ended || fetch.after < buffer.after {
         return Ok(FetchReply::Gone);
     }
-    Ok(FetchReply::Batch(buffer.batch(fetch.range, fetch.after, shared.term_starts_after(fetch.after))))
+    Ok(FetchReply::Batch(buffer.batch(fetch.range, fetch.after)))
 }
 
 async fn run(shared: Arc<Shared>, group: ShardId, buffer: watch::Sender<Buffer>) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::Result;
+use hexad_model::{RaftTerms, Result};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -10,7 +10,6 @@ use super::{BATCH_BYTES, Batch, Fetch, FetchReply, HOLD, relay};
 use crate::client::Shared;
 use crate::entry::{Slice, slices_of};
 use crate::state::FOUNDING_COMMIT;
-use crate::storage::Position;
 
 /// How many lagging feeds read the disk at once.
 const READERS_MAX: usize = 2;
@@ -46,7 +45,7 @@ async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<Fe
     let mut batch = Batch {
         through: fetch.after,
         slices: Vec::new(),
-        term_starts: Vec::new(),
+        terms: RaftTerms::default(),
         news: view.news,
         is_fresh: view.is_fresh,
     };
@@ -68,12 +67,7 @@ async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<Fe
         };
         let Some(entries) = entries else { return Ok(FetchReply::Gone) };
         for entry in &entries {
-            let position = Position { term: entry.term, index: entry.index };
-            if position < view.news.term_start
-                && batch.term_starts.last().is_none_or(|it| it.term < entry.term)
-            {
-                batch.term_starts.push(position);
-            }
+            batch.terms.push(entry.index, entry.term);
             for mut slice in slices_of(entry, fetch.range) {
                 if is_from_disk {
                     // Or each small slice would keep all that was read with it in memory.

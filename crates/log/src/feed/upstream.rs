@@ -105,7 +105,6 @@ impl Upstream {
             match reply {
                 Some((rank, Ok(FetchReply::Batch(batch)))) => {
                     shared.hear_from(sources[rank].node, batch.news);
-                    batch.term_starts.iter().for_each(|&start| shared.note_term_start(start));
                     if batch.through > after || batch.is_current() {
                         if batch.is_fresh {
                             shared.note_fed();

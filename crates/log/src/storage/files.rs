@@ -11,18 +11,20 @@ use crate::entry::{decode, encode};
 use crate::state::State;
 
 pub(crate) const FOLDER: &str = "log/voter";
-const BASE_FILE: &str = "log/voter/base";
-const BALLOT_FILE: &str = "log/voter/ballot";
+pub(super) const SNAPSHOT_FILE: &str = "log/voter/base";
+pub(super) const HARD_STATE_FILE: &str = "log/voter/ballot";
+pub(super) const COMMIT_INDEX_FILE: &str = "log/voter/committed";
 
 /// The state just before the log's first entry.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Base {
+pub(crate) struct RaftSnapshot {
     pub position: Position,
     pub state: State,
 }
 
+/// What Raft must remember across a restart, besides its entries.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ballot {
+pub(crate) struct HardState {
     pub term: u64,
     /// A Raft id, or 0.
     pub vote: u64,
@@ -30,40 +32,61 @@ pub(crate) struct Ballot {
     pub lost_through: Commit,
 }
 
-impl Base {
+impl RaftSnapshot {
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
-        read_checked(disk, BASE_FILE)
+        read_checked(disk, SNAPSHOT_FILE)
     }
 
     pub fn write(&self, disk: &Disk) -> Result<()> {
-        write_checked(disk, BASE_FILE, self)
-    }
-
-    pub fn remove(disk: &Disk) -> Result<()> {
-        disk.remove(BASE_FILE)
+        write_checked(disk, SNAPSHOT_FILE, self)
     }
 }
 
-impl Ballot {
+impl HardState {
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
-        read_checked(disk, BALLOT_FILE)
+        read_checked(disk, HARD_STATE_FILE)
     }
 
     pub fn write(&self, disk: &Disk) -> Result<()> {
-        write_checked(disk, BALLOT_FILE, self)
+        write_checked(disk, HARD_STATE_FILE, self)
     }
 }
 
+/// The last commit that this log is known to have held, or 0.
+///
+/// A frame records only the commits before it, so nothing in the segments tells a damaged last frame from a write
+/// that a crash cut short. This file does. It is a hint that is never synced, so damage to it is no error.
+pub(crate) fn read_commit_index(disk: &Disk) -> Result<Commit> {
+    match read_checked(disk, COMMIT_INDEX_FILE) {
+        Err(Error::Corrupt(_)) => Ok(0),
+        read => Ok(read?.unwrap_or(0)),
+    }
+}
+
+pub(super) fn write_commit_index(disk: &Disk, commit: Commit) -> Result<()> {
+    let temporary = format!("{COMMIT_INDEX_FILE}.tmp");
+    disk.create(&temporary)?.append(&with_checksum(&commit))?;
+    disk.rename(temporary, COMMIT_INDEX_FILE)
+}
+
+/// `None` if there is no such file.
 pub(crate) fn read_checked<T: DeserializeOwned>(disk: &Disk, path: &str) -> Result<Option<T>> {
     let Some(bytes) = disk.read(path)? else { return Ok(None) };
     match bytes.split_last_chunk() {
-        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => decode(body).map(Some),
+        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => {
+            let unknown = |_| Error::UnknownFormat(format!("{path} passes its checksum but does not decode"));
+            decode(body).map(Some).map_err(unknown)
+        }
         _ => Err(Error::Corrupt(format!("{path} fails its checksum"))),
     }
 }
 
 pub(crate) fn write_checked(disk: &Disk, path: &str, value: &impl Serialize) -> Result<()> {
+    disk.write_atomically(path, &with_checksum(value))
+}
+
+fn with_checksum(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = encode(value);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    disk.write_atomically(path, &bytes)
+    bytes
 }

@@ -3,8 +3,9 @@
 //! A key costs 20 bits of memory. A filter never decides that a write is a repeat: the file is read, and the whole
 //! key compared. With 320 files, about one new key in fifty has a file read for nothing.
 //!
-//! The files that the base lists are part of the base. They are synced before it is, they stay until a later base
-//! has dropped them, and damage to one is damage to the base. Later files are made again by replaying the entries.
+//! The files that the Raft snapshot lists are part of it. They are synced before it is, they stay until a later
+//! snapshot has dropped them, and damage to one is damage to the snapshot. Later files are made again by replaying
+//! the entries.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,7 +44,7 @@ impl KeyFiles {
         Self { disk: disk.clone(), index: Mutex::default(), writing: Mutex::default() }
     }
 
-    /// Reads the files that a base lists. This blocks.
+    /// Reads the files that a Raft snapshot lists. This blocks.
     pub fn open(disk: &Disk, keys: &IdempotencyKeys) -> Result<Self> {
         let files = Self::new(disk);
         for name in keys.file_names() {
@@ -108,6 +109,8 @@ impl KeyFiles {
             // After a restart most are there already.
             match read_checked::<Generation>(&self.disk, &path) {
                 Ok(Some(found)) if found == *generation => self.disk.sync_dir(FOLDER)?,
+                Err(error @ Error::UnknownFormat(_)) => return Err(error),
+                // What is in memory was made from the entries, so it is the good copy.
                 _ => write_checked(&self.disk, &path, &generation)?,
             }
             self.index.lock().unwritten.remove(&generation.last);
@@ -115,7 +118,7 @@ impl KeyFiles {
         Ok(())
     }
 
-    /// Removes the files that had expired by the base, whose `keys` these are. This blocks.
+    /// Removes the files that had expired by the Raft snapshot, whose `keys` these are. This blocks.
     pub fn remove_expired(&self, keys: &IdempotencyKeys) -> Result<()> {
         self.index.lock().removed_through = keys.expired_through();
         self.remove_if(|name| name <= keys.expired_through())

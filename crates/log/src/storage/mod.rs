@@ -1,14 +1,16 @@
 //! One voter's copy of the log.
 //!
 //! ```text
-//! log/voter/base                 the state at the commit just before the first entry
-//! log/voter/ballot               term and vote
+//! log/voter/base                 the Raft snapshot: the state at the commit just before the first entry
+//! log/voter/ballot               Raft's hard state: term and vote
+//! log/voter/committed            the commit index, noted when the log falls idle
+//! log/voter/<name>.<n>.damaged   a file that is set aside until the voter has caught up
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys
 //! ```
 //!
-//! The base stays where the log is trimmed to, not at the newest commit. A voter that starts from nothing
-//! gets the base and then every entry, so it holds all that the shards may not have synced yet.
+//! The Raft snapshot stays where the log is trimmed to, not at the newest commit. A voter that starts from nothing
+//! gets the Raft snapshot and then every entry, so it holds all that the shards may not have synced yet.
 //!
 //! Raft sees an entry as soon as it is in the [`Store`]'s memory. The [`Writer`] puts it on the disk a moment
 //! later, and it leaves the memory only once it is both synced and applied.
@@ -16,6 +18,7 @@
 mod files;
 mod key_files;
 mod open;
+mod scan;
 mod segment;
 mod writer;
 
@@ -29,9 +32,12 @@ use raft::prelude::{ConfState, Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::files::{Ballot, Base, FOLDER, read_checked, write_checked};
+pub(crate) use self::files::{
+    FOLDER, HardState, RaftSnapshot, read_checked, read_commit_index, write_checked,
+};
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
-pub(crate) use self::open::{Opened, open};
+pub(crate) use self::open::{OnDamage, Opened, open, open_through};
+pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 pub(crate) use self::writer::{Job, Writer};
 use crate::entry::{effect_of, size_bytes};
@@ -61,8 +67,8 @@ pub(crate) struct Store {
     pub key_files: KeyFiles,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
-    /// Held while the base is being replaced.
-    base_file: Mutex<()>,
+    /// Held while the Raft snapshot is being replaced.
+    snapshot_file: Mutex<()>,
     /// The first damage that a read has met. The voter then starts again, and repairs itself from a peer.
     damage: Mutex<Option<Error>>,
 }
@@ -70,7 +76,7 @@ pub(crate) struct Store {
 /// The log as Raft sees it.
 #[derive(Default)]
 struct Tail {
-    base: Position,
+    snapshot: Position,
     last: Commit,
     /// The first entry of each term, in order.
     terms: Vec<Position>,
@@ -108,14 +114,14 @@ impl Tail {
 
     fn term(&self, index: Commit) -> u64 {
         let run = self.terms.partition_point(|first| first.index <= index);
-        if index == self.base.index { self.base.term } else { self.terms[run - 1].term }
+        if index == self.snapshot.index { self.snapshot.term } else { self.terms[run - 1].term }
     }
 }
 
 impl Store {
     /// The last commit that is no longer held as an entry.
-    pub fn base(&self) -> Commit {
-        self.tail.lock().base.index
+    pub fn snapshot_index(&self) -> Commit {
+        self.tail.lock().snapshot.index
     }
 
     pub fn last(&self) -> Position {
@@ -128,9 +134,9 @@ impl Store {
         entries.iter().for_each(|entry| tail.push(entry.clone()));
     }
 
-    /// Forgets every entry, for a base that came from the leader.
-    pub fn reset(&self, base: Position) {
-        *self.tail.lock() = Tail { base, last: base.index, ..Tail::default() };
+    /// Forgets every entry, for a Raft snapshot that came from the leader.
+    pub fn reset(&self, snapshot: Position) {
+        *self.tail.lock() = Tail { snapshot, last: snapshot.index, ..Tail::default() };
     }
 
     /// Lets go of entries up to `applied` until the cache fits, and says what it then takes.
@@ -176,15 +182,26 @@ impl Store {
             None => Err(Error::Corrupt(format!("no segment of the commit log holds commit {first}"))),
         };
         match entries {
-            _ if first <= self.base() => Ok(None),
+            _ if first <= self.snapshot_index() => Ok(None),
             Ok(entries) => Ok(Some(entries)),
             Err(error) => Err(self.note_damage(error)),
         }
     }
 
+    /// Has the voter stop because of `error`, unless it has met damage already.
+    pub fn give_up(&self, error: Error) {
+        self.damage.lock().get_or_insert(error);
+    }
+
+    /// Notes that the entries up to `commit` are committed, as far as they are on the disk. This blocks.
+    pub fn write_commit_index(&self, commit: Commit) -> Result<()> {
+        let synced = self.segments.lock().back().map_or(0, |segment| segment.last);
+        files::write_commit_index(&self.disk, commit.min(synced))
+    }
+
     fn note_damage(&self, error: Error) -> Error {
-        if matches!(error, Error::Corrupt(_)) {
-            self.damage.lock().get_or_insert_with(|| error.clone());
+        if matches!(error, Error::Corrupt(_) | Error::UnknownFormat(_)) {
+            self.give_up(error.clone());
         }
         error
     }
@@ -193,10 +210,11 @@ impl Store {
         self.damage.lock().clone()
     }
 
-    pub fn read_base(&self) -> Result<Base> {
-        let base = Base::read(&self.disk)
-            .and_then(|base| base.ok_or_else(|| Error::Corrupt("the commit log's base is missing".into())));
-        base.map_err(|error| self.note_damage(error))
+    pub fn read_snapshot(&self) -> Result<RaftSnapshot> {
+        let snapshot = RaftSnapshot::read(&self.disk).and_then(|snapshot| {
+            snapshot.ok_or_else(|| Error::Corrupt("the commit log's snapshot is missing".into()))
+        });
+        snapshot.map_err(|error| self.note_damage(error))
     }
 
     /// `None` if the file has been removed. This blocks.
@@ -204,11 +222,11 @@ impl Store {
         self.key_files.read(name).map_err(|error| self.note_damage(error))
     }
 
-    /// Only while `base_file` is held. This blocks.
-    fn write_base(&self, base: &Base) -> Result<()> {
+    /// Only while `snapshot_file` is held. This blocks.
+    fn write_snapshot(&self, snapshot: &RaftSnapshot) -> Result<()> {
         self.key_files.write()?;
-        base.write(&self.disk)?;
-        self.key_files.remove_expired(&base.state.keys)
+        snapshot.write(&self.disk)?;
+        self.key_files.remove_expired(&snapshot.state.keys)
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -228,26 +246,26 @@ impl Store {
         removable.map(|segment| segment.last)
     }
 
-    /// Moves the base on the disk up to `through`, a [`Store::trim_point`] that has been applied. The old
+    /// Moves the Raft snapshot on the disk up to `through`, a [`Store::trim_point`] that has been applied. The old
     /// segments stay until [`Store::forget_through`]. This blocks.
-    pub fn advance_base(&self, through: Commit) -> Result<()> {
-        let _replacing = self.base_file.lock();
-        let mut base = self.read_base()?;
-        while base.position.index < through {
-            let Some(entries) = self.read(base.position.index + 1, through)? else { return Ok(()) };
+    pub fn advance_snapshot(&self, through: Commit) -> Result<()> {
+        let _replacing = self.snapshot_file.lock();
+        let mut snapshot = self.read_snapshot()?;
+        while snapshot.position.index < through {
+            let Some(entries) = self.read(snapshot.position.index + 1, through)? else { return Ok(()) };
             for entry in entries {
-                base.state.apply(entry.index, &effect_of(&entry)?);
-                base.position = Position { term: entry.term, index: entry.index };
+                snapshot.state.apply(entry.index, &effect_of(&entry)?);
+                snapshot.position = Position { term: entry.term, index: entry.index };
             }
         }
-        self.write_base(&base)
+        self.write_snapshot(&snapshot)
     }
 
     /// Called between Raft's steps, so that the log never shrinks within one. A [`Job`] removes the files.
     pub fn forget_through(&self, through: Commit) {
         let mut tail = self.tail.lock();
-        if through > tail.base.index {
-            tail.base = Position { term: tail.term(through), index: through };
+        if through > tail.snapshot.index {
+            tail.snapshot = Position { term: tail.term(through), index: through };
             tail.evict(through, 0);
             let run = tail.terms.partition_point(|first| first.index <= through);
             tail.terms.drain(..run.saturating_sub(1));
@@ -274,7 +292,7 @@ impl raft::Storage for RaftStorage {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let bytes_max = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
-        if low <= self.store.base() {
+        if low <= self.store.snapshot_index() {
             return Err(StorageError::Compacted.into());
         }
         if let Some(entries) = self.store.cached(low, high - 1, bytes_max) {
@@ -290,14 +308,14 @@ impl raft::Storage for RaftStorage {
     fn term(&self, index: u64) -> raft::Result<u64> {
         let tail = self.store.tail.lock();
         match index {
-            _ if index < tail.base.index => Err(StorageError::Compacted.into()),
+            _ if index < tail.snapshot.index => Err(StorageError::Compacted.into()),
             _ if index > tail.last => Err(StorageError::Unavailable.into()),
             _ => Ok(tail.term(index)),
         }
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.store.base() + 1)
+        Ok(self.store.snapshot_index() + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
@@ -305,11 +323,11 @@ impl raft::Storage for RaftStorage {
     }
 
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
-        let base = self.store.read_base().map_err(|_| StorageError::SnapshotTemporarilyUnavailable)?;
-        let mut snapshot = Snapshot { data: crate::entry::encode(&base).into(), ..Snapshot::default() };
+        let stored = self.store.read_snapshot().map_err(|_| StorageError::SnapshotTemporarilyUnavailable)?;
+        let mut snapshot = Snapshot { data: crate::entry::encode(&stored).into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (base.position.term, base.position.index);
-        let mut members = conf_state(&voters(&base.state.layout));
+        (metadata.term, metadata.index) = (stored.position.term, stored.position.index);
+        let mut members = conf_state(&voters(&stored.state.layout));
         // Raft refuses a snapshot that does not name its receiver, which may have become a voter since.
         if !members.voters.contains(&to) {
             members.learners.push(to);

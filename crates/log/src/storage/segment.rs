@@ -87,7 +87,7 @@ impl Segment {
         let bytes = span.bytes(disk)?;
         let mut offset = 0;
         loop {
-            let frame = read_frame(&bytes, offset).ok_or_else(|| span.damaged(offset))?;
+            let frame = read_frame(&bytes, offset)?.ok_or_else(|| span.damaged(offset))?;
             if frame.entry.index == index {
                 break;
             }
@@ -104,7 +104,7 @@ impl Span {
         let bytes = self.bytes(disk)?;
         let (mut entries, mut offset) = (Vec::new(), 0);
         while first + entries.len() as u64 <= last && (offset < bytes.len() || entries.is_empty()) {
-            let frame = read_frame(&bytes, offset).ok_or_else(|| self.damaged(offset))?;
+            let frame = read_frame(&bytes, offset)?.ok_or_else(|| self.damaged(offset))?;
             if frame.entry.index == first + entries.len() as u64 {
                 entries.push(frame.entry);
             }
@@ -115,7 +115,7 @@ impl Span {
 
     /// Fewer than it should have if the file is shorter: its end may just have been replaced by a new leader.
     fn bytes(&self, disk: &Disk) -> Result<Bytes> {
-        if !disk.exists(&self.path) {
+        if !disk.exists(&self.path)? {
             return Err(Error::Corrupt(format!("{} is missing", self.path)));
         }
         let file = disk.open(&self.path)?;
@@ -140,15 +140,38 @@ pub(super) fn write_frame(out: &mut Vec<u8>, entry: &Entry, committed: Commit) {
     header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
 }
 
-/// `None` unless there is a whole, sound frame at `offset`.
-pub(super) fn read_frame(bytes: &Bytes, offset: usize) -> Option<Frame> {
+/// `None` unless there is a whole frame at `offset` that passes its checksum. If there is one and it holds no
+/// Raft entry, that is [`Error::UnknownFormat`].
+pub(super) fn read_frame(bytes: &Bytes, offset: usize) -> Result<Option<Frame>> {
+    let body = read_header(bytes, offset).and_then(|(length, checksum, rest)| {
+        rest.get(..length).filter(|body| !body.is_empty() && xxh3_64(body) == checksum)
+    });
+    let Some(body) = body else { return Ok(None) };
+    let unknown =
+        || Error::UnknownFormat("a frame of the commit log passes its checksum but does not decode".into());
+    let (committed, entry) = body.split_first_chunk().ok_or_else(unknown)?;
+    let entry = Entry::parse_from_carllerche_bytes(&bytes.slice_ref(entry)).map_err(|_| unknown())?;
+    if entry.index == 0 || entry.get_unknown_fields().iter().next().is_some() {
+        return Err(unknown());
+    }
+    Ok(Some(Frame {
+        entry,
+        committed: u64::from_le_bytes(*committed),
+        end: offset + HEADER_BYTES + body.len(),
+    }))
+}
+
+/// Whether the bytes from `offset` on are the beginning of a frame that was never written whole.
+pub(super) fn is_unfinished_frame(bytes: &[u8], offset: usize) -> bool {
+    // If the checksum holds for all that is there, the frame is whole and its length is damaged.
+    let is_short =
+        |(length, checksum, rest): (usize, u64, &[u8])| rest.len() < length && xxh3_64(rest) != checksum;
+    bytes.len() - offset < HEADER_BYTES || read_header(bytes, offset).is_some_and(is_short)
+}
+
+/// A frame's length and checksum, and all the bytes after them.
+fn read_header(bytes: &[u8], offset: usize) -> Option<(usize, u64, &[u8])> {
     let (length, rest) = bytes.get(offset..)?.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
-    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
-        return None;
-    }
-    let (committed, entry) = body.split_first_chunk()?;
-    let entry = Entry::parse_from_carllerche_bytes(&bytes.slice_ref(entry)).ok()?;
-    Some(Frame { entry, committed: u64::from_le_bytes(*committed), end: offset + HEADER_BYTES + body.len() })
+    Some((u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*checksum), rest))
 }

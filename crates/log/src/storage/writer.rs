@@ -7,31 +7,34 @@ use hexad_runtime::File;
 use raft::prelude::Entry;
 
 use super::segment::{Segment, write_frame};
-use super::{Ballot, Base, FOLDER, Store};
+use super::{FOLDER, HardState, RaftSnapshot, Store};
 
 /// Doing it again does no harm, so a failed job is retried whole.
 #[derive(Default)]
 pub(crate) struct Job {
-    pub ballot: Option<Ballot>,
+    pub hard_state: Option<HardState>,
     /// Replaces the whole log.
-    pub base: Option<Base>,
+    pub snapshot: Option<RaftSnapshot>,
     /// Consecutive. They replace any from the first one's index on.
     pub entries: Vec<Entry>,
     pub committed: Commit,
-    /// Removes the segments that lie before the base, which is at this commit.
+    /// Removes the segments that lie before the Raft snapshot, which is at this commit.
     pub trimmed_through: Commit,
 }
 
 impl Job {
     pub fn is_empty(&self) -> bool {
-        self.ballot.is_none() && self.base.is_none() && self.entries.is_empty() && self.trimmed_through == 0
+        self.hard_state.is_none()
+            && self.snapshot.is_none()
+            && self.entries.is_empty()
+            && self.trimmed_through == 0
     }
 
     /// Makes this the job that has the effect of both.
     pub fn merge(&mut self, later: Self) {
-        self.ballot = later.ballot.or(self.ballot);
-        if later.base.is_some() {
-            (self.base, self.entries) = (later.base, Vec::new());
+        self.hard_state = later.hard_state.or(self.hard_state);
+        if later.snapshot.is_some() {
+            (self.snapshot, self.entries) = (later.snapshot, Vec::new());
         }
         if let Some(first) = later.entries.first() {
             self.entries.retain(|entry| entry.index < first.index);
@@ -64,13 +67,13 @@ impl Writer {
             store.disk.remove(oldest.path())?;
             store.segments.lock().pop_front();
         }
-        if let Some(ballot) = &job.ballot {
-            ballot.write(&store.disk)?;
+        if let Some(hard_state) = &job.hard_state {
+            hard_state.write(&store.disk)?;
         }
-        if let Some(base) = &job.base {
-            let _replacing = store.base_file.lock();
+        if let Some(snapshot) = &job.snapshot {
+            let _replacing = store.snapshot_file.lock();
             self.remove_from(0)?;
-            store.write_base(base)?;
+            store.write_snapshot(snapshot)?;
         }
         if let Some(first) = job.entries.first() {
             store.key_files.write()?;

@@ -59,7 +59,7 @@ impl Voter {
         SurveyReply {
             term,
             last: self.last(),
-            lost_through: self.ballot.lost_through,
+            lost_through: self.hard_state.lost_through,
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
             hears_leader: self.is_leader()

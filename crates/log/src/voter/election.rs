@@ -56,9 +56,9 @@ impl Voter {
         Ok(())
     }
 
-    /// Before it stands, Raft reads the entries that it has not applied, which a new base has replaced.
+    /// Before it stands, Raft reads the entries that it has not applied, which a new snapshot has replaced.
     pub(super) fn may_stand(&self) -> bool {
-        self.abstention.is_over() && self.raw.raft.raft_log.applied >= self.store.base()
+        self.abstention.is_over() && self.raw.raft.raft_log.applied >= self.store.snapshot_index()
     }
 
     /// Among busy machines a round trip takes longer than a turn. Two voters then each get the other's pre-vote,

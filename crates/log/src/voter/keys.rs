@@ -3,8 +3,8 @@
 //! A key is looked for in the files *before* its write reaches the leader's task, as a term is in the dictionary.
 //! The sequencer then need only know the keys that were not yet filed at that moment.
 //!
-//! A base lists its files but does not hold them, which keeps it small. A voter that is sent one fetches the
-//! files first, one at a time, and only then lets Raft see it.
+//! A Raft snapshot lists its files but does not hold them, which keeps it small. A voter that is sent one
+//! fetches the files first, one at a time, and only then lets Raft see it.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use crate::client::Shared;
 use crate::entry::decode;
 use crate::sequencer::Filed;
 use crate::state::{Generation, Key};
-use crate::storage::Base;
+use crate::storage::RaftSnapshot;
 
 /// How many files are read at once.
 const READERS_MAX: usize = 2;
@@ -37,7 +37,7 @@ impl Message for FetchKeys {
 pub(super) struct Keys {
     shared: Arc<Shared>,
     readers: Semaphore,
-    /// Raft sends a base again and again until it is taken. The files of one are fetched at a time.
+    /// Raft sends a Raft snapshot again and again until it is taken. The files of one are fetched at a time.
     fetching: Semaphore,
 }
 
@@ -50,7 +50,7 @@ impl Keys {
             let lender = lender.clone();
             async move {
                 let generation = lender.read(&lender.shared.voter()?, name).await?;
-                generation.ok_or_else(|| lender.shared.unreachable("its base has moved on"))
+                generation.ok_or_else(|| lender.shared.unreachable("its snapshot has moved on"))
             }
         });
         keys
@@ -74,15 +74,16 @@ impl Keys {
         self.shared.env.tasks.blocking(move || store.read_keys(name)).await
     }
 
-    /// If it fails, the leader sends the base again, and the files that have come stay.
-    pub async fn receive_base(&self, leader: NodeId, message: raft::prelude::Message) -> Result<()> {
+    /// If it fails, the leader sends the Raft snapshot again, and the files that have come stay.
+    pub async fn receive_snapshot(&self, leader: NodeId, message: raft::prelude::Message) -> Result<()> {
         let (Ok(_fetching), voter) = (self.fetching.try_acquire(), self.shared.voter()?) else {
             return Ok(());
         };
-        let base: Base = decode(&message.get_snapshot().data)?;
-        // Raft ignores a base that is no newer than what it has.
-        let is_newer = base.position.index > voter.view.borrow().news.commit;
-        for name in base.state.keys.file_names().filter(|&name| is_newer && !voter.store.key_files.has(name))
+        let snapshot: RaftSnapshot = decode(&message.get_snapshot().data)?;
+        // Raft ignores a Raft snapshot that is no newer than what it has.
+        let is_newer = snapshot.position.index > voter.view.borrow().news.commit;
+        for name in
+            snapshot.state.keys.file_names().filter(|&name| is_newer && !voter.store.key_files.has(name))
         {
             voter.store.key_files.add(self.shared.env.net.call(leader, FetchKeys { name }).await?);
             let store = voter.store.clone();

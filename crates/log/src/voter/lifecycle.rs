@@ -1,7 +1,8 @@
 //! Running a voter for as long as the layout gives this node a vote, and passing it its messages.
 //!
-//! A voter that meets damage is not mended in place. It stops and starts again, which cuts its log at the
-//! damage; it then catches up as from any old disk.
+//! A voter that meets damage is not mended in place. It stops and starts again, which sets the damaged files
+//! aside; it then catches up as from any old disk. After an I/O error it tries again, and bytes of an unknown format
+//! stop the node.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::Either;
 use hexad_model::{Error, Layout, Result};
+use hexad_runtime::Disk;
 use protobuf::Message as _;
 use raft::prelude::{Message, MessageType};
 use tokio::sync::{mpsc, oneshot};
@@ -20,35 +22,49 @@ use super::leader::Request;
 use super::messages::{
     Append, AppendReply, Canvass, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey,
 };
-use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, survey};
+use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
 use crate::record::ReadPoint;
 use crate::state::{FOUNDING_COMMIT, State, voters};
-use crate::storage::{self, Ballot, Base, FOLDER, Opened, Position};
+use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// Longer than an election takes to begin.
 const PROBE_HOLD: Duration = Duration::from_secs(1);
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
-/// After each read, of at most about 256 KiB. That makes 4 MiB a second.
-const SCRUB_PAUSE: Duration = Duration::from_micros(62_500);
+/// After this many starts in a row have failed with an I/O error, which takes half a minute, the voter is rebuilt
+/// from the others if they have a leader.
+const FAILED_STARTS_MAX: usize = 60;
 
 /// Fails if this node is the only voter, and its log cannot be read.
 pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
     serve(shared);
     let is_alone = shared.layouts.voters() == [shared.env.node];
-    let opened = if is_alone { Some(open(shared).await?) } else { None };
+    let open_alone = |disk: &Disk| storage::open(disk, OnDamage::Refuse);
+    let opened = if is_alone { Some(shared.env.retry_io(open_alone).await?) } else { None };
     shared.env.tasks.spawn(supervise(shared.clone(), opened)).detach();
     Ok(())
 }
 
-async fn open(shared: &Shared) -> Result<Opened> {
-    let (disk, has_peers) = (shared.env.disk.clone(), shared.layouts.voters().len() > 1);
-    shared.env.tasks.blocking(move || storage::open(&disk, has_peers)).await
+/// Opens the log. `failed_starts` counts the I/O errors in a row.
+async fn open(shared: &Shared, failed_starts: &mut usize) -> Result<Opened> {
+    let on_damage = if shared.layouts.voters().len() == 1 {
+        OnDamage::Refuse
+    } else if *failed_starts >= FAILED_STARTS_MAX && shared.read_commit().await.is_ok() {
+        // The other voters have a leader without this one, so every committed entry is safe with them.
+        OnDamage::SetAsideUnreadable
+    } else {
+        OnDamage::SetAside
+    };
+    let disk = shared.env.disk.clone();
+    let opened = shared.env.tasks.blocking(move || storage::open(&disk, on_damage)).await;
+    *failed_starts = if matches!(opened, Err(Error::Disk(_))) { *failed_starts + 1 } else { 0 };
+    *shared.voter_failure.lock() = opened.as_ref().err().cloned();
+    opened
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
+    let mut failed_starts = 0;
     loop {
         let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
         if !has_vote(&shared.layouts.current()) {
@@ -58,12 +74,12 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             discarded.await;
         }
         let (disk, config) = (shared.env.disk.clone(), shared.config.clone());
-        let result = match run(&shared, opened.take()).await {
+        let result = match run(&shared, opened.take(), &mut failed_starts).await {
             Stop::Found => {
                 tracing::info!("founding the commit log");
                 let position = Position { term: 1, index: FOUNDING_COMMIT };
-                let base = Base { position, state: State::founding(&config.founding) };
-                shared.env.tasks.blocking(move || base.write(&disk)).await
+                let snapshot = RaftSnapshot { position, state: State::founding(&config.founding) };
+                shared.env.tasks.blocking(move || snapshot.write(&disk)).await
             }
             Stop::Dismissed => {
                 tracing::info!("no longer a voter");
@@ -71,9 +87,13 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             }
             Stop::Failed(error) => Err(error),
         };
-        if let Err(error) = result {
-            tracing::error!("the voter has stopped, and will start again: {error}");
-            sleep(RESTART_PAUSE).await;
+        match result {
+            Ok(()) => {}
+            Err(error @ Error::UnknownFormat(_)) => return shared.env.halt(error),
+            Err(error) => {
+                tracing::error!("the voter has stopped, and will start again: {error}");
+                sleep(RESTART_PAUSE).await;
+            }
         }
     }
 }
@@ -82,7 +102,7 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
 /// it. Until then `hexad recover` might need it. It gives up if the node gets its vote back.
 async fn discard_log(shared: &Shared) {
     let has_vote = || shared.layouts.voters().contains(&shared.env.node);
-    while shared.env.disk.exists(FOLDER) && !has_vote() {
+    while shared.env.disk.exists(FOLDER) != Ok(false) && !has_vote() {
         if let Ok(point) = shared.read_commit().await
             && point.commit > point.layout_version
             && shared.layouts.at_least(point.layout_version).await.is_ok()
@@ -97,11 +117,12 @@ async fn discard_log(shared: &Shared) {
     }
 }
 
-async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
+async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut usize) -> Stop {
     let opened = match opened {
         Some(opened) => Ok(opened),
-        None => open(shared).await,
+        None => open(shared, failed_starts).await,
     };
+    let set_aside = opened.as_ref().map(|opened| opened.set_aside.clone()).unwrap_or_default();
     let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
     let mut voter = match opened.and_then(|opened| Voter::new(shared.clone(), opened, sender)) {
         Ok(voter) => voter,
@@ -111,7 +132,9 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>) -> Stop {
     let helpers = [
         shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(watch_room(shared.clone(), voter.handle())),
-        shared.env.tasks.spawn(scrub(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(scrub::run(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(scrub::note_commit_index(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(scrub::remove_set_aside(shared.clone(), voter.handle(), set_aside)),
     ];
     let stop = voter.run(&mut inputs).await;
 
@@ -136,38 +159,6 @@ async fn watch_room(shared: Arc<Shared>, voter: Handle) {
     }
 }
 
-/// Reads the whole log over and over. The store remembers any damage, and the voter looks at every tick.
-async fn scrub(shared: Arc<Shared>, voter: Handle) {
-    loop {
-        sleep(SCRUB_INTERVAL).await;
-        let disk = shared.env.disk.clone();
-        if let Err(error @ Error::Corrupt(_)) = shared.env.tasks.blocking(move || Ballot::read(&disk)).await {
-            tracing::error!("{error}; writing it again");
-            let _ = voter.inputs.send(Input::BallotDamaged).await;
-        }
-        let View { news, is_fresh: true, .. } = voter.view.borrow().clone() else { continue };
-        let store = voter.store.clone();
-        let _ = shared.env.tasks.blocking(move || store.read_base()).await;
-        let store = voter.store.clone();
-        for name in shared.env.tasks.blocking(move || store.key_files.names()).await.unwrap_or_default() {
-            let store = voter.store.clone();
-            let _ = shared.env.tasks.blocking(move || store.read_keys(name).map(drop)).await;
-            sleep(SCRUB_PAUSE).await;
-        }
-        let mut next = voter.store.base() + 1;
-        while next <= news.commit {
-            let store = voter.store.clone();
-            let Ok(Some(entries)) = shared.env.tasks.blocking(move || store.read(next, news.commit)).await
-            else {
-                break;
-            };
-            next += entries.len() as u64;
-            drop(entries);
-            sleep(SCRUB_PAUSE).await;
-        }
-    }
-}
-
 fn serve(shared: &Arc<Shared>) {
     let (net, keys) = (&shared.env.net, Keys::serve(shared));
     let node = shared.clone();
@@ -181,9 +172,9 @@ fn serve(shared: &Arc<Shared>) {
     });
     let (node, receiver) = (shared.clone(), keys.clone());
     net.handle(move |from, RaftData(bytes)| match parse(&bytes) {
-        Ok(base) if base.get_msg_type() == MessageType::MsgSnapshot => {
+        Ok(snapshot) if snapshot.get_msg_type() == MessageType::MsgSnapshot => {
             let receiver = receiver.clone();
-            Either::Left(async move { receiver.receive_base(from, base).await })
+            Either::Left(async move { receiver.receive_snapshot(from, snapshot).await })
         }
         // At once, so that entries stay in order.
         entries => Either::Right(std::future::ready(entries.and_then(|it| pass_to_raft(&node, it, None)))),

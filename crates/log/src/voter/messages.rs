@@ -27,7 +27,7 @@ impl Message for RaftSignal {
     type Reply = ();
 }
 
-/// Entries or a base, on a lane where they hold up no heartbeat.
+/// Entries or a Raft snapshot, on a lane where they hold up no heartbeat.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftData(pub Bytes);
 
@@ -44,8 +44,6 @@ pub(crate) struct News {
     pub leader: Option<NodeId>,
     pub commit: Commit,
     pub layout_version: Commit,
-    /// The first commit that the voter applied of the latest term.
-    pub term_start: Position,
 }
 
 /// Asks for a voter's term, to confirm a snapshot.

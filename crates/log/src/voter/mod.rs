@@ -5,6 +5,7 @@
 //! - `replication` carries out what Raft asks for: send, sync, apply.
 //! - `election` says when it stands.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
+//! - `scrub` looks for damage to its files, and removes those that were set aside.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey`, `quorum` and `abstention` keep a voter whose disk may be old from harming a committed entry.
@@ -20,6 +21,7 @@ pub(crate) mod messages;
 mod quorum;
 mod removal;
 mod replication;
+mod scrub;
 mod survey;
 mod trimming;
 
@@ -28,7 +30,7 @@ use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
 use hexad_runtime::{Pool, Reservation, Task};
-use raft::prelude::{HardState, Message, MessageType};
+use raft::prelude::{Message, MessageType};
 use raft::{RaftState, RawNode, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
@@ -44,7 +46,7 @@ use self::survey::Finding;
 use crate::client::Shared;
 use crate::state::{State, voters};
 use crate::storage::{
-    Ballot, Job, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
+    HardState, Job, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -100,9 +102,9 @@ enum Input {
     Surveyed(Finding),
     /// The job that the writer was given last is done, or has failed and is being retried.
     Synced(Result<()>),
-    BallotDamaged,
+    HardStateDamaged,
     FreeBytes(u64),
-    BaseAdvanced(Result<Commit>),
+    SnapshotAdvanced(Result<Commit>),
 }
 
 /// Why a voter has stopped.
@@ -117,18 +119,17 @@ struct Voter {
     shared: Arc<Shared>,
     raw: RawNode<RaftStorage>,
     store: Arc<Store>,
-    /// `None` until a voter with an empty disk has been sent the base.
+    /// `None` until a voter with an empty disk has been sent the Raft snapshot.
     state: Option<State>,
     applied: Commit,
-    term_start: Position,
     /// The last that was given to the writer.
-    ballot: Ballot,
+    hard_state: HardState,
     abstention: Abstention,
     leader: Option<Leader>,
     removal: Removal,
     syncs: Syncs,
     is_short_of_room: bool,
-    /// Moves the base forward.
+    /// Moves the Raft snapshot forward.
     trimming: Option<Task<()>>,
     elections: Elections,
     ticks: u64,
@@ -139,7 +140,7 @@ struct Voter {
 
 impl Voter {
     fn new(shared: Arc<Shared>, opened: Opened, inputs: mpsc::Sender<Input>) -> Result<Self> {
-        let Opened { store, ballot, state, applied } = opened;
+        let Opened { store, hard_state, state, applied, .. } = opened;
         let config = raft::Config {
             id: raft_id(shared.env.node),
             heartbeat_tick: HEARTBEAT_TICKS,
@@ -152,11 +153,11 @@ impl Voter {
             pre_vote: true,
             ..raft::Config::default()
         };
-        let hard_state =
-            HardState { term: ballot.term, vote: ballot.vote, commit: applied, ..HardState::default() };
+        let HardState { term, vote, .. } = hard_state;
+        let initial = raft::prelude::HardState { term, vote, commit: applied, ..Default::default() };
         let members = state.as_ref().map(|state| voters(&state.layout)).unwrap_or_default();
         let storage =
-            RaftStorage { store: store.clone(), initial: RaftState::new(hard_state, conf_state(&members)) };
+            RaftStorage { store: store.clone(), initial: RaftState::new(initial, conf_state(&members)) };
         let raw = RawNode::new(&config, storage, &slog::Logger::root(slog::Discard, slog::o!()))
             .map_err(|error| Error::Internal(format!("cannot start Raft: {error}")))?;
         if let Some(state) = &state {
@@ -173,8 +174,7 @@ impl Voter {
             store,
             state,
             applied,
-            term_start: Position::default(),
-            ballot,
+            hard_state,
             abstention: Abstention::default(),
             leader: None,
             is_short_of_room: false,
@@ -237,9 +237,11 @@ impl Voter {
             Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
             Input::Synced(result) => self.synced(result),
-            Input::BallotDamaged => self.syncs.push(Job { ballot: Some(self.ballot), ..Job::default() }),
+            Input::HardStateDamaged => {
+                self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() })
+            }
             Input::FreeBytes(bytes) => self.is_short_of_room = bytes < self.shared.config.free_bytes_min,
-            Input::BaseAdvanced(result) => self.base_advanced(result),
+            Input::SnapshotAdvanced(result) => self.snapshot_advanced(result),
         }
         Ok(())
     }
@@ -298,7 +300,6 @@ impl Voter {
             leader: node_id(self.raw.raft.leader_id),
             commit: self.applied,
             layout_version: self.state.as_ref().map_or(0, |state| state.layout.version),
-            term_start: self.term_start,
         }
     }
 

@@ -20,7 +20,7 @@ use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
 use crate::sequencer::VoterChange;
 use crate::state::voters;
-use crate::storage::{Ballot, Base, Job, Position, READ_BYTES, Store, Writer, node_id, raft_id};
+use crate::storage::{HardState, Job, READ_BYTES, RaftSnapshot, Store, Writer, node_id, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The most messages that wait for one job. Raft sends again whatever is lost.
@@ -171,20 +171,21 @@ impl Voter {
     fn take_ready(&mut self) -> Result<()> {
         let mut ready = self.raw.ready();
         let raft = &self.raw.raft;
-        let ballot = Ballot { term: raft.term, vote: raft.vote, ..self.ballot };
+        let hard_state = HardState { term: raft.term, vote: raft.vote, ..self.hard_state };
         let mut job = Job {
-            ballot: (std::mem::replace(&mut self.ballot, ballot) != ballot).then_some(ballot),
+            hard_state: (std::mem::replace(&mut self.hard_state, hard_state) != hard_state)
+                .then_some(hard_state),
             entries: ready.take_entries(),
             committed: raft.raft_log.committed,
             ..Job::default()
         };
         if !ready.snapshot().is_empty() {
-            let base: Base = decode(&ready.snapshot().data)?;
-            self.store.reset(base.position);
-            self.store.key_files.follow(&base.state.keys, None);
-            self.shared.layouts.adopt(base.state.layout.clone());
-            (self.state, self.applied) = (Some(base.state.clone()), base.position.index);
-            job.base = Some(base);
+            let snapshot: RaftSnapshot = decode(&ready.snapshot().data)?;
+            self.store.reset(snapshot.position);
+            self.store.key_files.follow(&snapshot.state.keys, None);
+            self.shared.layouts.adopt(snapshot.state.layout.clone());
+            (self.state, self.applied) = (Some(snapshot.state.clone()), snapshot.position.index);
+            job.snapshot = Some(snapshot);
         }
         self.store.append(&job.entries);
         self.removal.note(&job.entries);
@@ -214,13 +215,10 @@ impl Voter {
 
     fn apply(&mut self, entry: &Entry) -> Result<()> {
         let effect = effect_of(entry)?;
-        let state = self.state.as_mut().expect("a base comes before any entry");
+        let state = self.state.as_mut().expect("a snapshot comes before any entry");
         let sealed = state.apply(entry.index, &effect);
         self.store.key_files.follow(&state.keys, sealed);
         self.applied = entry.index;
-        if entry.term > self.term_start.term {
-            self.term_start = Position { term: entry.term, index: entry.index };
-        }
         let Some(change) = effect.layout else { return Ok(()) };
         self.shared.layouts.advance(change, state.layout.clone());
 
@@ -240,7 +238,7 @@ impl Voter {
         Ok(())
     }
 
-    /// A new base is in the state at once, but counts for Raft only when it is durable.
+    /// A new snapshot is in the state at once, but counts for Raft only when it is durable.
     fn report_applied(&mut self) {
         let log = &self.raw.raft.raft_log;
         if self.applied > log.applied && self.applied <= log.persisted {

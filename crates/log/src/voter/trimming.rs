@@ -98,23 +98,24 @@ impl Voter {
         }
     }
 
-    /// Starts to move this voter's base up to where the leader allows.
+    /// Starts to move this voter's snapshot up to where the leader allows.
     pub(super) fn trim(&mut self) {
         let trimmable = self.state.as_ref().map_or(0, |state| state.trimmable.min(self.applied));
-        let through = self.store.trim_point(trimmable, 0).filter(|&through| through > self.store.base());
+        let through =
+            self.store.trim_point(trimmable, 0).filter(|&through| through > self.store.snapshot_index());
         let (Some(through), None) = (through, &self.trimming) else { return };
         let (store, inputs, tasks) = (self.store.clone(), self.inputs.clone(), self.shared.env.tasks.clone());
         self.trimming = Some(self.shared.env.tasks.spawn(async move {
-            let result = tasks.blocking(move || store.advance_base(through)).await;
-            let _ = inputs.send(Input::BaseAdvanced(result.map(|()| through))).await;
+            let result = tasks.blocking(move || store.advance_snapshot(through)).await;
+            let _ = inputs.send(Input::SnapshotAdvanced(result.map(|()| through))).await;
         }));
     }
 
-    pub(super) fn base_advanced(&mut self, result: Result<Commit>) {
+    pub(super) fn snapshot_advanced(&mut self, result: Result<Commit>) {
         self.trimming = None;
         match result {
-            // Unless the leader has sent a newer base meanwhile.
-            Ok(through) if through > self.store.base() => {
+            // Unless the leader has sent a newer snapshot meanwhile.
+            Ok(through) if through > self.store.snapshot_index() => {
                 self.store.forget_through(through);
                 self.syncs.push(Job { trimmed_through: through, ..Job::default() });
             }

@@ -46,7 +46,7 @@ fn the_scrub_writes_a_damaged_ballot_or_layout_again() {
         cluster.set_votes(0, &[(3, true)]).await.unwrap();
         sleep(10 * SECOND).await;
         for (node, file) in
-            (0..3).flat_map(|node| ["log/voter/ballot", "log/layout", "log/terms"].map(|file| (node, file)))
+            (0..3).flat_map(|node| ["log/voter/ballot", "log/layout"].map(|file| (node, file)))
         {
             let read = || cluster.nodes[&node].0.disk.read(file).unwrap();
             let sound = read();

@@ -11,4 +11,5 @@ mod keys;
 mod machines;
 mod records;
 mod restarts;
+mod unreadable;
 mod voters;

@@ -11,4 +11,4 @@ mod staging;
 pub use calls::{Call, CountQuads, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf};
 pub(crate) use janitor::{expire_abandoned, remove_ended};
 pub use staging::Upload;
-pub(crate) use staging::adopt;
+pub(crate) use staging::{FOLDER, adopt, intact_files};

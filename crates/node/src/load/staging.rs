@@ -11,7 +11,7 @@ use hexad_store::ShardStore;
 
 use crate::Node;
 
-pub(super) const FOLDER: &str = "loads";
+pub(crate) const FOLDER: &str = "loads";
 
 const NAME_BYTES_MAX: usize = 32;
 const BUFFER_BYTES: usize = 256 << 10;
@@ -46,6 +46,24 @@ pub(super) fn list(disk: &Disk, load: LoadId, shard: ShardId) -> Result<Vec<Stri
         disk.sync_dir(&folder)?;
     }
     Ok(names)
+}
+
+/// Every staged file that passes its checksums. This blocks.
+pub(crate) fn intact_files(disk: &Disk) -> Result<Vec<(LoadId, ShardId, String)>> {
+    let mut files = Vec::new();
+    for load in disk.list(FOLDER)?.iter().filter_map(|name| name.parse().ok()) {
+        for shard in disk.list(load_folder(load))?.iter().filter_map(|name| name.parse().ok()) {
+            let folder = shard_folder(load, shard);
+            for name in disk.list(&folder)?.into_iter().filter(|name| is_staged_name(name)) {
+                match hexad_store::verify_file(disk, folder.join(&name), usize::MAX) {
+                    Ok(()) => files.push((load, shard, name)),
+                    Err(Error::Corrupt(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+    }
+    Ok(files)
 }
 
 /// Makes staged files part of `store` from `commit` on. It fails if this replica missed or lost any of them.
@@ -148,7 +166,12 @@ impl Upload {
         let seal = move || {
             let Partial { disk, file } = &*partial;
             file.sync()?;
-            hexad_store::verify_file(disk, file.path(), term_bytes_max)?;
+            hexad_store::verify_file(disk, file.path(), term_bytes_max).map_err(|error| match error {
+                Error::UnknownFormat(reason) => {
+                    Error::Invalid(format!("{reason}; load with the cluster's version"))
+                }
+                error => error,
+            })?;
             disk.rename(file.path(), &path)?;
             disk.sync_dir(path.parent().expect("a staged file is in a folder"))
         };

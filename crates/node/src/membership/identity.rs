@@ -10,11 +10,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{NodeConfig, initial_placement};
 
-const FILE: &str = "identity.json";
+pub(crate) const FILE: &str = "identity.json";
 /// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
 const SUPERSEDED_FILE: &str = "superseded.json";
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl Identity {
         };
         let Header { format } = serde_json::from_slice(&bytes).map_err(|error| damaged(&error))?;
         if format != FORMAT {
-            return Err(Error::Invalid(format!(
+            return Err(Error::UnknownFormat(format!(
                 "this folder is in format {format}, and this version of hexad reads only format {FORMAT}"
             )));
         }
@@ -109,7 +109,7 @@ impl Identity {
     /// nothing. `None` if the folder is empty.
     pub(super) fn read_own(disk: &Disk, config: &NodeConfig) -> Result<Option<Self>> {
         let Some(found) = Self::read(disk)? else {
-            if disk.exists(crate::replicas::FOLDER) || disk.exists("log") {
+            if disk.exists(crate::replicas::FOLDER)? || disk.exists("log")? {
                 return Err(Error::Invalid(format!("this folder holds data, but no {FILE} to say whose")));
             }
             return Ok(None);
@@ -148,30 +148,17 @@ impl Identity {
     pub(crate) fn epoch_after_recovery<'a>(
         reports: impl Iterator<Item = (&'a Self, RandomId)>,
     ) -> Result<Epoch> {
-        let (mut folders, mut nonces): (Vec<&Self>, Vec<RandomId>) = reports.unzip();
-        folders.sort_by_key(|folder| std::cmp::Reverse(folder.epoch.number));
-        let newest = *folders.first().ok_or_else(|| Error::Invalid("there is no report".into()))?;
-        // Folders that a recovery has rewritten, and that no node has run on since, are from one that was cut
-        // short. It is finished in the epoch that it began.
-        let is_unfinished = newest.epoch.is_recovered()
-            && folders.iter().all(|folder| folder.epoch != newest.epoch || folder.known_commit == 0);
-        let first_number = newest.epoch.number - u32::from(is_unfinished);
-        let oldest = folders.iter().find(|folder| folder.epoch.number == first_number).unwrap_or(&newest);
-        let fits = |epoch: Epoch| {
-            epoch.cluster_id == newest.epoch.cluster_id && (epoch == newest.epoch || epoch == oldest.epoch)
-        };
-        if let Some(other) = folders.iter().find(|folder| !fits(folder.epoch)) {
+        let (folders, mut nonces): (Vec<&Self>, Vec<RandomId>) = reports.unzip();
+        let first = *folders.first().ok_or_else(|| Error::Invalid("there is no report".into()))?;
+        if let Some(other) = folders.iter().find(|folder| folder.epoch != first.epoch) {
             return Err(Error::Invalid(format!(
                 "the folders hold different histories: node {} belongs to {}, and node {} to {}",
-                newest.node, newest.epoch, other.node, other.epoch
+                first.node, first.epoch, other.node, other.epoch
             )));
-        }
-        if is_unfinished {
-            return Ok(newest.epoch);
         }
         nonces.sort_unstable();
         nonces.dedup();
-        Ok(newest.epoch.next(RandomId(nonces.iter().fold(0, |all, nonce| all ^ nonce.0))))
+        Ok(first.epoch.next(RandomId(nonces.iter().fold(0, |all, nonce| all ^ nonce.0))))
     }
 
     /// What the folder's identity becomes when a recovery has rewritten it.
@@ -231,7 +218,6 @@ mod tests {
         let rival = after(&[(first, 9, 4)]).unwrap();
         assert_ne!(rival, second);
 
-        assert_eq!(after(&[(first, 9, 8), (second, 0, 9)]), Ok(second), "it was cut short");
         assert!(after(&[(second, 20, 8)]).unwrap().supersedes(second));
         assert!(after(&[(first, 9, 8), (second, 20, 9)]).is_err());
         assert!(after(&[(rival, 0, 8), (second, 0, 9)]).is_err());

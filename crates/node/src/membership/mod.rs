@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 
 use self::discovery::{AskFounding, AskPresence, Census};
 use self::founding::Found;
+pub(crate) use self::identity::FILE as IDENTITY_FILE;
 pub use self::identity::{Founding, Identity};
 use crate::{Node, NodeConfig};
 
@@ -78,8 +79,9 @@ impl Bootstrap {
     /// be reached. It fails, without changing the folder's files, if they are from another cluster or epoch.
     pub async fn start(&self) -> Result<Arc<Node>> {
         let Shared { env, config, .. } = &*self.0;
-        let (disk, own) = (env.disk.clone(), config.clone());
-        if let Some(identity) = env.tasks.blocking(move || Identity::read_own(&disk, &own)).await? {
+        env.retry_io(crate::recovery::check_finished).await?;
+        let own = config.clone();
+        if let Some(identity) = env.retry_io(move |disk| Identity::read_own(disk, &own)).await? {
             self.adopt(identity);
         }
         // Not before the folder has been read: a node must never say that it is empty when it is not.

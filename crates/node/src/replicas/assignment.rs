@@ -111,9 +111,9 @@ async fn is_safe(shared: &Shared, placement: &Placement, shard: &Shard, through:
 
 async fn delete(shared: &Shared, shard: ShardId) {
     shared.held.write().remove(&shard);
-    let first_kept = Folder { shard, generation: shared.next_generation.load(Relaxed) };
-    let disk = shared.env.disk.clone();
-    match shared.env.tasks.blocking(move || folders::remove_before(&disk, first_kept)).await {
+    let first_kept = shared.next_generation.load(Relaxed);
+    let is_unwanted = move |folder: Folder| folder.shard == shard && folder.generation < first_kept;
+    match shared.env.retry_io(move |disk| folders::remove_if(disk, is_unwanted)).await {
         Ok(()) => tracing::info!(%shard, "deleted a replica that has moved on"),
         Err(error) => tracing::warn!(%shard, %error, "cannot delete a replica that has moved on"),
     }

@@ -62,8 +62,6 @@ async fn copy_from(
     let fetched = fetch_checkpoint(shared, lender, folder, &lent).await;
     shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
     fetched?;
-    shared.log.note_term_starts(&lent.term_starts);
-    shared.log.term_starts_saved().await?;
     // Opening checks the manifest, and that each file is the one that it lists.
     let (env, cache) = (shared.env.clone(), shared.cache.clone());
     let open = move || ShardStore::open(&env, &folder.unfinished_path(), shard, &cache).map(|_| lent.commit);

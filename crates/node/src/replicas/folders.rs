@@ -1,18 +1,18 @@
 //! Where replicas are on disk: `shards/<shard>.<generation>`.
 //!
 //! A rebuilt replica gets a new generation, so that a compaction that is still running on the old one cannot
-//! touch it. It is made under a name ending in `.part`, and renamed when it is whole. After a crash, the
-//! newest whole generation of each shard counts and everything else is removed.
+//! touch it. It is made under a name ending in `.part`, and renamed when it is whole.
+//!
+//! A generation that is damaged or cannot be read is set aside simply by staying where it is. It is removed once
+//! another has caught up with the log and synced, and until then it can be tried again.
 
-use std::collections::BTreeMap;
-
-use hexad_model::{Error, Result, ShardId};
+use hexad_model::{Result, ShardId};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, MANIFEST_FILE, ShardStore};
+use hexad_store::{Cache, ShardStore};
 
 pub(crate) const FOLDER: &str = "shards";
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Folder {
     pub shard: ShardId,
     pub generation: u64,
@@ -29,19 +29,24 @@ impl Folder {
 
     /// This blocks.
     pub fn open(self, env: &Env, cache: &Cache) -> Result<ShardStore> {
-        // The store would take the folder for a new one, and empty it.
-        if !env.disk.exists(format!("{}/{MANIFEST_FILE}", self.path())) {
-            return Err(Error::Corrupt(format!("{} has lost its manifest", self.path())));
-        }
-        ShardStore::open(env, &self.path(), self.shard, cache)
+        let store = ShardStore::open_existing(env, &self.path(), self.shard, cache)?;
+        store.remove_leftovers()?;
+        Ok(store)
     }
 
-    /// Gives the folder its real name, and removes the generations before it. Its files must be synced.
+    /// Gives the folder its real name. Its files must be synced.
     pub fn finish(self, disk: &Disk) -> Result<()> {
         disk.sync_dir(self.unfinished_path())?;
         disk.rename(self.unfinished_path(), self.path())?;
+        disk.sync_dir(FOLDER)
+    }
+
+    /// Removes the folder, which must be a whole one.
+    pub fn remove(self, disk: &Disk) -> Result<()> {
+        // Renamed first, so that a crash cannot leave a part of it that looks whole.
+        disk.rename(self.path(), self.unfinished_path())?;
         disk.sync_dir(FOLDER)?;
-        remove_before(disk, self)
+        disk.remove_dir(self.unfinished_path())
     }
 
     fn parse(name: &str) -> Option<Self> {
@@ -50,34 +55,34 @@ impl Folder {
     }
 }
 
-/// Removes the generations of a shard that are older than `first_kept`, whole or not.
-pub(crate) fn remove_before(disk: &Disk, first_kept: Folder) -> Result<()> {
+/// The whole folders, by shard and then by generation.
+pub(crate) fn list(disk: &Disk) -> Result<Vec<Folder>> {
+    let mut folders: Vec<Folder> = disk.list(FOLDER)?.iter().filter_map(|name| Folder::parse(name)).collect();
+    folders.sort_unstable();
+    Ok(folders)
+}
+
+/// Removes the folders, whole or not, for which `is_unwanted` holds.
+pub(crate) fn remove_if(disk: &Disk, is_unwanted: impl Fn(Folder) -> bool) -> Result<()> {
     for name in disk.list(FOLDER)? {
-        let Some(folder) = Folder::parse(name.trim_end_matches(".part")) else { continue };
-        if folder.shard == first_kept.shard && folder.generation < first_kept.generation {
-            // Renamed first, so that a crash cannot leave a part of it that looks whole.
-            if !name.ends_with(".part") {
-                disk.rename(folder.path(), folder.unfinished_path())?;
-                disk.sync_dir(FOLDER)?;
-            }
-            disk.remove_dir(folder.unfinished_path())?;
+        match Folder::parse(name.trim_end_matches(".part")).filter(|&folder| is_unwanted(folder)) {
+            Some(folder) if name.ends_with(".part") => disk.remove_dir(folder.unfinished_path())?,
+            Some(folder) => folder.remove(disk)?,
+            None => {}
         }
     }
     Ok(())
 }
 
-/// The folder of each shard, after clearing away what a crash left.
+/// The newest folder of each shard, after clearing away the unfinished ones that a crash left.
 pub(crate) fn recover(disk: &Disk) -> Result<Vec<Folder>> {
     disk.create_dir(FOLDER)?;
-    let mut newest: BTreeMap<ShardId, Folder> = BTreeMap::new();
-    for name in disk.list(FOLDER)? {
-        if let Some(folder) = Folder::parse(&name) {
-            let known = newest.entry(folder.shard).or_insert(folder);
-            known.generation = known.generation.max(folder.generation);
-        } else if name.ends_with(".part") {
-            disk.remove_dir(format!("{FOLDER}/{name}"))?;
-        }
+    for name in disk.list(FOLDER)?.iter().filter(|name| name.ends_with(".part")) {
+        disk.remove_dir(format!("{FOLDER}/{name}"))?;
     }
-    newest.values().try_for_each(|&folder| remove_before(disk, folder))?;
-    Ok(newest.into_values().collect())
+    let folders = list(disk)?;
+    Ok(folders
+        .chunk_by(|a, b| a.shard == b.shard)
+        .filter_map(|generations| generations.last().copied())
+        .collect())
 }

@@ -32,6 +32,9 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
             let is_current = tick.is_current;
             if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {
                 tracing::warn!(%shard, commit, %error, "cannot apply a commit");
+                if let Error::UnknownFormat(_) = error {
+                    shared.env.halt(error);
+                }
                 return commit;
             }
             replica.note_progress(is_current);
@@ -88,6 +91,7 @@ fn is_small(tick: &Tick) -> bool {
 }
 
 fn apply(store: &ShardStore, tick: &Tick) -> Applied {
+    store.note_lineage(&tick.terms, tick.layout_version);
     for (commit, event) in tick.events.iter().filter(|(commit, _)| *commit > store.applied()) {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hexad_log::TermStarts;
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
 use hexad_runtime::{Lane, Message, Pool};
 use hexad_store::Checkpoint;
@@ -36,7 +35,6 @@ pub(super) struct Lent {
     pub commit: Commit,
     /// Names and lengths, with the manifest last.
     pub files: Vec<(String, u64)>,
-    pub term_starts: TermStarts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,12 +108,7 @@ impl Lender {
         }
 
         let id = shared.env.random.u64();
-        let lent = Lent {
-            loan: id,
-            commit: checkpoint.commit(),
-            files: checkpoint.files(),
-            term_starts: shared.log.term_starts(),
-        };
+        let lent = Lent { loan: id, commit: checkpoint.commit(), files: checkpoint.files() };
         let mut loans = self.loans.lock();
         if loans.len() >= LOANS_MAX && !loans.contains_key(&key) {
             return Err(Error::Overloaded(format!("node {} is lending all that it can", shared.env.node)));

@@ -1,53 +1,52 @@
 //! One replica from its start to its deletion: open it, serve it until something breaks, rebuild it, repeat.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hexad_model::{Commit, Result, ShardId};
+use hexad_model::{Commit, Error, Result, ShardId};
 use hexad_store::ShardStore;
 use tokio::time::sleep;
 
-use super::folders::Folder;
+use super::folders::{self, Folder};
 use super::{Replica, Role, Shared, copy, follow, split, upkeep};
+use crate::ReplicaState;
+use crate::node::confirmed_layout;
 
 const RETRY_GAP_MIN: Duration = Duration::from_millis(100);
 const RETRY_GAP_MAX: Duration = Duration::from_secs(2);
 
-pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut folder: Option<Folder>) {
+pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: Option<Folder>) {
     let shard = replica.shard;
-    if folder.is_none() && replica.role() == Role::Assigned {
+    if next.is_none() && replica.role() == Role::Assigned {
         // An empty store is right as of commit 0. The feed either goes on from there, or says that it cannot.
         let fresh = shared.new_folder(shard);
-        folder = shared.finish(fresh, shared.create(fresh).await).await.ok().map(|()| fresh);
+        next = shared.finish(fresh, shared.create(fresh).await).await.ok().map(|()| fresh);
     }
-    let mut next = folder;
-    let mut has_looked_again = false;
+    let mut stores = Stores::default();
     let mut gap = RETRY_GAP_MIN;
     loop {
         if let Some(folder) = next.take() {
             match shared.open(folder).await {
-                Ok(store) => replica.publish(store),
-                Err(error) => replica.condemn(&error),
+                Ok(store) => stores.publish(&shared, &replica, folder, store).await,
+                Err(error) => shared.quarantine(&replica, &error),
             }
         }
-        let at_least = match replica.store() {
-            Some(store) => serve(&shared, &replica, &store).await,
+        let at_least = match replica.store().zip(stores.opened.last()) {
+            Some((store, &(folder, _))) => serve(&shared, &replica, folder, &store).await,
             None => 0,
         };
         match rebuild(&shared, &replica, at_least).await {
-            Ok(fresh) => {
-                (folder, next, has_looked_again, gap) = (Some(fresh), Some(fresh), false, RETRY_GAP_MIN)
-            }
+            Ok(fresh) => (next, gap) = (Some(fresh), RETRY_GAP_MIN),
             Err(error) => {
                 replica.note_failed_build(&error);
                 if gap == RETRY_GAP_MIN {
                     tracing::warn!(%shard, %error, "cannot build a replica yet");
                 }
                 // With no peer to copy from, it is worth finding out whether a failed read was a passing fault.
-                if replica.store().is_none() && !std::mem::replace(&mut has_looked_again, true) {
-                    next = shared.if_sound(folder).await;
-                }
+                next = stores.find_usable(&shared, shard, at_least).await;
                 sleep(gap).await;
                 gap = (gap * 2).min(RETRY_GAP_MAX);
             }
@@ -55,8 +54,59 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut folder:
     }
 }
 
+/// What a replica's task knows of the shard's folders.
+#[derive(Default)]
+struct Stores {
+    /// Those that have been in service, the latest last. While a store is alive it may still write to its folder.
+    opened: Vec<(Folder, Weak<ShardStore>)>,
+    /// Those that failed a checksum when they were read a second time.
+    damaged: BTreeSet<Folder>,
+}
+
+impl Stores {
+    /// Puts `store` into service.
+    async fn publish(&mut self, shared: &Shared, replica: &Replica, folder: Folder, store: Arc<ShardStore>) {
+        // One that is intact, and merely behind the new one, holds nothing more.
+        let is_overtaken = replica.store().is_some_and(|old| old.applied() <= store.durable());
+        let overtaken = self.opened.last().map(|&(old, _)| old).filter(|_| is_overtaken);
+        self.opened.retain(|(_, store)| store.strong_count() > 0);
+        self.opened.push((folder, Arc::downgrade(&store)));
+        replica.publish(store);
+        if let Some(old) = overtaken {
+            // If this fails, the folder goes with those that were set aside.
+            let disk = shared.env.disk.clone();
+            let _ = shared.env.tasks.blocking(move || old.remove(&disk)).await;
+        }
+    }
+
+    /// The newest folder that is not in use, holds `at_least`, and passes every check.
+    async fn find_usable(&mut self, shared: &Shared, shard: ShardId, at_least: Commit) -> Option<Folder> {
+        let disk = shared.env.disk.clone();
+        let folders = shared.env.tasks.blocking(move || folders::list(&disk)).await.ok()?;
+        for folder in folders.into_iter().rev().filter(|folder| folder.shard == shard) {
+            let is_in_use =
+                self.opened.iter().any(|(used, store)| *used == folder && store.strong_count() > 0);
+            if is_in_use || self.damaged.contains(&folder) {
+                continue;
+            }
+            let (env, cache) = (shared.env.clone(), shared.cache.clone());
+            let check = move || {
+                let store = ShardStore::open_existing(&env, &folder.path(), shard, &cache)?;
+                if store.durable() < at_least { Ok(false) } else { store.verify().map(|()| true) }
+            };
+            match shared.env.tasks.blocking(check).await {
+                Ok(true) => return Some(folder),
+                Ok(false) | Err(Error::Disk(_)) => {}
+                Err(error @ Error::UnknownFormat(_)) => shared.env.halt(error),
+                Err(_) => _ = self.damaged.insert(folder),
+            }
+        }
+        None
+    }
+}
+
 /// Ends when the store can go no further, with the least commit that its replacement must hold.
-async fn serve(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
+async fn serve(shared: &Shared, replica: &Replica, folder: Folder, store: &Arc<ShardStore>) -> Commit {
     let stranded = async {
         let at_least = follow::follow(shared, replica, store).await;
         // What it has is still right, and may be the last copy. Flushing also frees its memory.
@@ -71,10 +121,37 @@ async fn serve(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> C
         () = replica.condemned() => 0,
         at_least = stranded => at_least,
         never = upkeep::keep_up(shared, replica, store) => match never {},
+        never = remove_set_aside(shared, replica, folder, store) => match never {},
     }
 }
 
-/// Makes a new folder that holds `at_least`. The old one stays until the new one is whole.
+/// Removes the shard's other folders, once `store` has synced every commit that they can hold.
+async fn remove_set_aside(
+    shared: &Shared,
+    replica: &Replica,
+    kept: Folder,
+    store: &ShardStore,
+) -> Infallible {
+    // A folder that is made from now on may be this one's replacement.
+    let first_new = shared.next_generation.load(Relaxed);
+    let is_set_aside = move |it: Folder| it.shard == kept.shard && it != kept && it.generation < first_new;
+    while !shared.env.retry_io(folders::list).await.is_ok_and(|all| !all.into_iter().any(is_set_aside)) {
+        let (point, _) = confirmed_layout(&shared.log).await;
+        while store.applied() < point.commit || replica.state() != ReplicaState::Current {
+            sleep(RETRY_GAP_MIN).await;
+        }
+        replica.flush_wanted.notify_one();
+        while store.durable() < point.commit {
+            sleep(RETRY_GAP_MIN).await;
+        }
+        if let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {
+            tracing::warn!(shard = %kept.shard, %error, "cannot remove a folder that was set aside");
+        }
+    }
+    std::future::pending().await
+}
+
+/// Makes a new folder that holds `at_least`. The old one stays.
 async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result<Folder> {
     let role = replica.rest_until(Role::is_wanted).await;
     let fresh = shared.new_folder(replica.shard);
@@ -99,16 +176,10 @@ impl Shared {
 
     async fn open(&self, folder: Folder) -> Result<Arc<ShardStore>> {
         let (env, cache) = (self.env.clone(), self.cache.clone());
-        self.env.tasks.blocking(move || folder.open(&env, &cache).map(Arc::new)).await
+        self.env.retry_io(move |_| folder.open(&env, &cache).map(Arc::new)).await
     }
 
-    /// The folder, if every byte in it passes its checks.
-    async fn if_sound(&self, folder: Option<Folder>) -> Option<Folder> {
-        let store = self.open(folder?).await.ok()?;
-        self.env.tasks.blocking(move || store.verify()).await.ok().and(folder)
-    }
-
-    /// Puts an unfinished folder in place of the shard's old one if it was `built`, and otherwise removes it.
+    /// Gives an unfinished folder its real name if it was `built`, and otherwise removes it.
     async fn finish(&self, folder: Folder, built: Result<()>) -> Result<()> {
         let disk = self.env.disk.clone();
         let finish = move || {

@@ -80,8 +80,7 @@ impl Replicas {
         log: &Log,
         health: &Health,
     ) -> Result<Self> {
-        let disk = env.disk.clone();
-        let found = env.tasks.blocking(move || folders::recover(&disk)).await?;
+        let found = env.retry_io(folders::recover).await?;
         let generation = found.iter().map(|folder| folder.generation + 1).max().unwrap_or_default();
         let shared = Arc::new(Shared {
             env: env.clone(),
@@ -178,6 +177,15 @@ impl Shared {
             Ok(Some(store)) => Ok(store),
             Ok(None) => Err(cannot(&replica.problem().unwrap_or("it is being copied".into()))),
             Err(_) => Err(cannot(&format!("it has not yet applied commit {at}"))),
+        }
+    }
+
+    /// Takes a replica whose files cannot be used out of service. If they are of an unknown format, it stops the
+    /// node instead, because a rebuilt replica would replace them.
+    fn quarantine(&self, replica: &Replica, error: &Error) {
+        match error {
+            Error::UnknownFormat(_) => self.env.halt(error.clone()),
+            _ => replica.condemn(error),
         }
     }
 

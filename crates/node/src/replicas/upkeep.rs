@@ -37,8 +37,6 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
 pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> bool {
     let flushed = if store.applied() == store.durable() {
         Ok(())
-    } else if let Err(error) = shared.log.term_starts_saved().await {
-        Err(error)
     } else {
         let store = store.clone();
         shared.env.tasks.blocking(move || store.flush()).await
@@ -129,21 +127,21 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
 async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
     let mut scrub = Scrub::default();
     loop {
-        let (store, mut place) = (store.clone(), std::mem::take(&mut scrub));
-        match shared
-            .env
-            .tasks
-            .blocking(move || store.scrub_step(&mut place).map(|bytes| (bytes, place)))
-            .await
-        {
+        let store = store.clone();
+        let place = std::mem::take(&mut scrub);
+        let step = move |_: &_| {
+            let mut place = place.clone();
+            store.scrub_step(&mut place).map(|bytes| (bytes, place))
+        };
+        match shared.env.retry_io(step).await {
             Ok((Some(bytes), place)) => {
                 scrub = place;
                 shared.scrub_pace.spend(bytes).await;
                 continue;
             }
             Ok((None, _)) => {}
-            Err(error @ Error::Corrupt(_)) => replica.condemn(&error),
-            Err(error) => tracing::warn!(shard = %replica.shard, %error, "a scrub must start again"),
+            // An I/O error gets here only if it lasts, as with a bad sector.
+            Err(error) => shared.quarantine(replica, &error),
         }
         sleep(shared.settings.flush_interval * SCRUB_REST_FLUSHES).await;
     }

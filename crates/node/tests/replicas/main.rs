@@ -14,6 +14,7 @@ mod moves;
 mod recovery;
 mod repair;
 mod traffic;
+mod unreadable;
 mod writes;
 
 use hexad_runtime::sim::{self, World};

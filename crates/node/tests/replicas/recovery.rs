@@ -1,18 +1,18 @@
 //! Going on from the folders of one zone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use hexad_model::{Error, NodeId, Result};
+use hexad_node::Node;
+use hexad_node::recovery::{Plan, inspect};
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{Node, recovery};
-use hexad_runtime::sim::World;
+use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::sleep;
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
-
-/// A folder where the file of the terms is written first.
-const OBSTACLE: &str = "log/terms.tmp";
 
 /// Enough triples to be on every shard.
 fn triples(name: &str) -> Vec<Triple> {
@@ -24,11 +24,6 @@ fn triples(name: &str) -> Vec<Triple> {
 #[test]
 fn the_last_entries_of_a_deposed_leader_are_not_replayed() {
     for_each_seed(async |world| recover_from_a_deposed_leaders_zone(world, Twist::None).await);
-}
-
-#[test]
-fn a_recovery_that_was_cut_short_goes_on_from_the_same_commit() {
-    for_each_seed(async |world| recover_from_a_deposed_leaders_zone(world, Twist::CutShort).await);
 }
 
 #[test]
@@ -45,24 +40,180 @@ fn a_copy_tells_a_replica_of_a_term_that_it_missed() {
     });
 }
 
+/// The deposed leader's entries are told apart by the neighbour's store alone.
 #[test]
-fn a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved() {
-    for_each_seed(async |world| recover_from_a_deposed_leaders_zone(world, Twist::UnsavedTerm).await);
+fn a_neighbour_that_has_lost_every_file_but_its_stores_still_keeps_writes_whole() {
+    for_each_seed(async |world| {
+        let zone = deposed_leaders_zone(world, Twist::None).await;
+        world.start(zone.survivors[1]).disk.remove_dir("log").unwrap();
+        zone.apply(&zone.plan().unwrap()).unwrap();
+        assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
+    });
+}
+
+#[test]
+fn with_any_one_file_damaged_a_recovery_gives_whole_writes_or_refuses_and_looking_changes_nothing() {
+    for_each_seed(async |world| {
+        let zone = deposed_leaders_zone(world, Twist::None).await;
+        let images = zone.survivors.map(|node| (node, world.disk(node).image()));
+        let files =
+            zone.survivors.map(|node| world.disk(node).files().into_iter().map(move |file| (node, file)));
+        for (node, file) in files.into_iter().flatten() {
+            for (node, image) in &images {
+                world.kill(*node);
+                world.disk(*node).restore(image);
+            }
+            world.disk(node).corrupt(&file);
+            let before = world.disk(node).contents();
+            let plan = zone.plan();
+            assert_eq!(world.disk(node).contents(), before, "{file}");
+            let Ok(plan) = plan else { continue };
+            assert!(!plan.keeps_everything(), "{file}");
+            zone.apply(&plan).unwrap();
+            assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")), "{file}");
+        }
+    });
+}
+
+#[test]
+fn a_recovery_can_be_cut_short_at_any_write_and_keeps_what_it_replaces() {
+    for_each_seed(async |world| {
+        let zone = deposed_leaders_zone(world, Twist::None).await;
+        let (first, originals) =
+            (zone.plan().unwrap(), zone.survivors.map(|node| world.disk(node).contents()));
+        let images = zone.survivors.map(|node| (node, world.disk(node).image()));
+        for (victim, original) in zone.survivors.into_iter().zip(&originals) {
+            for writes in 0.. {
+                for (node, image) in &images {
+                    world.kill(*node);
+                    world.disk(*node).restore(image);
+                }
+                let applied = zone.survivors.into_iter().try_for_each(|node| {
+                    let env = world.start(node);
+                    let report = inspect(&env)?.unwrap();
+                    if node == victim {
+                        world.disk(node).stop_process_after(writes);
+                    }
+                    first.apply(&env, &report).map(drop)
+                });
+                world.crash(victim);
+                if applied.is_err() {
+                    let plan = zone.plan().unwrap();
+                    assert_eq!(plan.commit, first.commit);
+                    zone.apply(&plan).unwrap();
+                }
+                zone.survivors.into_iter().for_each(|node| world.crash(node));
+                assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")), "{writes}");
+                let now = world.disk(victim).contents();
+                for (file, bytes) in original.iter().filter(|(file, _)| !file.ends_with(".tmp")) {
+                    assert_eq!(
+                        now.get(&format!("before-recovery/1/{file}")),
+                        Some(bytes),
+                        "{file}, {writes}"
+                    );
+                }
+                if applied.is_ok() {
+                    break;
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_failed_read_fails_the_report_rather_than_leave_something_out() {
+    for_each_seed(async |world| {
+        let zone = deposed_leaders_zone(world, Twist::None).await;
+        let (env, disk) = (world.start(zone.survivors[0]), world.disk(zone.survivors[0]));
+        let whole = inspect(&env).unwrap().unwrap();
+        for reads in 0.. {
+            disk.fail_reads(ReadFaults::OnceAfter(reads));
+            let report = inspect(&env);
+            assert!(
+                matches!(report, Err(Error::Disk(_)))
+                    || report.as_ref().unwrap().as_ref().unwrap().is_same_as(&whole),
+                "{report:?}"
+            );
+            if disk.fail_reads(ReadFaults::None) != ReadFaults::None {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_stale_report_is_refused_before_anything_changes() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        cluster.insert(1, &triples("old")).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let stale = inspect(&world.start(1)).unwrap().unwrap();
+        cluster.restart(1).await.unwrap();
+        cluster.insert(1, &triples("new")).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+
+        let env = world.start(1);
+        let (before, current) = (world.disk(1).contents(), inspect(&env).unwrap().unwrap());
+        let refusal = Plan::new(std::slice::from_ref(&stale)).unwrap().apply(&env, &current).unwrap_err();
+        assert!(refusal.to_string().contains("stale"), "{refusal}");
+        assert_eq!(world.disk(1).contents(), before);
+        assert!(Plan::new(&[current, stale]).is_err(), "two reports on one node");
+    });
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
     None,
-    CutShort,
     /// The neighbour is down for the whole of the next term.
     MissedTerm {
         is_trimmed: bool,
     },
-    /// The neighbour can write every file but that of the terms.
-    UnsavedTerm,
+}
+
+/// The stopped nodes of the only zone that is left, the voter first.
+struct Zone {
+    cluster: TestCluster,
+    survivors: [NodeId; 2],
+}
+
+impl Zone {
+    fn plan(&self) -> Result<Plan> {
+        let report = |node| Ok(inspect(&self.cluster.world.start(node))?.expect("the folder was used"));
+        Plan::new(&self.survivors.map(report).into_iter().collect::<Result<Vec<_>>>()?)
+    }
+
+    fn apply(&self, plan: &Plan) -> Result<()> {
+        self.survivors.into_iter().try_for_each(|node| {
+            let env = self.cluster.world.start(node);
+            plan.apply(&env, &inspect(&env)?.expect("the folder was used")).map(drop)
+        })
+    }
+
+    async fn start_and_read(&self) -> BTreeSet<Triple> {
+        let mut nodes = Vec::new();
+        for node in self.survivors {
+            let config = self.cluster.config.node(node);
+            nodes.push(Node::start(self.cluster.world.start(node), config).await.unwrap());
+        }
+        self.cluster.wait_until("the survivors are ready", || nodes.iter().all(|node| node.is_ready())).await;
+        let (layout, at) = (nodes[0].log().layout(), nodes[0].log().read_commit().await.unwrap().commit);
+        let mut snapshots = Vec::new();
+        for (shard, node) in layout.placement.shards().iter().zip(&nodes) {
+            snapshots.push(node.replicas().snapshot(shard.id, at).await.unwrap());
+        }
+        read_graph(&layout, at, &snapshots).unwrap()
+    }
 }
 
 async fn recover_from_a_deposed_leaders_zone(world: &World, twist: Twist) {
+    let zone = deposed_leaders_zone(world, twist).await;
+    let plan = zone.plan().unwrap();
+    assert!(plan.newest_seen > plan.commit, "the neighbour's later commits are lost");
+    zone.apply(&plan).unwrap();
+    assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
+}
+
+async fn deposed_leaders_zone(world: &World, twist: Twist) -> Zone {
     let mut config = TestConfig::with_three_voters(6);
     if twist == (Twist::MissedTerm { is_trimmed: false }) {
         config.settings.log_retained_bytes = 64 << 20;
@@ -78,10 +229,8 @@ async fn recover_from_a_deposed_leaders_zone(world: &World, twist: Twist) {
     let overtake = async {
         sleep(Duration::from_millis(200)).await;
         world.isolate(leader);
-        match twist {
-            Twist::MissedTerm { .. } => world.kill(neighbour),
-            Twist::UnsavedTerm => cluster.node(neighbour).env().disk.create_dir(OBSTACLE).unwrap(),
-            Twist::None | Twist::CutShort => {}
+        if twist != Twist::None {
+            world.kill(neighbour);
         }
         for name in ["x", "y", "z", "w"] {
             cluster.insert(outsider, &triples(name)).await.unwrap();
@@ -114,37 +263,5 @@ async fn recover_from_a_deposed_leaders_zone(world: &World, twist: Twist) {
     }
     (1..=6).for_each(|node| world.crash(node));
     world.heal();
-
-    let envs = survivors.map(|node| world.start(node));
-    envs[1].disk.remove_dir(OBSTACLE).unwrap();
-    let plan = || {
-        let reports = envs.each_ref().map(|env| recovery::inspect(env).unwrap().unwrap());
-        recovery::Plan::new(&reports).unwrap()
-    };
-    let first = plan();
-    if twist == Twist::CutShort {
-        first.apply(&envs[0]).unwrap();
-    }
-    let plan = plan();
-    assert_eq!(plan.commit, first.commit);
-    assert_eq!(plan.newest_seen > plan.commit, twist != Twist::UnsavedTerm, "whether something is lost");
-    let mut nodes = Vec::new();
-    for env in envs {
-        plan.apply(&env).unwrap();
-        let config = cluster.config.node(env.node);
-        nodes.push(Node::start(env, config).await.unwrap());
-    }
-    sleep(Duration::from_secs(10)).await;
-
-    let (layout, at) = (nodes[0].log().layout(), nodes[0].log().read_commit().await.unwrap().commit);
-    let mut snapshots = Vec::new();
-    for (shard, node) in layout.placement.shards().iter().zip(&nodes) {
-        snapshots.push(node.replicas().snapshot(shard.id, at).await.unwrap());
-    }
-    // If no survivor holds anything of the next term, the old leader's entries are a history like any other.
-    let replayed = stray.into_iter().flatten().filter(|_| twist == Twist::UnsavedTerm);
-    assert_eq!(
-        read_graph(&layout, at, &snapshots).unwrap(),
-        triples("kept").into_iter().chain(replayed).collect()
-    );
+    Zone { cluster: cluster.clone(), survivors }
 }

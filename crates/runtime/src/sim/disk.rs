@@ -48,6 +48,18 @@ impl Change {
     }
 }
 
+/// Which reads of a simulated disk fail with an I/O error. Opening, listing and measuring count as reads.
+#[derive(Debug, Clone, PartialEq)]
+pub enum ReadFaults {
+    None,
+    /// Each fails with this probability.
+    Random(f64),
+    /// One fails, after this many have succeeded.
+    OnceAfter(u64),
+    /// The contents of the file that has this path now cannot be read, as with a bad sector.
+    File(String),
+}
+
 #[derive(Clone)]
 pub struct SimDisk(Arc<Mutex<State>>);
 
@@ -68,6 +80,7 @@ struct State {
     process: Option<Tasks>,
     capacity_bytes: Option<u64>,
     syncs_fail: bool,
+    read_faults: ReadFaults,
     writes_until_death: Option<u64>,
 }
 
@@ -84,6 +97,7 @@ impl SimDisk {
             process: None,
             capacity_bytes: None,
             syncs_fail: false,
+            read_faults: ReadFaults::None,
             writes_until_death: None,
         })))
     }
@@ -91,7 +105,7 @@ impl SimDisk {
     pub(super) fn mount(&self, process: &Tasks) -> Disk {
         let mut state = self.0.lock();
         state.process = Some(process.clone());
-        Disk(Arc::new(Mount { disk: self.clone(), number: state.mount }))
+        Disk::of(Mount { disk: self.clone(), number: state.mount })
     }
 
     pub(super) fn delays(&self) -> Delays {
@@ -134,6 +148,32 @@ impl SimDisk {
 
     pub fn fail_syncs(&self, fail: bool) {
         self.0.lock().syncs_fail = fail;
+    }
+
+    /// Replaces the read faults, and returns those that were still in force.
+    pub fn fail_reads(&self, faults: ReadFaults) -> ReadFaults {
+        let mut state = self.0.lock();
+        state.files().iter().for_each(|(_, inode)| inode.lock().is_unreadable = false);
+        if let ReadFaults::File(path) = &faults
+            && let Ok(inode) = state.file(Path::new(path))
+        {
+            inode.lock().is_unreadable = true;
+        }
+        std::mem::replace(&mut state.read_faults, faults)
+    }
+
+    /// The path and contents of every file.
+    pub fn contents(&self) -> BTreeMap<String, Vec<u8>> {
+        self.0.lock().files().into_iter().map(|(path, inode)| (path, inode.lock().bytes.clone())).collect()
+    }
+
+    /// Changes the contents of a file in place, durably. False if it is missing.
+    pub fn edit(&self, path: impl AsRef<Path>, edit: impl FnOnce(&mut Vec<u8>)) -> bool {
+        let Ok(inode) = self.0.lock().file(path.as_ref()) else { return false };
+        let mut bytes = inode.lock().bytes.clone();
+        edit(&mut bytes);
+        *inode.lock() = Inode::synced(bytes);
+        true
     }
 
     /// Appends fail once the files take this much.
@@ -286,12 +326,25 @@ struct Mount {
 
 impl Mount {
     fn to_read(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.if_alive()?;
+        let fails = match state.read_faults {
+            ReadFaults::None | ReadFaults::File(_) => false,
+            ReadFaults::Random(probability) => state.random.chance(probability),
+            ReadFaults::OnceAfter(reads) => {
+                state.read_faults = reads.checked_sub(1).map_or(ReadFaults::None, ReadFaults::OnceAfter);
+                reads == 0
+            }
+        };
+        if fails { Err(io_error()) } else { Ok(state) }
+    }
+
+    fn if_alive(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.disk.0.lock();
         if state.mount == self.number { Ok(state) } else { Err(io::Error::other("the process is dead")) }
     }
 
     fn to_write(&self) -> io::Result<MutexGuard<'_, State>> {
-        let mut state = self.to_read()?;
+        let mut state = self.if_alive()?;
         if state.writes_until_death == Some(0) {
             state.mount += 1;
             state.process.iter().for_each(Tasks::shutdown);
@@ -306,7 +359,7 @@ impl Mount {
     }
 }
 
-fn sync_failure() -> io::Error {
+fn io_error() -> io::Error {
     io::Error::other("input/output error")
 }
 
@@ -321,8 +374,12 @@ impl Volume for Mount {
         Ok(self.handle(self.to_read()?.file(path)?))
     }
 
-    fn exists(&self, path: &Path) -> bool {
-        self.to_read().is_ok_and(|state| state.entry(path).is_ok())
+    fn open_read_only(&self, path: &Path) -> io::Result<Box<dyn OpenFile>> {
+        self.open(path)
+    }
+
+    fn is_dir(&self, path: &Path) -> io::Result<bool> {
+        Ok(matches!(self.to_read()?.entry(path)?, Entry::Folder(_)))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -381,7 +438,7 @@ impl Volume for Mount {
         let state = &mut *self.to_write()?;
         let folder = state.folder(path)?;
         if state.syncs_fail {
-            return Err(sync_failure());
+            return Err(io_error());
         }
         for change in &mut state.journal {
             change.is_synced |= change.edits.iter().any(|((parent, _), _)| *parent == folder);
@@ -406,6 +463,9 @@ impl OpenFile for Handle {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let _state = self.mount.to_read()?;
         let inode = self.inode.lock();
+        if inode.is_unreadable {
+            return Err(io_error());
+        }
         let bytes = inode.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -421,7 +481,7 @@ impl OpenFile for Handle {
     fn sync(&self) -> io::Result<()> {
         if self.mount.to_write()?.syncs_fail {
             self.inode.lock().fail_sync();
-            return Err(sync_failure());
+            return Err(io_error());
         }
         self.inode.lock().sync();
         Ok(())

@@ -8,6 +8,8 @@ use crate::Random;
 pub(super) struct Inode {
     /// What reads see.
     pub bytes: Vec<u8>,
+    /// Whether reads fail. A power cut does not change that.
+    pub is_unreadable: bool,
     synced_len: usize,
     /// The synced contents, while a truncation of them is not yet synced.
     before_truncation: Option<Vec<u8>>,
@@ -44,7 +46,7 @@ impl Inode {
 
     pub fn lose_power(&mut self, random: &Random) {
         if let Some(before) = self.before_truncation.take().filter(|_| random.chance(0.5)) {
-            *self = Self::synced(before);
+            *self = Self { is_unreadable: self.is_unreadable, ..Self::synced(before) };
             return;
         }
         let between = |low: usize, high: usize| low + random.below((high - low + 1) as u64) as usize;
@@ -59,7 +61,7 @@ impl Inode {
             let start = between(self.synced_len, len);
             bytes[start..between(start, len)].fill(if random.chance(0.5) { 0 } else { random.u64() as u8 });
         }
-        *self = Self::synced(bytes);
+        *self = Self { is_unreadable: self.is_unreadable, ..Self::synced(bytes) };
     }
 
     fn on_platter(&self, len: usize) -> Vec<u8> {

@@ -20,7 +20,7 @@ use hexad_model::NodeId;
 use parking_lot::Mutex;
 
 pub(crate) use self::delays::Delays;
-pub use self::disk::{DiskImage, SimDisk};
+pub use self::disk::{DiskImage, ReadFaults, SimDisk};
 use self::network::Switch;
 use crate::{Env, Memory, Random, Tasks};
 
@@ -94,6 +94,7 @@ impl World {
             memory: Memory::new(memory_bytes),
             tasks,
             random: self.0.random.fork(),
+            fatal: Default::default(),
         };
         self.0.machines.lock().running.insert(node, env.clone());
         env

@@ -125,7 +125,7 @@ pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)
     }
     // Not `Corrupt`, which would have the node throw the folder away and copy a peer's.
     if field(12) != FORMAT {
-        return Err(Error::Invalid(format!(
+        return Err(Error::UnknownFormat(format!(
             "{} is in storage format {}, and this version of hexad reads only format {FORMAT}",
             file.path().display(),
             field(12)
@@ -133,8 +133,13 @@ pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)
     }
     let (len, checksum) = (field(0), u64::from(field(4)) | u64::from(field(8)) << 32);
     let offset = footer_offset.checked_sub(len.into()).ok_or_else(damaged)?;
-    let body = postcard::from_bytes(&Extent { offset, len, checksum }.read(file)?).map_err(|_| damaged())?;
-    Ok((body, checksum))
+    match postcard::take_from_bytes(&Extent { offset, len, checksum }.read(file)?) {
+        Ok((body, [])) => Ok((body, checksum)),
+        _ => Err(Error::UnknownFormat(format!(
+            "{} passes its checksum but does not decode",
+            file.path().display()
+        ))),
+    }
 }
 
 /// Reads a whole run file and checks every checksum in it. A longer term is refused unread.

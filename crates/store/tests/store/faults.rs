@@ -147,7 +147,7 @@ fn another_format_or_shard_is_refused_but_not_called_corrupt() {
         let checksum = xxh3_64(&footer[..16]) as u32;
         footer[16..20].copy_from_slice(&checksum.to_le_bytes());
         env.disk.write_atomically(&path, &bytes).unwrap();
-        assert!(matches!(open(&env), Err(Error::Invalid(message)) if message.contains("format 99")));
+        assert!(matches!(open(&env), Err(Error::UnknownFormat(message)) if message.contains("format 99")));
     });
 }
 

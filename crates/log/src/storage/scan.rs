@@ -1,0 +1,192 @@
+//! Reading a voter's files from beginning to end, without changing them.
+//!
+//! The log ends at the first frame that fails its checksum. Usually that is a write that a crash cut short. If it
+//! is damage instead, the intact frames behind it and the noted commit index tell how far the log went, so that
+//! voters who have *all* lost an entry stop, rather than go on without it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hexad_model::{Commit, Error, Result};
+use hexad_runtime::Disk;
+use raft::prelude::Entry;
+
+use super::files::HARD_STATE_FILE;
+use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
+use super::{FOLDER, HardState, KeyFiles, RaftSnapshot, Tail, read_commit_index};
+use crate::entry::effect_of;
+use crate::state::{Generation, State};
+
+/// What a voter's files hold.
+pub(crate) struct Scan {
+    pub hard_state: HardState,
+    /// `None` if there is no usable Raft snapshot, in which case no entry is usable either.
+    pub state: Option<State>,
+    /// The last commit that is in `state`. Later entries may or may not be committed.
+    pub applied: Commit,
+    /// The last commit that the files show to have been committed, whether or not its entry can still be read.
+    pub known_committed: Commit,
+    /// What was found damaged. A last write that was plainly never finished does not count.
+    pub damage: Vec<String>,
+    pub(super) tail: Tail,
+    pub(super) key_files: KeyFiles,
+    /// Every segment file, in order, each described as far as it is part of the log.
+    pub(super) segments: Vec<Segment>,
+    /// The files that hold bytes which are not part of the log.
+    pub(super) damaged_files: Vec<String>,
+    /// Whether the log has ended, so that further frames are only evidence.
+    has_ended: bool,
+    options: ScanOptions,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ScanOptions {
+    /// Whether an I/O error counts as damage, instead of failing the scan.
+    pub is_unreadable_damaged: bool,
+    /// Entries after this one are left out.
+    pub through: Commit,
+}
+
+/// What a scan tells its caller on the way.
+pub(crate) enum Scanned<'a> {
+    Snapshot(&'a RaftSnapshot),
+    /// The next entry of the log.
+    Entry(&'a Entry),
+    /// The state has applied a committed entry, which may have sealed a generation of idempotency keys.
+    Applied {
+        state: &'a State,
+        key_files: &'a KeyFiles,
+        sealed: Option<Arc<Generation>>,
+    },
+}
+
+impl Scan {
+    /// Fails on an I/O error and on an unknown format, but not on damage. This blocks.
+    pub fn run(
+        disk: &Disk,
+        options: ScanOptions,
+        mut observe: impl FnMut(Scanned<'_>) -> Result<()>,
+    ) -> Result<Self> {
+        let mut scan = Self {
+            hard_state: HardState::default(),
+            state: None,
+            applied: 0,
+            known_committed: 0,
+            damage: Vec::new(),
+            tail: Tail::default(),
+            key_files: KeyFiles::new(disk),
+            segments: Vec::new(),
+            damaged_files: Vec::new(),
+            has_ended: true,
+            options,
+        };
+        let names = disk.list(FOLDER)?;
+        scan.hard_state = scan.unless_damaged(HardState::read(disk))?.unwrap_or_default();
+        if !scan.damage.is_empty() {
+            scan.damaged_files.push(HARD_STATE_FILE.into());
+        }
+        scan.known_committed = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
+        if let Some((snapshot, key_files)) = scan.unless_damaged(read_snapshot(disk))? {
+            observe(Scanned::Snapshot(&snapshot))?;
+            let position = snapshot.position;
+            scan.tail = Tail { snapshot: position, last: position.index, ..Tail::default() };
+            (scan.state, scan.applied, scan.has_ended) = (Some(snapshot.state), position.index, false);
+            scan.key_files = key_files;
+        }
+        for mut segment in names.iter().filter_map(|name| Segment::named(name)) {
+            // Trimming moves the Raft snapshot to the end of a segment first, and removes the files afterwards.
+            if segment.first > scan.tail.snapshot.index {
+                scan.read_segment(&mut segment, disk, &mut observe)?;
+            }
+            scan.segments.push(segment);
+        }
+        Ok(scan)
+    }
+
+    /// The entries that are not known to be committed.
+    pub fn uncommitted(&self) -> impl Iterator<Item = &Entry> {
+        self.tail.cache.iter()
+    }
+
+    fn unless_damaged<T>(&mut self, read: Result<Option<T>>) -> Result<Option<T>> {
+        match read {
+            Err(error @ Error::Corrupt(_)) => self.damage.push(error.to_string()),
+            Err(error @ Error::Disk(_)) if self.options.is_unreadable_damaged => {
+                self.damage.push(error.to_string());
+            }
+            read => return read,
+        }
+        Ok(None)
+    }
+
+    fn read_segment(
+        &mut self,
+        segment: &mut Segment,
+        disk: &Disk,
+        observe: &mut impl FnMut(Scanned<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let path = segment.path();
+        let Some(bytes) = self.unless_damaged(disk.read(&path))?.map(Bytes::from) else {
+            self.has_ended = true;
+            self.damaged_files.push(path);
+            return Ok(());
+        };
+        let in_file = |error| match error {
+            Error::UnknownFormat(reason) => Error::UnknownFormat(format!("{path}: {reason}")),
+            error => error,
+        };
+        self.has_ended |= segment.first != self.tail.last + 1;
+        let (mut offset, mut frames_left_out) = (0, 0);
+        while offset < bytes.len() {
+            let Some(frame) = read_frame(&bytes, offset).map_err(in_file)? else {
+                (self.has_ended, offset) = (true, offset + 1);
+                continue;
+            };
+            // Even an entry that is left out must be one that this version understands.
+            effect_of(&frame.entry).map_err(in_file)?;
+            self.known_committed = self.known_committed.max(frame.committed);
+            self.has_ended |=
+                frame.entry.index != self.tail.last + 1 || frame.entry.index > self.options.through;
+            let end = frame.end;
+            if self.has_ended {
+                frames_left_out += 1;
+            } else {
+                segment.push(end - offset);
+                self.push(frame, observe)?;
+            }
+            offset = end;
+        }
+        let kept = segment.bytes as usize;
+        if kept < bytes.len() {
+            if frames_left_out > 0 || !is_unfinished_frame(&bytes, kept) {
+                self.damage.push(format!("{path} cannot be used from byte {kept} on"));
+            }
+            self.damaged_files.push(path);
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, frame: Frame, observe: &mut impl FnMut(Scanned<'_>) -> Result<()>) -> Result<()> {
+        let Frame { mut entry, committed, .. } = frame;
+        // Copied, or an entry that stays in memory would keep the whole file there.
+        entry.data = Bytes::copy_from_slice(&entry.data);
+        entry.context = Bytes::copy_from_slice(&entry.context);
+        observe(Scanned::Entry(&entry))?;
+        self.tail.push(entry);
+
+        let state = self.state.as_mut().expect("a log without a snapshot has ended at once");
+        for entry in self.tail.cache.iter().take_while(|entry| entry.index <= committed) {
+            let sealed = state.apply(entry.index, &effect_of(entry)?);
+            observe(Scanned::Applied { state, key_files: &self.key_files, sealed })?;
+            self.applied = entry.index;
+        }
+        self.tail.evict(self.applied, 0);
+        Ok(())
+    }
+}
+
+fn read_snapshot(disk: &Disk) -> Result<Option<(RaftSnapshot, KeyFiles)>> {
+    let Some(snapshot) = RaftSnapshot::read(disk)? else { return Ok(None) };
+    let key_files = KeyFiles::open(disk, &snapshot.state.keys)?;
+    Ok(Some((snapshot, key_files)))
+}

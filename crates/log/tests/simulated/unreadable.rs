@@ -1,0 +1,169 @@
+//! Nothing is deleted because it could not be read: I/O errors, bad checksums and unknown formats.
+
+use hexad_log::LogConfig;
+use hexad_model::{Error, NodeId};
+use hexad_runtime::sim::{self, ReadFaults};
+use protobuf::Message as _;
+use raft::prelude::Entry;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::{Cluster, SECOND, assert_only_errors, insert, placement, quad};
+
+const WRITES: u64 = 20;
+const SNAPSHOT: &str = "log/voter/base";
+
+/// A cluster that has taken some writes, and whose nodes are all stopped.
+async fn stopped_cluster(world: sim::World, voters: u32) -> Cluster {
+    let config = LogConfig { segment_bytes: 1000, ..LogConfig::new(placement(voters, voters)) };
+    let cluster = Cluster::start_with(world, config, 128 << 20).await;
+    for number in 0..WRITES {
+        cluster.write(0, insert(number)).await;
+    }
+    sleep(SECOND).await;
+    (0..voters).for_each(|node| cluster.world.kill(node));
+    cluster
+}
+
+fn last_segment(cluster: &Cluster, node: NodeId) -> String {
+    cluster.world.disk(node).files().into_iter().rfind(|file| file.ends_with(".segment")).unwrap()
+}
+
+async fn restart_all(cluster: &mut Cluster) {
+    for node in cluster.ids() {
+        cluster.restart(node).await;
+    }
+}
+
+async fn assert_nothing_is_lost(cluster: &Cluster) {
+    cluster.settle().await;
+    assert_eq!(cluster.inserted(0).await, (0..WRITES).map(quad).collect::<Vec<_>>());
+}
+
+#[test]
+fn one_failed_read_at_any_point_of_a_start_loses_nothing() {
+    for voters in [1, 3] {
+        sim::run(1, async |world| {
+            let mut cluster = stopped_cluster(world, voters).await;
+            for reads in 0..50 {
+                for node in 0..voters {
+                    cluster.world.kill(node);
+                    cluster.world.disk(node).fail_reads(ReadFaults::OnceAfter(reads));
+                }
+                restart_all(&mut cluster).await;
+                assert_nothing_is_lost(&cluster).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn voters_wait_for_a_file_that_none_of_them_can_read() {
+    for is_snapshot in [false, true] {
+        sim::run(1, async |world| {
+            let mut cluster = stopped_cluster(world, 3).await;
+            let before = cluster.world.disk(0).contents();
+            for node in 0..3 {
+                let file = if is_snapshot { SNAPSHOT.into() } else { last_segment(&cluster, node) };
+                cluster.world.disk(node).fail_reads(ReadFaults::File(file));
+            }
+            restart_all(&mut cluster).await;
+            assert_only_errors(&cluster, &[0]).await;
+            sleep(60 * SECOND).await;
+            assert!(cluster.log(0).status().problem.unwrap().contains("input/output error"));
+            assert_eq!(cluster.world.disk(0).contents(), before);
+
+            (0..3).for_each(|node| _ = cluster.world.disk(node).fail_reads(ReadFaults::None));
+            assert_nothing_is_lost(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn a_bad_sector_under_one_voter_is_repaired_from_the_others() {
+    sim::run(1, async |world| {
+        let mut cluster = stopped_cluster(world, 3).await;
+        restart_all(&mut cluster).await;
+        cluster.settle().await;
+        cluster.world.disk(0).fail_reads(ReadFaults::File(SNAPSHOT.into()));
+        sleep(60 * SECOND).await;
+        assert_nothing_is_lost(&cluster).await;
+        assert!(cluster.nodes[&0].0.disk.read(SNAPSHOT).unwrap().is_some());
+        assert!(!cluster.world.disk(0).files().iter().any(|file| file.ends_with(".damaged")));
+    });
+}
+
+#[test]
+fn damaged_files_are_kept_for_as_long_as_there_is_no_good_copy() {
+    for is_snapshot in [false, true] {
+        sim::run(1, async |world| {
+            let mut cluster = stopped_cluster(world, 3).await;
+            for node in 0..3 {
+                // In the segment, this is the last frame, which could be taken for a write that was cut short.
+                let file = if is_snapshot { SNAPSHOT.into() } else { last_segment(&cluster, node) };
+                cluster.world.disk(node).edit(file, |bytes| *bytes.last_mut().unwrap() ^= 1);
+            }
+            let mut before = cluster.world.disk(0).contents();
+            for _ in 0..2 {
+                restart_all(&mut cluster).await;
+                assert_only_errors(&cluster, &[0]).await;
+            }
+            let after: Vec<_> = cluster.world.disk(0).contents().into_values().collect();
+            before.retain(|file, _| file.ends_with(".segment") || file == SNAPSHOT);
+            assert!(before.values().all(|bytes| after.contains(bytes)));
+        });
+    }
+}
+
+#[test]
+fn a_lone_voter_does_not_take_a_damaged_last_entry_for_a_torn_write() {
+    sim::run(1, async |world| {
+        let mut cluster = stopped_cluster(world, 1).await;
+        cluster.world.disk(0).edit(last_segment(&cluster, 0), |bytes| *bytes.last_mut().unwrap() ^= 1);
+        let before = cluster.world.disk(0).contents();
+        assert!(matches!(cluster.try_restart(0).await, Err(Error::Corrupt(_))));
+        assert_eq!(cluster.world.disk(0).contents(), before);
+    });
+}
+
+fn append_frame(segment: &mut Vec<u8>, entry: &[u8]) {
+    let body = [&[0; 8], entry].concat();
+    segment.extend(b"\xF8hxl");
+    segment.extend((body.len() as u32).to_le_bytes());
+    segment.extend(xxh3_64(&body).to_le_bytes());
+    segment.extend(body);
+}
+
+fn add_field(file: &mut Vec<u8>) {
+    file.truncate(file.len() - 8);
+    file.push(7);
+    file.extend(xxh3_64(file).to_le_bytes());
+}
+
+#[test]
+fn bytes_of_an_unknown_format_stop_the_node_and_stay_as_they_are() {
+    let entry = Entry { term: 9, index: 999, data: vec![0xFF; 9].into(), ..Entry::default() };
+    for (voters, case) in [1, 3].into_iter().flat_map(|voters| (0..5).map(move |case| (voters, case))) {
+        sim::run(1, async |world| {
+            let mut cluster = stopped_cluster(world, voters).await;
+            let (disk, segment) = (cluster.world.disk(0), last_segment(&cluster, 0));
+            assert!(match case {
+                0 => disk.edit(segment, |bytes| append_frame(bytes, &[0xFF; 9])),
+                1 => disk.edit(segment, |bytes| append_frame(bytes, &entry.write_to_bytes().unwrap())),
+                2 => disk.edit(SNAPSHOT, add_field),
+                3 => disk.edit("log/voter/ballot", add_field),
+                _ => disk.edit("log/voter/committed", add_field),
+            });
+            let before = disk.contents();
+            let error = match cluster.try_restart(0).await {
+                Ok(()) => tokio::time::timeout(SECOND, cluster.nodes[&0].0.halted()).await.unwrap(),
+                Err(error) => error,
+            };
+            assert!(
+                matches!(&error, Error::UnknownFormat(reason) if reason.contains("log/voter/")),
+                "{error}"
+            );
+            assert_eq!(disk.contents(), before, "case {case}");
+        });
+    }
+}

@@ -1,0 +1,164 @@
+//! Changing one survivor's folder, in a way that loses nothing and can be cut short at any moment.
+//!
+//! ```text
+//! before-recovery/<n>/   all that the folder held, as hard links; it stays until an operator deletes it
+//! recovery.part/         the new log and stores, while they are built
+//! recovery.json          names the former, from when the folder first changes until the node next starts
+//! ```
+//!
+//! The new files are built beside the old ones and checked, and only then moved into place. For as long as
+//! `recovery.json` is there, any recovery starts over from the files that it names, so there is no half-done state to
+//! go on from. A node refuses a folder whose recovery has not finished.
+
+use hexad_log::recovery as log;
+use hexad_model::{Error, Result};
+use hexad_runtime::{Disk, Env};
+use hexad_store::{Cache, ShardStore};
+use serde::{Deserialize, Serialize};
+
+use super::{Plan, Report};
+use crate::load;
+use crate::membership::IDENTITY_FILE;
+use crate::replicas::folders::{self, Folder};
+
+const KEPT_FOLDER: &str = "before-recovery";
+const WORK_FOLDER: &str = "recovery.part";
+const PROGRESS_FILE: &str = "recovery.json";
+/// The folders that a recovery replaces.
+const REPLACED: [&str; 2] = [log::FOLDER, folders::FOLDER];
+
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    /// The folder that holds the files from before the recovery.
+    original: String,
+    is_finished: bool,
+}
+
+impl Progress {
+    fn read(disk: &Disk) -> Result<Option<Self>> {
+        let Some(bytes) = disk.read(PROGRESS_FILE)? else { return Ok(None) };
+        serde_json::from_slice(&bytes).map_err(|error| Error::Corrupt(format!("{PROGRESS_FILE}: {error}")))
+    }
+
+    fn write(&self, disk: &Disk) -> Result<()> {
+        disk.write_atomically(PROGRESS_FILE, &serde_json::to_vec(self).expect("plain data serialises"))
+    }
+}
+
+/// Where the folder's files from before a recovery are, unless its node has started since.
+pub(super) fn original_files(disk: &Disk) -> Result<Option<String>> {
+    let Some(Progress { original, is_finished }) = Progress::read(disk)? else { return Ok(None) };
+    if disk.exists(&original)? {
+        Ok(Some(original))
+    } else if is_finished {
+        // The operator has deleted them, which is safe once the recovery has finished.
+        Ok(None)
+    } else {
+        Err(Error::Corrupt(format!("a recovery was cut short, and {original} is missing")))
+    }
+}
+
+/// Refuses a folder whose recovery was cut short.
+pub(crate) fn check_finished(disk: &Disk) -> Result<()> {
+    if Progress::read(disk)?.is_some_and(|progress| !progress.is_finished) {
+        return Err(Error::Invalid(
+            "a recovery of this folder was cut short; run `hexad recover` again".into(),
+        ));
+    }
+    Ok(())
+}
+
+/// Called before a node first uses its files. From then on, a recovery starts from those and not from the former.
+pub(crate) fn make_final(disk: &Disk) -> Result<()> {
+    disk.remove(PROGRESS_FILE)?;
+    disk.sync_dir("")?;
+    disk.remove_dir(WORK_FOLDER)
+}
+
+impl Plan {
+    /// Fails unless the plan was made from `current`, a report on a folder as it is now. Call it for all of a
+    /// machine's folders before applying the plan to any.
+    pub fn check(&self, current: &Report) -> Result<()> {
+        let node = current.identity.node;
+        match self.reports.get(&node) {
+            Some(report) if report.is_same_as(current) => Ok(()),
+            Some(_) => Err(Error::Invalid(format!(
+                "the report on node {node} is stale: its folder has changed since. Write every report again"
+            ))),
+            None => Err(Error::Invalid(format!("there is no report on node {node}"))),
+        }
+    }
+
+    /// Rewrites one survivor's folder, of which `current` is a report made since it was locked. Returns the folder
+    /// within it that keeps the former files. If it fails or is cut short, it can be run again. This blocks.
+    pub fn apply(&self, env: &Env, current: &Report) -> Result<String> {
+        self.check(current)?;
+        let disk = &env.disk;
+        disk.remove_dir(WORK_FOLDER)?;
+        disk.create_dir(WORK_FOLDER)?;
+        let original = original_files(disk)?;
+        self.build(env, current, original.as_deref().unwrap_or("."))?;
+        let original = original.map_or_else(|| keep_original(disk), Ok)?;
+
+        let progress = Progress { original, is_finished: false };
+        progress.write(disk)?;
+        for name in REPLACED {
+            disk.remove_dir(name)?;
+            disk.rename(format!("{WORK_FOLDER}/{name}"), name)?;
+        }
+        disk.remove_dir(WORK_FOLDER)?;
+        disk.sync_dir("")?;
+        current.identity.clone().recovered_into(self.epoch).write(disk)?;
+        let progress = Progress { is_finished: true, ..progress };
+        progress.write(disk)?;
+        Ok(progress.original)
+    }
+
+    /// Builds the node's new log and stores in the work folder, from the files in `source`.
+    fn build(&self, env: &Env, report: &Report, source: &str) -> Result<()> {
+        let node = report.identity.node;
+        let link =
+            |path: &str| env.disk.hard_link_all(format!("{source}/{path}"), format!("{WORK_FOLDER}/{path}"));
+        let work = &Env { disk: env.disk.within(WORK_FOLDER), ..env.clone() };
+        work.disk.create_dir(folders::FOLDER)?;
+        for &(_, folder, durable) in self.stores.iter().filter(|&&(holder, ..)| holder == node) {
+            link(&folder.path())?;
+            if durable > self.commit {
+                self.roll_back(work, folder)?;
+            }
+        }
+        if node == self.restart.voter && self.restart.keeps_entries {
+            link(log::VOTER_FOLDER)?;
+        }
+        log::restart(&work.disk, node, &self.restart)
+    }
+
+    /// Replaces a store with one that ends at the plan's commit.
+    fn roll_back(&self, env: &Env, folder: Folder) -> Result<()> {
+        let (cache, next) = (Cache::new(&env.memory), Folder { generation: folder.generation + 1, ..folder });
+        let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &cache)?;
+        store.derive(&next.unfinished_path(), folder.shard, self.commit, |_, _| true)?;
+        next.finish(&env.disk)?;
+        ShardStore::open_existing(env, &next.path(), folder.shard, &cache)?.verify()?;
+        folder.remove(&env.disk)?;
+        env.disk.sync_dir(folders::FOLDER)
+    }
+}
+
+/// Makes a whole copy of the node's folder within it, and returns its path.
+fn keep_original(disk: &Disk) -> Result<String> {
+    let unfinished = format!("{WORK_FOLDER}/original");
+    disk.create_dir(&unfinished)?;
+    for name in REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE]) {
+        if disk.exists(name)? {
+            disk.hard_link_all(name, format!("{unfinished}/{name}"))?;
+        }
+    }
+    disk.sync_dir(&unfinished)?;
+    disk.create_dir(KEPT_FOLDER)?;
+    let numbers = disk.list(KEPT_FOLDER)?.into_iter().filter_map(|name| name.parse::<u32>().ok());
+    let original = format!("{KEPT_FOLDER}/{}", numbers.max().unwrap_or(0) + 1);
+    disk.rename(unfinished, &original)?;
+    disk.sync_dir(KEPT_FOLDER)?;
+    Ok(original)
+}

@@ -1,0 +1,107 @@
+//! Telling which entries of a surviving log belong to the history that the stores hold.
+//!
+//! A deposed leader's log may end in entries that were never committed, while other nodes have applied the commits
+//! that took their numbers. Replaying those entries would leave shards with parts of different writes. Stores hold
+//! only committed entries, and record their Raft terms. If a log and a store have the same term at some commit, they
+//! agree on everything up to it. So no guess is needed.
+
+use hexad_log::recovery::Entries;
+use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
+
+use super::Report;
+
+/// A store, or the committed part of a log.
+#[derive(Clone, Copy)]
+pub(super) struct Committed<'a> {
+    node: NodeId,
+    pub terms: &'a RaftTerms,
+    pub through: Commit,
+}
+
+/// All that the survivors know to be committed. It fails if they contradict each other.
+pub(super) fn committed_histories<'a>(
+    reports: impl Iterator<Item = &'a Report>,
+) -> Result<Vec<Committed<'a>>> {
+    let mut histories = Vec::new();
+    for report in reports {
+        let node = report.identity.node;
+        let stores = report.stores.iter().map(|store| (&store.lineage.terms, store.durable));
+        let log = report.log.entries.iter().map(|entries| (&entries.terms, entries.committed));
+        histories.extend(stores.chain(log).map(|(terms, through)| Committed { node, terms, through }));
+    }
+    for one in &histories {
+        for other in histories.iter().filter(|other| other.through >= one.through) {
+            let terms = one.terms.term_at(one.through).zip(other.terms.term_at(one.through));
+            if terms.is_some_and(|(ours, theirs)| ours != theirs) {
+                return Err(Error::Invalid(format!(
+                    "nodes {} and {} hold different commits under the number {}; leave one of them out",
+                    one.node, other.node, one.through
+                )));
+            }
+        }
+    }
+    Ok(histories)
+}
+
+/// How much of a log can be used.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Usable {
+    /// The entries up to this one were committed.
+    pub confirmed: Commit,
+    /// No survivor holds another commit in place of an entry up to this one.
+    pub last: Commit,
+}
+
+pub(super) fn usable_part(entries: &Entries, histories: &[Committed<'_>]) -> Usable {
+    let mut usable = Usable { confirmed: entries.committed, last: entries.last };
+    for history in histories {
+        let shared_end = history.through.min(entries.last);
+        let agrees = |&commit: &Commit| history.terms.term_at(commit) == entries.terms.term_at(commit);
+        // A history that has forgotten the term of an entry counts as disagreeing, which is the safe side.
+        let agreed = (entries.committed + 1..=shared_end).rev().find(agrees).unwrap_or(entries.committed);
+        usable.confirmed = usable.confirmed.max(agreed);
+        if agreed < shared_end {
+            usable.last = usable.last.min(agreed);
+        }
+    }
+    Usable { last: usable.last.max(usable.confirmed), ..usable }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn terms(of_each_commit: &[u64]) -> RaftTerms {
+        let mut terms = RaftTerms::default();
+        (1..).zip(of_each_commit).for_each(|(commit, &term)| terms.push(commit, term));
+        terms
+    }
+
+    /// The log knows only its first entry to be committed.
+    fn usable(log: &[u64], store: &RaftTerms, durable: Commit) -> (Commit, Commit) {
+        let entries =
+            Entries { committed: 1, last: log.len() as u64, terms: terms(log), ..Entries::default() };
+        let Usable { confirmed, last } =
+            usable_part(&entries, &[Committed { node: 1, terms: store, through: durable }]);
+        (confirmed, last)
+    }
+
+    #[test]
+    fn a_log_is_used_to_its_end_if_no_store_contradicts_it() {
+        assert_eq!(usable(&[1, 2, 2, 2], &terms(&[1, 2]), 2), (2, 4));
+        assert_eq!(usable(&[1, 2, 2], &terms(&[1, 2, 2, 3, 3]), 5), (3, 3));
+    }
+
+    #[test]
+    fn a_log_is_cut_where_commits_of_a_later_or_an_earlier_term_took_its_numbers() {
+        assert_eq!(usable(&[1, 2, 2, 2], &terms(&[1, 2, 3, 3, 3]), 5), (2, 2));
+        assert_eq!(usable(&[1, 2, 4, 4], &terms(&[1, 2, 3, 3, 5]), 5), (2, 2));
+    }
+
+    #[test]
+    fn entries_that_a_store_is_too_far_ahead_to_confirm_are_not_used() {
+        let mut store = terms(&[1, 3, 3, 4, 5, 6]);
+        store.keep_last(2);
+        assert_eq!(usable(&[1, 2, 2], &store, 6), (1, 1));
+    }
+}

@@ -1,0 +1,19 @@
+//! Rebuilding a cluster from the folders that survive, when too few voters are left to go on.
+//!
+//! All nodes are stopped, and there are three steps:
+//!
+//! 1. Each survivor is [inspected](inspect), which checks every file and writes nothing.
+//! 2. The reports make one [`Plan`]. It follows from the reports alone, so every machine can work it out for itself.
+//! 3. The plan is [applied](Plan::apply) to each folder, which keeps all that it held before.
+//!
+//! The result is a cluster of the survivors, with one voter, in a new epoch. That keeps out old nodes,
+//! whose later commits have numbers that are now used again. Empty nodes join it as they would any other.
+
+mod apply;
+mod history;
+mod plan;
+mod report;
+
+pub(crate) use self::apply::{check_finished, make_final};
+pub use self::plan::Plan;
+pub use self::report::{Report, inspect};

@@ -1,0 +1,284 @@
+//! Choosing the commit that the cluster goes on from, and the replicas that it keeps.
+//!
+//! It is the newest commit that *every* shard can reach, so each write is either there whole or not at all. Nearly
+//! always that is the end of a surviving voter's log, which the replicas replay. If that log is missing, or behind
+//! the replicas, it is the newest commit that all shards have synced. A replica that is further on holds parts of
+//! writes, and is rolled back.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hexad_log::recovery::{Entries, Restart};
+use hexad_model::{
+    Commit, Epoch, Error, Hub, Hubs, Layout, Member, NodeId, Placement, RaftTerms, Replica, Result, Shard,
+    ShardId,
+};
+
+use super::history::{Usable, committed_histories, usable_part};
+use super::report::{Report, StoreReport};
+use crate::Identity;
+use crate::replicas::folders::Folder;
+
+/// A cluster's first layout has this version. No node saves it, since it follows from the identity.
+const FOUNDING_VERSION: Commit = 1;
+
+/// What a recovery does to each surviving folder.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    /// The last commit that is kept.
+    pub commit: Commit,
+    /// The last commit that some survivor knows of. If it is later than `commit`, the commits between are lost.
+    pub newest_seen: Commit,
+    /// Other reasons why the survivors may hold writes that the plan drops, such as damaged files.
+    pub doubts: Vec<String>,
+    /// The epoch that the recovery begins.
+    pub epoch: Epoch,
+    pub(super) reports: BTreeMap<NodeId, Report>,
+    /// The stores that are kept, each with the commit that it has synced.
+    pub(super) stores: Vec<(NodeId, Folder, Commit)>,
+    pub(super) restart: Restart,
+}
+
+/// A commit to go on from.
+#[derive(Clone, Copy)]
+struct Cut<'a> {
+    /// The commit's Raft term.
+    term: u64,
+    commit: Commit,
+    source: Source<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    /// This voter's entries lead up to the commit.
+    Log(NodeId, &'a Entries),
+    /// This store has synced the commit.
+    Store(&'a StoreReport),
+}
+
+impl Cut<'_> {
+    fn is_reached_by(self, store: &StoreReport, report: &Report) -> bool {
+        let Source::Log(_, entries) = self.source else {
+            return (store.horizon..=store.durable).contains(&self.commit);
+        };
+        let replayed = store.durable + 1..=self.commit;
+        let mut adoptions = entries
+            .adoptions
+            .iter()
+            .filter(|adoption| replayed.contains(&adoption.commit) && adoption.shard.overlaps(store.shard));
+        let has_staged_files = adoptions.all(|adoption| {
+            let is_staged =
+                |file: &String| report.staged.contains(&(adoption.load, store.shard, file.clone()));
+            adoption.shard == store.shard && adoption.files.iter().all(is_staged)
+        });
+        store.durable >= entries.trimmed_through && store.horizon <= self.commit && has_staged_files
+    }
+}
+
+/// The reports, and what follows from all of them together.
+struct Survivors<'a> {
+    reports: &'a BTreeMap<NodeId, Report>,
+    logs: Vec<(NodeId, &'a Entries, Usable)>,
+    founding: Layout,
+}
+
+/// The first layout after a cut, and the stores that it names.
+type Outcome = (Layout, Vec<(NodeId, Folder, Commit)>);
+
+impl Plan {
+    /// Fails if the reports contradict each other, or if there is no commit that every shard can reach.
+    pub fn new(reports: &[Report]) -> Result<Self> {
+        let epoch = Identity::epoch_after_recovery(reports.iter().map(|it| (&it.identity, it.nonce)))?;
+        let founding = Layout::new(FOUNDING_VERSION, reports[0].identity.founding.placement()?);
+        let reports = by_node(reports)?;
+        let histories = committed_histories(reports.values())?;
+        let logs = reports.iter().filter_map(|(&node, report)| {
+            let entries = report.log.entries.as_ref()?;
+            Some((node, entries, usable_part(entries, &histories)))
+        });
+        let survivors = Survivors { reports: &reports, logs: logs.collect(), founding };
+
+        let cuts = survivors.cuts();
+        let mut attempts = cuts.iter().map(|&cut| Ok((cut, survivors.outcome_of(cut)?)));
+        let nothing = || Err(Error::Unavailable("the folders hold neither a log nor a shard".into()));
+        // If none will do, the newest says best what is missing.
+        let newest = attempts.next().unwrap_or_else(nothing);
+        let (cut, (layout, stores)) = newest.or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
+
+        let mut doubts = Vec::new();
+        if (cuts[0].term, cuts[0].commit) > (cut.term, cut.commit) {
+            doubts.push(format!("not every shard can reach commit {}", cuts[0].commit));
+        }
+        for (node, report) in &reports {
+            let damage = report.log.damage.iter().chain(&report.damage);
+            doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
+        }
+        let committed = histories.iter().map(|history| history.through);
+        let committed =
+            committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
+        let committed = committed.chain([survivors.committed_layouts()[0].version]);
+
+        let store_terms = histories.iter().filter_map(|history| history.terms.term_at(Commit::MAX));
+        let newest_term = store_terms.chain(reports.values().map(|report| report.log.term)).fold(1, u64::max);
+        let all_stores = reports.values().flat_map(|report| &report.stores);
+        let voter = layout.placement.voters().next().expect("the layout was given a voter").id;
+        let restart = Restart {
+            voter,
+            keeps_entries: matches!(cut.source, Source::Log(..)),
+            term: newest_term + 1,
+            layout: Arc::new(layout),
+            used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().collect(),
+        };
+        let (commit, newest_seen) = (cut.commit, committed.fold(cut.commit, Commit::max));
+        Ok(Self { commit, newest_seen, doubts, epoch, reports, stores, restart })
+    }
+
+    /// Whether the plan is sure to keep every write of which the survivors hold any part.
+    pub fn keeps_everything(&self) -> bool {
+        self.newest_seen == self.commit && self.doubts.is_empty()
+    }
+
+    /// The node whose folder holds the log from now on.
+    pub fn voter(&self) -> NodeId {
+        self.restart.voter
+    }
+}
+
+fn by_node(reports: &[Report]) -> Result<BTreeMap<NodeId, Report>> {
+    let mut by_node = BTreeMap::new();
+    for report in reports {
+        let node = report.identity.node;
+        if by_node.insert(node, report.clone()).is_some_and(|other| !other.is_same_as(report)) {
+            return Err(Error::Invalid(format!("there are two different reports on node {node}")));
+        }
+    }
+    Ok(by_node)
+}
+
+impl<'a> Survivors<'a> {
+    /// Every commit that the cluster might go on from, best first. That is Raft's order, by term and then by
+    /// number, since a longer log of an earlier term may lack acknowledged writes.
+    fn cuts(&self) -> Vec<Cut<'a>> {
+        let cut = |terms: &RaftTerms, commit, source| Cut {
+            term: terms.term_at(commit).unwrap_or(0),
+            commit,
+            source,
+        };
+        let of_logs =
+            self.logs.iter().map(|&(node, log, usable)| cut(&log.terms, usable.last, Source::Log(node, log)));
+        let stores =
+            self.reports.values().flat_map(|report| &report.stores).filter(|store| store.durable > 0);
+        let of_stores = stores.map(|store| cut(&store.lineage.terms, store.durable, Source::Store(store)));
+        // The sort is stable, so a log, which has the idempotency keys, comes before a store at the same commit.
+        let mut cuts: Vec<_> = of_logs.chain(of_stores).collect();
+        cuts.sort_by_key(|cut| Reverse((cut.term, cut.commit)));
+        cuts
+    }
+
+    /// The layouts that are known to be committed, newest first.
+    fn committed_layouts(&self) -> Vec<&Layout> {
+        let saved = self.reports.values().flat_map(|report| &report.log.layouts);
+        let of_logs = self.logs.iter().flat_map(|&(_, entries, usable)| {
+            entries.layouts.iter().filter(move |layout| layout.version <= usable.confirmed)
+        });
+        let mut layouts: Vec<&Layout> =
+            saved.chain(of_logs).map(Arc::as_ref).chain([&self.founding]).collect();
+        layouts.sort_by_key(|layout| Reverse(layout.version));
+        layouts
+    }
+
+    /// Fails unless every shard can reach `cut`.
+    fn outcome_of(&self, cut: Cut<'a>) -> Result<Outcome> {
+        let committed = self.committed_layouts();
+        // The layouts of the history that is kept, newest first. A log's last entries may not be the committed ones.
+        let layouts: Vec<&Layout> = match cut.source {
+            Source::Log(_, entries) => {
+                entries.layouts.iter().rev().map(Arc::as_ref).filter(|it| it.version <= cut.commit).collect()
+            }
+            Source::Store(store) if committed[0].version >= store.lineage.layout_version => committed.clone(),
+            // Without it, nothing says which objects were hubs, and so where their entries are.
+            Source::Store(_) => {
+                return Err(Error::Unavailable(format!(
+                    "no survivor holds the layout of commit {}",
+                    cut.commit
+                )));
+            }
+        };
+        let newest = layouts[0];
+        let members = self.members(cut, &[&layouts[..], &committed[..]].concat())?;
+        let old = layouts.iter().find(|layout| layout.version <= cut.commit).unwrap_or(&newest);
+        let (mut shards, mut stores) = (Vec::new(), Vec::new());
+        for id in old.placement.shards().iter().map(|shard| shard.id) {
+            let holders = self.holders(cut, id, &members)?;
+            let replicas = holders.iter().map(|&(node, ..)| Replica { node, serving: true }).collect();
+            shards.push(Shard { id, replicas });
+            stores.extend(holders);
+        }
+
+        // A hub's history is in every later layout.
+        let mut hubs = Hubs::default();
+        for (object, hub) in newest.hubs.iter().filter(|(_, hub)| hub.spreading_from <= cut.commit) {
+            hubs.insert(
+                object,
+                Hub { spread_from: hub.spread_from.filter(|&from| from <= cut.commit), ..hub },
+            );
+        }
+        let layout = Layout {
+            version: cut.commit + 1,
+            placement: Arc::new(Placement::new(members, shards)),
+            hubs: Arc::new(hubs),
+            loads: Vec::new(),
+            // A token that was revoked stays so, even if that commit is dropped.
+            ..if committed[0].version > newest.version { committed[0].clone() } else { newest.clone() }
+        };
+        Ok((layout, stores))
+    }
+
+    /// The survivors that are members, one of them as the voter.
+    fn members(&self, cut: Cut<'_>, layouts: &[&Layout]) -> Result<Vec<Member>> {
+        let member = |&node: &NodeId| layouts.iter().find_map(|layout| layout.placement.member(node));
+        let mut members: Vec<Member> = self.reports.keys().filter_map(member).cloned().collect();
+        let voter = match cut.source {
+            Source::Log(node, _) => Some(node),
+            Source::Store(_) => members.first().map(|member| member.id),
+        };
+        members.iter_mut().for_each(|member| member.voter = Some(member.id) == voter);
+        if !members.iter().any(|member| member.voter) {
+            return Err(Error::Unavailable("the folders are not those of the cluster's members".into()));
+        }
+        Ok(members)
+    }
+
+    /// The stores of one shard that are kept: at most one in each zone.
+    fn holders(
+        &self,
+        cut: Cut<'_>,
+        shard: ShardId,
+        members: &[Member],
+    ) -> Result<Vec<(NodeId, Folder, Commit)>> {
+        let mut holders: Vec<(&Member, &StoreReport)> = Vec::new();
+        for member in members {
+            let report = &self.reports[&member.id];
+            let stores = report.stores.iter().filter(|it| it.shard == shard && cut.is_reached_by(it, report));
+            holders.extend(stores.map(|store| (member, store)));
+        }
+        // A store that is rolled back keeps its later terms. Its dictionary would then differ from any other's, and
+        // a term could get two ids. So it is used only if there is no other, and then alone.
+        if holders.iter().any(|(_, store)| store.durable <= cut.commit) {
+            holders.retain(|(_, store)| store.durable <= cut.commit);
+        } else {
+            holders.truncate(1);
+        }
+        holders.sort_by_key(|&(member, store)| (&member.zone, Reverse(store.durable)));
+        holders.dedup_by_key(|(member, _)| &member.zone);
+        if holders.is_empty() {
+            let commit = cut.commit;
+            return Err(Error::Unavailable(format!(
+                "no surviving replica of shard {shard} can reach commit {commit}"
+            )));
+        }
+        let folder = |store: &StoreReport| Folder { shard, generation: store.generation };
+        Ok(holders.into_iter().map(|(member, store)| (member.id, folder(store), store.durable)).collect())
+    }
+}

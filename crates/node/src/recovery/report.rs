@@ -1,0 +1,83 @@
+//! Finding out what a survivor's folder holds.
+
+use hexad_log::LoadId;
+use hexad_log::recovery::{self as log, LogReport};
+use hexad_model::{Commit, Error, Id, RandomId, Result, ShardId};
+use hexad_runtime::Env;
+use hexad_store::{Cache, Lineage, ShardStore};
+use serde::{Deserialize, Serialize};
+
+use super::apply::original_files;
+use crate::Identity;
+use crate::replicas::folders::{self, Folder};
+
+/// What one folder holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub identity: Identity,
+    /// Drawn for this report. The new epoch is made from all of them, so no other recovery has the same.
+    pub(super) nonce: RandomId,
+    pub(super) log: LogReport,
+    /// The stores that pass every check.
+    pub(super) stores: Vec<StoreReport>,
+    /// What is wrong with the others.
+    pub(super) damage: Vec<String>,
+    /// The staged files of bulk loads that pass every check.
+    pub(super) staged: Vec<(LoadId, ShardId, String)>,
+}
+
+impl Report {
+    /// Whether two reports found the same in a folder, as they do unless its node has run in between.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        *self == Self { nonce: self.nonce, ..other.clone() }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StoreReport {
+    pub shard: ShardId,
+    pub generation: u64,
+    pub durable: Commit,
+    /// The earliest commit that the store can be rolled back to.
+    pub horizon: Commit,
+    pub lineage: Lineage,
+    pub highest_ids: Vec<Id>,
+}
+
+/// Reads every file of a node's folder, and changes nothing. `None` if no node has used it. This blocks.
+///
+/// Damage goes into the report. An I/O error or an unknown format is an error, since then nobody knows what the
+/// folder holds. If a recovery has been applied and the node has not started since, the report is on the files from
+/// before it. That is why a recovery that was cut short comes to the same plan again.
+pub fn inspect(env: &Env) -> Result<Option<Report>> {
+    let original = original_files(&env.disk)?.unwrap_or_default();
+    let env = &Env { disk: env.disk.within(original).read_only(), ..env.clone() };
+    let Some(identity) = Identity::read(&env.disk)? else {
+        if env.disk.exists(folders::FOLDER)? || env.disk.exists(log::VOTER_FOLDER)? {
+            return Err(Error::Invalid("this folder holds data, but no identity.json to say whose".into()));
+        }
+        return Ok(None);
+    };
+    let (mut stores, mut damage) = (Vec::new(), Vec::new());
+    for folder in folders::list(&env.disk)? {
+        match inspect_store(env, folder) {
+            Err(error @ Error::Corrupt(_)) => damage.push(error.to_string()),
+            store => stores.push(store?),
+        }
+    }
+    let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
+    Ok(Some(Report { identity, nonce: RandomId(env.random.u128()), log, stores, damage, staged }))
+}
+
+fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {
+    let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &Cache::new(&env.memory))?;
+    store.verify()?;
+    Ok(StoreReport {
+        shard: folder.shard,
+        generation: folder.generation,
+        durable: store.durable(),
+        horizon: store.horizon(),
+        lineage: store.lineage(),
+        highest_ids: store.highest_ids()?,
+    })
+}

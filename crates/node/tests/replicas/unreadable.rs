@@ -1,0 +1,109 @@
+//! A replica's files are not deleted because they could not be read.
+
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId};
+use hexad_node::testing::{TestCluster, count_rows};
+use hexad_runtime::sim::{ReadFaults, World};
+use tokio::time::sleep;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::for_each_seed;
+
+const TRIPLES: usize = 2000;
+
+/// A cluster whose replicas have synced some triples, which its log no longer holds.
+async fn filled_cluster(world: &World, nodes: u32) -> TestCluster {
+    let cluster = TestCluster::start(world, nodes).await;
+    let triples: Vec<_> =
+        (0..TRIPLES).map(|it| [format!("<x:/s{it}"), "<x:/p".into(), "<x:/o".into()]).collect();
+    for some in triples.chunks(100) {
+        cluster.insert(1, some).await.unwrap();
+    }
+    sleep(Duration::from_secs(10)).await;
+    cluster
+}
+
+fn file_ending_with(world: &World, node: NodeId, suffix: &str) -> String {
+    world.disk(node).files().into_iter().find(|file| file.ends_with(suffix)).unwrap()
+}
+
+#[test]
+fn the_only_copy_is_tried_again_for_as_long_as_reads_fail() {
+    for_each_seed(async |world| {
+        let cluster = filled_cluster(world, 1).await;
+        world.disk(1).fail_reads(ReadFaults::File(file_ending_with(world, 1, ".run")));
+        let node = cluster.restart(1).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert!(!node.is_ready());
+        world.disk(1).fail_reads(ReadFaults::None);
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&node, "?s ?p ?o").await, TRIPLES);
+    });
+}
+
+#[test]
+fn a_replica_on_a_bad_sector_is_replaced_by_a_copy() {
+    for_each_seed(async |world| {
+        let cluster = filled_cluster(world, 3).await;
+        let run = file_ending_with(world, 1, ".run");
+        world.disk(1).fail_reads(ReadFaults::File(run.clone()));
+        cluster.wait_until("it has been replaced", || !world.disk(1).files().contains(&run)).await;
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, TRIPLES);
+    });
+}
+
+/// Node 1 cannot read its replica for a while, and the only peer that lends it one is too far behind the log.
+#[test]
+fn a_replica_that_cannot_be_read_is_not_given_up_for_an_older_copy() {
+    for_each_seed(async |world| {
+        let cluster = filled_cluster(world, 3).await;
+        world.kill(3);
+        for round in 0..40 {
+            let triples: Vec<_> =
+                (0..100).map(|it| [format!("<x:/t{round}/{it}"), "<x:/p".into(), "<x:/o".into()]).collect();
+            cluster.insert(1, &triples).await.unwrap();
+        }
+        sleep(Duration::from_secs(10)).await;
+        let (shard, durable) =
+            cluster.node(1).status().replicas.iter().map(|it| (it.shard, it.durable)).next().unwrap();
+        for node in [1, 2] {
+            world.disk(node).fail_reads(ReadFaults::File(file_ending_with(world, node, "manifest")));
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.restart(3).await.unwrap();
+        let has_old_copy = |node| cluster.node(node).replicas().applied(shard).is_some_and(|it| it < durable);
+        cluster.wait_until("both have copied the old replica", || has_old_copy(1) && has_old_copy(2)).await;
+        sleep(Duration::from_secs(10)).await;
+
+        cluster.restart(1).await.unwrap();
+        world.disk(1).fail_reads(ReadFaults::None);
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(3), "?s ?p ?o").await, TRIPLES + 4000);
+    });
+}
+
+/// Changes the version in a file's footer, and the footer's checksum with it.
+fn give_newer_format(file: &mut [u8]) {
+    let footer = file.last_chunk_mut::<28>().unwrap();
+    footer[12] += 1;
+    let checksum = xxh3_64(&footer[..16]) as u32;
+    footer[16..20].copy_from_slice(&checksum.to_le_bytes());
+}
+
+#[test]
+fn a_manifest_of_an_unknown_format_stops_the_node_and_is_not_replaced() {
+    for_each_seed(async |world| {
+        let cluster = filled_cluster(world, 3).await;
+        let manifest = file_ending_with(world, 1, "manifest");
+        world.kill(1);
+        world.disk(1).edit(&manifest, |bytes| give_newer_format(bytes));
+        let before = world.disk(1).contents()[&manifest].clone();
+        let node = cluster.restart(1).await.unwrap();
+        assert!(matches!(node.env().halted().await, Error::UnknownFormat(_)));
+        assert!(!world.is_running(1));
+        assert_eq!(world.disk(1).contents()[&manifest], before);
+    });
+}
