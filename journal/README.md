@@ -31,6 +31,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Placement, health and hubs](placement-and-hubs.md)
 - [Catch-up and repair](catch-up-and-repair.md), and [moving and splitting shards](moving-shards.md)
 - [The transport](transport.md) and what its queues may hold, [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
+- [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; and [whole backups](backups.md)
 - [The workbench, and who may do what](workbench-and-access.md)
 
 **How we know**

@@ -62,4 +62,4 @@ flush.
 A body is reserved at eight times its length, and parsers report what they make beyond that. Two things escape such
 counting, because they happen inside a parser: XML entities made of entities, and a long prefix repeated at each level
 of a deep nest. `expansion.rs` bounds both before parsing. We have no such bound for JSON-LD, so it is written but not
-read.
+read. (That estimate had holes, and the library's RDF/XML writer had too: [reading-rdf.md](reading-rdf.md) tells what replaced both.)

@@ -1,5 +1,7 @@
 //! What the W3C's tests of `/store` leave out: bad documents, and descriptions of the store.
 
+use std::io::Read;
+
 use hexad_tests::Cluster;
 
 const XML_START: &str =
@@ -21,10 +23,20 @@ fn a_bad_document_leaves_the_graph_as_it_was() {
     let tenfold = |level: usize| format!("<!ENTITY e{} \"{}\">", level + 1, format!("&e{level};").repeat(10));
     let bomb = format!("<!ENTITY e0 \"x\">{}<!ENTITY a \"&e12;\">", (0..12).map(tenfold).collect::<String>());
     let long_prefix = format!("@prefix a: <urn:{}> .", "x".repeat(100_000));
+    let nested_in_long_namespace = format!(
+        "<!DOCTYPE r [<!ENTITY k '{}'><!ENTITY long 'urn:{}'>]>{XML_START}<p:A xmlns:p='&long;'>{}{}</p:A></rdf:RDF>",
+        "x".repeat(1000),
+        "&k;".repeat(500),
+        "<p:p><p:A>".repeat(2000),
+        "</p:A></p:p>".repeat(2000),
+    );
     let cases = [
         (400, "text/turtle", "<urn:s> <urn:p> 1 .\n<urn:s> <urn:p> .".to_owned()),
         (400, "application/trig", "<urn:other> { <urn:s> <urn:p> 1 }".to_owned()),
         (400, "application/rdf+xml", xml(r#"<!ENTITY a "cut off">"#, "")),
+        (400, "application/rdf+xml", String::new()),
+        (400, "application/rdf+xml", "<?xml version='1.0'?>".to_owned()),
+        (422, "application/rdf+xml", nested_in_long_namespace),
         (422, "application/rdf+xml", xml(&bomb, "</rdf:RDF>")),
         (422, "text/turtle", format!("{long_prefix} a:s a:p 0{} .", ",1".repeat(100_000))),
         (422, "text/turtle", format!("{long_prefix} a:s a:p {}", "[a:p ".repeat(100_000))),
@@ -35,7 +47,15 @@ fn a_bad_document_leaves_the_graph_as_it_was() {
         assert_eq!(reply.status, status, "case {index}: {}", reply.text());
         assert!(index > 0 || reply.json()["line"] == 2);
     }
+    let spaces = zstd::encode_all(std::io::repeat(b' ').take(1 << 30), 1).unwrap();
+    assert_eq!(
+        cluster.request(1, "PUT", "/store?graph=urn:g").body("text/turtle", spaces).send().status,
+        422
+    );
+    let empty_gzip = cluster.request(1, "PUT", "/store?graph=urn:g").header("Content-Encoding", "gzip");
+    assert_eq!(empty_gzip.body("text/turtle", "").send().status, 400);
     assert_eq!(get().text(), "<urn:s> <urn:e:p> \"kept\" .\n");
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
 #[test]

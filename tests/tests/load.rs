@@ -191,6 +191,9 @@ fn bad_input_is_named_and_changes_nothing() {
         ),
         (file(&cluster, "cut.trig", "<urn:g> { <urn:s> <urn:p> <urn:o> .\n"), "cut.trig"),
         (file(&cluster, "cut.nt.zst", &cut_short[..cut_short.len() - 9]), "cut.nt.zst"),
+        (file(&cluster, "empty.nt.gz", ""), "empty.nt.gz"),
+        (file(&cluster, "empty.ttl.zst", ""), "empty.ttl.zst"),
+        (file(&cluster, "empty.rdf", ""), "empty.rdf"),
         (file(&cluster, "what.txt", ""), "--format"),
         (cluster.dir().join("missing.nt"), "missing.nt"),
     ] {

@@ -23,6 +23,7 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
     std::fs::create_dir(&data).unwrap();
     std::fs::write(data.join("good.ttl"), "[] <urn:from> 'file' .").unwrap();
     std::fs::write(data.join("bad.ttl"), "<urn:s> <urn:from> 'bad' . oops").unwrap();
+    std::fs::write(data.join("empty.ttl.gz"), "").unwrap();
     std::fs::write(root.join("secret.ttl"), "<urn:s> <urn:from> 'secret' .").unwrap();
     std::os::unix::fs::symlink(root.join("secret.ttl"), data.join("link.ttl")).unwrap();
     let data = format!("file://{}", data.display());
@@ -35,6 +36,7 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
         (format!("{web}/private"), 403),
         (format!("{web}/data/escape"), 400),
         (format!("{data}/bad.ttl"), 400),
+        (format!("{data}/empty.ttl.gz"), 400),
         (format!("{data}/missing.ttl"), 400),
     ] {
         let update = format!("INSERT DATA {{ <urn:s> <urn:from> 'refused' }} ; LOAD <{source}>");

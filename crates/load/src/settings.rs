@@ -12,6 +12,9 @@ const CHUNK_BYTES_MIN: usize = 2 << 20;
 /// Larger chunks gain little, and their tables miss the processor's caches more.
 const CHUNK_BYTES_MAX: usize = 256 << 20;
 
+/// A reader may use this much even if its thread's share is less, so that terms of megabytes can be read.
+const READER_BYTES_MIN: usize = 64 << 20;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
     /// Each document's blank nodes are new, and distinct from every other document's.
@@ -35,6 +38,11 @@ impl Settings {
     pub fn new(threads: usize, memory_bytes: usize, temp_dir: PathBuf) -> Self {
         let threads = threads.min(memory_bytes.saturating_sub(FIXED_BYTES) / THREAD_BYTES_MIN).max(1);
         Self { threads, memory_bytes, quiet: false, temp_dir, graph: None, origin: Origin::Documents }
+    }
+
+    /// The most that the reader of one document may hold.
+    pub fn reader_bytes(&self) -> usize {
+        (self.memory_bytes / self.threads / 2).max(READER_BYTES_MIN)
     }
 
     /// The most that one thread holds of the data. The rest of its share is for buffers, and for arrays

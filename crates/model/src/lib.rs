@@ -14,6 +14,7 @@ mod quad;
 mod raft_terms;
 mod term;
 mod token;
+mod validity;
 
 pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
@@ -28,3 +29,7 @@ pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use term::{Term, TermList, TermParts, TermRef};
 pub use token::{Role, TOKENS_MAX, Token, Tokens};
+pub use validity::{
+    RDF_NAMESPACE, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part, is_xml_name_start,
+    valid_blank_label,
+};

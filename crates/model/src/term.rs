@@ -35,6 +35,27 @@ impl<'a> TermParts<'a> {
         out.extend(self.pieces());
     }
 
+    /// The same term as the libraries have it.
+    pub fn to_rdf(self) -> oxrdf::TermRef<'a> {
+        use oxrdf::{BlankNodeRef, LiteralRef, NamedNodeRef};
+        match self {
+            Self::Iri(iri) => NamedNodeRef::new_unchecked(iri).into(),
+            Self::Blank(label) => BlankNodeRef::new_unchecked(label).into(),
+            Self::Simple(value) => LiteralRef::new_simple_literal(value).into(),
+            Self::Tagged { value, language } => {
+                LiteralRef::new_language_tagged_literal_unchecked(value, language).into()
+            }
+            Self::Typed { value, datatype } => {
+                LiteralRef::new_typed_literal(value, NamedNodeRef::new_unchecked(datatype)).into()
+            }
+        }
+    }
+
+    /// The length of the encoded form.
+    pub fn text_bytes(self) -> usize {
+        self.pieces().iter().map(|piece| piece.len()).sum()
+    }
+
     fn pieces(self) -> [&'a str; 4] {
         match self {
             Self::Iri(iri) => ["<", iri, "", ""],
@@ -141,18 +162,7 @@ impl<'a> TermRef<'a> {
     }
 
     pub fn to_rdf(self) -> oxrdf::TermRef<'a> {
-        use oxrdf::{BlankNodeRef, LiteralRef, NamedNodeRef};
-        match self.parts() {
-            TermParts::Iri(iri) => NamedNodeRef::new_unchecked(iri).into(),
-            TermParts::Blank(label) => BlankNodeRef::new_unchecked(label).into(),
-            TermParts::Simple(value) => LiteralRef::new_simple_literal(value).into(),
-            TermParts::Tagged { value, language } => {
-                LiteralRef::new_language_tagged_literal_unchecked(value, language).into()
-            }
-            TermParts::Typed { value, datatype } => {
-                LiteralRef::new_typed_literal(value, NamedNodeRef::new_unchecked(datatype)).into()
-            }
-        }
+        self.parts().to_rdf()
     }
 }
 

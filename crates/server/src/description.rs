@@ -51,7 +51,7 @@ pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem
     let format = Format::negotiate(&Shape::Triples, accept).unwrap_or(Format::Turtle);
     let (mut writer, mut out) = (ResultWriter::new(format, &Shape::Triples), Vec::new());
     writer.begin(&mut out);
-    writer.prepare(&batch);
+    writer.prepare(&batch)?;
     writer.write(&batch, 0, &mut out, usize::MAX)?;
     writer.end(&mut out)?;
     Ok(([(header::CONTENT_TYPE, format.content_type()), (header::VARY, "Accept")], out).into_response())

@@ -60,7 +60,7 @@ impl Sink {
 
 impl AnswerSink for Sink {
     async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
-        self.writer.prepare(&batch);
+        self.writer.prepare(&batch)?;
         let mut row = 0;
         while row < batch.rows {
             row = self.writer.write(&batch, row, &mut self.chunk, CHUNK_BYTES)?;

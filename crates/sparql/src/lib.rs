@@ -17,7 +17,7 @@ pub use eval::{Context, Evaluator, Math, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope};
 pub use parse::{
     DEPTH_MAX, Reserve, parse_query, parse_query_within, parse_update, parse_update_within, service_text,
-    text_bytes, variables,
+    variables,
 };
 pub use sort_key::sort_key;
 pub use update::{Operation, Transfer, Update};

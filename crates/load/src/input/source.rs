@@ -1,19 +1,15 @@
-//! Opens one input: finds its syntax from its name, and its compression from its first bytes.
+//! Opens one input: a file, standard input, or a part of a backup.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, Read};
 use std::path::Path;
 
+use hexad_formats::{decompress, format_of_name};
 use hexad_model::{Error, Result};
 use indicatif::ProgressBar;
 use oxrdfio::RdfFormat;
 
-const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
-const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
-/// `pzstd` begins its files with a skippable frame.
-const ZSTD_SKIPPABLE_MAGIC: &[u8] = &[0x50, 0x2a, 0x4d, 0x18];
-const BYTE_ORDER_MARK: &[u8] = &[0xef, 0xbb, 0xbf];
-const COMPRESSED_BUFFER_BYTES: usize = 256 << 10;
+use crate::settings::Settings;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
 
@@ -57,42 +53,12 @@ impl Source {
     }
 
     /// The document's text. `progress` counts its stored bytes.
-    pub fn read(&self, progress: &ProgressBar) -> io::Result<Reader> {
-        let (magic, stored) = peek(Box::new(progress.wrap_read((self.open)()?)))?;
-        let buffered = |bytes| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, bytes);
-        let text: Reader = if magic.starts_with(GZIP_MAGIC) {
-            Box::new(flate2::bufread::MultiGzDecoder::new(buffered(stored)))
-        } else if magic == ZSTD_MAGIC || magic == ZSTD_SKIPPABLE_MAGIC {
-            Box::new(zstd_decoder(buffered(stored))?)
-        } else {
-            stored
-        };
-        let (start, mut text) = peek(text)?;
-        if start.starts_with(BYTE_ORDER_MARK) {
-            text.read_exact(&mut [0; BYTE_ORDER_MARK.len()])?;
-        }
-        Ok(text)
+    pub fn read(&self, progress: &ProgressBar, settings: &Settings) -> Result<Reader> {
+        // Large dumps are often made with `zstd --long=31`, whose window is as large as the default memory.
+        let text = (self.open)()
+            .and_then(|stored| decompress(&self.name, progress.wrap_read(stored), settings.memory_bytes));
+        text.map_err(|error| Error::Invalid(error.to_string()))
     }
-}
-
-fn zstd_decoder<R: BufRead>(bytes: R) -> io::Result<zstd::Decoder<'static, R>> {
-    let mut decoder = zstd::Decoder::with_buffer(bytes)?;
-    // Large dumps are often made with `--long=31`.
-    decoder.window_log_max(31)?;
-    Ok(decoder)
-}
-
-/// The first four bytes, and a reader that still starts with them.
-fn peek(mut bytes: Reader) -> io::Result<(Vec<u8>, Reader)> {
-    let mut start = Vec::new();
-    bytes.by_ref().take(4).read_to_end(&mut start)?;
-    Ok((start.clone(), Box::new(io::Cursor::new(start).chain(bytes))))
-}
-
-fn format_of_name(name: &str) -> Option<RdfFormat> {
-    let name = name.to_ascii_lowercase();
-    let name = [".gz", ".zst", ".zstd"].iter().find_map(|suffix| name.strip_suffix(suffix)).unwrap_or(&name);
-    parse_format(name.rsplit_once('.')?.1).ok()
 }
 
 /// Reads a syntax's name, extension or media type.

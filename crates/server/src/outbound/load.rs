@@ -61,14 +61,14 @@ async fn quads_of(
         Some(path) => document.read_file(path, places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,
     };
-    let format = declared.or_else(|| RdfFormat::from_extension(url.path().rsplit_once('.')?.1));
+    let format = declared.or_else(|| hexad_formats::format_of_name(url.path()));
     let format =
         format.ok_or_else(|| cannot_load(source, "neither its name nor its type tells its syntax"))?;
 
-    let Document { bytes, mut room, .. } = document;
-    let (documents, base, graph) = ([(format, bytes.into())], source.clone(), graph.clone());
-    let parse = move || Ok((documents::parse(&documents, &base, &graph, &mut room)?, room));
-    server.node.env().tasks.blocking(parse).await
+    let Document { bytes, room, .. } = document;
+    documents::refuse_if_cut_off(url.path(), &bytes)?;
+    documents::parse(server, vec![(format, bytes.into())], source.clone(), graph.clone(), room, deadline)
+        .await
 }
 
 struct Document<'a> {
@@ -105,7 +105,11 @@ impl Document<'_> {
         });
         let client = places.client(redirects).map_err(failed)?;
         let response = client.get(url).header(header::ACCEPT, ACCEPT).send().await;
-        let mut response = response.and_then(reqwest::Response::error_for_status).map_err(failed)?;
+        let mut response = response.map_err(failed)?;
+        // Any other success, such as 206 or 202, does not carry the whole document.
+        if response.status() != StatusCode::OK {
+            return Err(cannot_load(self.source, format_args!("its server answered {}", response.status())));
+        }
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }

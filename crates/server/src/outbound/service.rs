@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use axum::http::header;
 use futures::future::BoxFuture;
-use hexad_model::{AnswerRows, Error, Result, TermParts};
+use hexad_model::{AnswerRows, Error, Result, TermParts, valid_blank_label};
 use hexad_node::Federation;
 use hexad_runtime::Env;
 use reqwest::{Client, redirect};
@@ -97,10 +97,13 @@ fn parse(
         for term in columns.iter().map(|name| solution.get(name.as_str())) {
             answer.cells.push(term.map_or(AnswerRows::UNBOUND, |_| answer.terms.len() as u32));
             match term.map(|term| TermParts::from(term.as_ref())) {
-                Some(TermParts::Blank(label)) => {
-                    answer.terms.push_parts(TermParts::Blank(&format!("s{scope:x}{label}")))
+                Some(TermParts::Blank(label)) => answer
+                    .terms
+                    .push_parts(TermParts::Blank(&format!("s{scope:032x}{}", valid_blank_label(label)))),
+                Some(parts) => {
+                    parts.check().map_err(|error| error.to_string())?;
+                    answer.terms.push_parts(parts);
                 }
-                Some(parts) => answer.terms.push_parts(parts),
                 None => {}
             }
         }

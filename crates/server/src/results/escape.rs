@@ -2,7 +2,9 @@
 
 use std::io::Write;
 
-use hexad_model::TermParts;
+use hexad_model::{Result, TermParts};
+
+use super::inexpressible;
 
 const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 
@@ -55,7 +57,8 @@ pub fn csv(term: TermParts<'_>, out: &mut Vec<u8>) {
         TermParts::Iri(text) | TermParts::Simple(text) => text,
         TermParts::Tagged { value, .. } | TermParts::Typed { value, .. } => value,
     };
-    if !has_any(text, |byte| matches!(byte, b'"' | b',' | b'\n' | b'\r')) {
+    // An empty string is quoted, or a row of one column would be an empty line, which many readers skip.
+    if !text.is_empty() && !has_any(text, |byte| matches!(byte, b'"' | b',' | b'\n' | b'\r')) {
         return put(out, [text]);
     }
     put(out, ["\"", &text.replace('"', "\"\""), "\""]);
@@ -117,9 +120,30 @@ fn backslashed(text: &str, out: &mut Vec<u8>) {
     }
 }
 
-/// Spaces at either end are written as references, because some readers trim text. XML 1.0 cannot hold most
-/// control characters at all; they too become references, so that a reader fails rather than loses them.
-fn xml_text(text: &str, out: &mut Vec<u8>) {
+/// XML 1.0 [cannot hold](https://www.w3.org/TR/xml/#charsets) most control characters, even as references.
+/// Only the text of a literal can have them.
+pub fn check_xml_text(term: TermParts<'_>) -> Result<()> {
+    let (TermParts::Simple(text)
+    | TermParts::Tagged { value: text, .. }
+    | TermParts::Typed { value: text, .. }) = term
+    else {
+        return Ok(());
+    };
+    // U+FFFE and U+FFFF begin with the byte 0xEF.
+    if !has_any(text, |byte| (byte < b' ') | (byte == 0xEF)) {
+        return Ok(());
+    }
+    match text.chars().find(|it| !matches!(it, '\t' | '\n' | '\r' | ' '..='\u{FFFD}' | '\u{10000}'..)) {
+        Some(found) => {
+            Err(inexpressible(format!("XML cannot hold the character U+{:04X}", u32::from(found))))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Line breaks and tabs are written as references, because readers normalize them. So are spaces at either end,
+/// because some readers trim text.
+pub fn xml_text(text: &str, out: &mut Vec<u8>) {
     let special = |byte| (byte < b' ') | (byte == b'<') | (byte == b'>') | (byte == b'&') | (byte == b'"');
     if !has_any(text, special) && !text.starts_with(' ') && !text.ends_with(' ') {
         return put(out, [text]);
@@ -140,7 +164,7 @@ fn has_any(text: &str, special: impl Fn(u8) -> bool) -> bool {
 }
 
 #[inline]
-fn put<const N: usize>(out: &mut Vec<u8>, pieces: [&str; N]) {
+pub fn put<const N: usize>(out: &mut Vec<u8>, pieces: [&str; N]) {
     for piece in pieces {
         out.extend_from_slice(piece.as_bytes());
     }

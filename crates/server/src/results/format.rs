@@ -1,7 +1,5 @@
 //! The formats on offer, and [content negotiation](https://www.rfc-editor.org/rfc/rfc9110#name-accept).
 
-use oxrdfio::{JsonLdProfileSet, RdfFormat};
-
 use super::Shape;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,15 +49,6 @@ impl Format {
             Self::Tsv => "text/tab-separated-values; charset=utf-8",
             Self::Turtle => "text/turtle; charset=utf-8",
             _ => self.media_types()[0],
-        }
-    }
-
-    /// `None` for the formats written here. N-Triples is also valid Turtle, TriG and N-Quads.
-    pub(super) fn library_format(self) -> Option<RdfFormat> {
-        match self {
-            Self::RdfXml => Some(RdfFormat::RdfXml),
-            Self::JsonLd => Some(RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() }),
-            _ => None,
         }
     }
 

@@ -3,21 +3,26 @@
 //! A join repeats its terms: 100,000 paths may name only 10,000 things. The engine hands over rows as
 //! indexes into a list of distinct terms, so each term is escaped once for a batch, and writing a cell is
 //! one copy. Every line-like format is then the same loop with other [`Punctuation`]. RDF/XML and JSON-LD
-//! have more structure and are rarely asked for, so they are left to a library.
+//! have more structure and are rarely asked for, so they are written a triple at a time.
+//!
+//! A format gives back exactly the terms of the answer, or the request fails. CSV is the exception that its
+//! specification makes: it leaves out datatypes and language tags.
 
 mod escape;
 mod format;
-mod library;
+mod json_ld;
 mod punctuation;
+mod rdf_xml;
 #[cfg(test)]
 mod tests;
 
-use hexad_model::{AnswerRows, Result};
+use hexad_model::{AnswerRows, Error, Result, TermParts};
 use hexad_runtime::prefetch;
+use oxrdf::{NamedOrBlankNodeRef, TermRef, TripleRef};
 
 pub use format::Format;
 pub(crate) use format::weighted;
-use library::LibraryWriter;
+use json_ld::JsonLdWriter;
 use punctuation::Punctuation;
 
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
@@ -48,7 +53,8 @@ pub struct ResultWriter {
 enum Syntax {
     Boolean(Format),
     Punctuated(Punctuation),
-    Library(LibraryWriter),
+    RdfXml,
+    JsonLd(JsonLdWriter),
 }
 
 /// The distinct terms of the current batch, as they appear in the output.
@@ -62,24 +68,31 @@ struct EscapedTerms {
 impl ResultWriter {
     /// `format` is one of [`Format::offers`] for `shape`.
     pub fn new(format: Format, shape: &Shape) -> Self {
-        let syntax = match (shape, format.library_format()) {
+        let syntax = match (shape, format) {
             (Shape::Boolean, _) => Syntax::Boolean(format),
             (Shape::Solutions(variables), _) => Syntax::Punctuated(Punctuation::solutions(format, variables)),
-            (Shape::Triples, None) => Syntax::Punctuated(Punctuation::triples()),
-            (Shape::Triples, Some(format)) => Syntax::Library(LibraryWriter::new(format)),
+            (Shape::Triples, Format::RdfXml) => Syntax::RdfXml,
+            (Shape::Triples, Format::JsonLd) => Syntax::JsonLd(JsonLdWriter::new()),
+            // N-Triples is also valid Turtle, TriG and N-Quads.
+            (Shape::Triples, _) => Syntax::Punctuated(Punctuation::triples()),
         };
         Self { syntax, escaped: EscapedTerms::default(), rows_written: 0 }
     }
 
     pub fn begin(&self, out: &mut Vec<u8>) {
-        if let Syntax::Punctuated(punctuation) = &self.syntax {
-            out.extend_from_slice(&punctuation.head);
+        match &self.syntax {
+            Syntax::Punctuated(punctuation) => out.extend_from_slice(&punctuation.head),
+            Syntax::RdfXml => out.extend_from_slice(rdf_xml::HEAD.as_bytes()),
+            Syntax::Boolean(_) | Syntax::JsonLd(_) => {}
         }
     }
 
-    /// Escapes the terms of a new batch.
-    pub fn prepare(&mut self, batch: &AnswerRows) {
-        let Syntax::Punctuated(punctuation) = &self.syntax else { return };
+    /// Escapes the terms of a new batch. Fails if the format cannot hold one of them.
+    pub fn prepare(&mut self, batch: &AnswerRows) -> Result<()> {
+        let Syntax::Punctuated(punctuation) = &self.syntax else { return Ok(()) };
+        if punctuation.is_xml {
+            check_xml_text(batch)?;
+        }
         let EscapedTerms { text, starts } = &mut self.escaped;
         text.clear();
         starts.clear();
@@ -90,6 +103,7 @@ impl ResultWriter {
             (punctuation.escape)(term.parts(), text);
             starts.push(text.len());
         }
+        Ok(())
     }
 
     /// Writes the prepared batch from `first_row` on, until it ends or `out` holds `full_bytes`. Returns the
@@ -105,7 +119,16 @@ impl ResultWriter {
         while row < batch.rows && out.len() < full_bytes {
             match &mut self.syntax {
                 Syntax::Boolean(_) => {}
-                Syntax::Library(writer) => writer.write(batch.row(row), out)?,
+                Syntax::RdfXml => {
+                    let TripleRef { subject, predicate, object } = triple(batch, row)?;
+                    rdf_xml::write(
+                        TermParts::from(TermRef::from(subject)),
+                        predicate.as_str(),
+                        object.into(),
+                        out,
+                    )?;
+                }
+                Syntax::JsonLd(writer) => writer.write(triple(batch, row)?, out)?,
                 Syntax::Punctuated(punctuation) => {
                     let cells = &batch.cells[row * batch.width..][..batch.width];
                     let escaped = &self.escaped;
@@ -125,7 +148,8 @@ impl ResultWriter {
                 out.extend(punctuation::boolean(format, self.rows_written > 0).bytes())
             }
             Syntax::Punctuated(punctuation) => out.extend_from_slice(punctuation.tail),
-            Syntax::Library(writer) => writer.end(out)?,
+            Syntax::RdfXml => out.extend_from_slice(rdf_xml::TAIL.as_bytes()),
+            Syntax::JsonLd(writer) => writer.end(out)?,
         }
         Ok(())
     }
@@ -151,6 +175,29 @@ impl EscapedTerms {
     fn get(&self, index: u32) -> &[u8] {
         &self.text[self.starts[index as usize]..self.starts[index as usize + 1]]
     }
+}
+
+/// A batch may list terms that none of its rows uses, and those are no reason to refuse it.
+fn check_xml_text(batch: &AnswerRows) -> Result<()> {
+    let check = |term: hexad_model::TermRef<'_>| escape::check_xml_text(term.parts());
+    (batch.terms.iter().try_for_each(check))
+        .or_else(|_| (0..batch.rows).flat_map(|row| batch.row(row)).flatten().try_for_each(check))
+}
+
+fn triple(batch: &AnswerRows, row: usize) -> Result<TripleRef<'_>> {
+    let mut terms = batch.row(row).map(|term| term.map(hexad_model::TermRef::to_rdf));
+    let not_a_triple = || Error::Internal("a constructed row is not a triple".into());
+    let subject: NamedOrBlankNodeRef<'_> = match terms.next().flatten() {
+        Some(TermRef::NamedNode(iri)) => iri.into(),
+        Some(TermRef::BlankNode(blank)) => blank.into(),
+        _ => return Err(not_a_triple()),
+    };
+    let Some(TermRef::NamedNode(predicate)) = terms.next().flatten() else { return Err(not_a_triple()) };
+    Ok(TripleRef::new(subject, predicate, terms.next().flatten().ok_or_else(not_a_triple)?))
+}
+
+fn inexpressible(reason: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!("the format asked for cannot hold this answer: {reason}; ask for JSON or Turtle"))
 }
 
 /// The last line of a streamed answer that failed. It opens a string that it never closes, which JSON, CSV,

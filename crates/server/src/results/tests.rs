@@ -37,7 +37,7 @@ fn written(format: Format, shape: &Shape, rows: &[Row]) -> Vec<u8> {
     let mut out = Vec::new();
     writer.begin(&mut out);
     for batch in rows.chunks(2).map(batch) {
-        writer.prepare(&batch);
+        writer.prepare(&batch).unwrap();
         let mut row = 0;
         while row < batch.rows {
             let full_bytes = out.len() + 1;
@@ -72,7 +72,7 @@ proptest! {
     fn triples_read_back(objects in prop::collection::vec(any_term(), 0..6)) {
         let iri = Some(Term::iri("http://example.org/p"));
         let rows: Vec<Row> = objects.iter().map(|object| vec![iri.clone(), iri.clone(), Some(object.clone())]).collect();
-        for format in [Format::Turtle, Format::NTriples, Format::NQuads, Format::TriG, Format::JsonLd] {
+        for format in [Format::Turtle, Format::NTriples, Format::NQuads, Format::TriG, Format::JsonLd, Format::RdfXml] {
             let bytes = written(format, &Shape::Triples, &rows);
             let parser = RdfParser::from_format(RdfFormat::from_media_type(format.content_type()).unwrap());
             let read: Vec<Term> = parser.for_slice(&bytes).map(|quad| Term::from_rdf(&quad.unwrap().object)).collect();

@@ -2,9 +2,6 @@
 //! have all been evaluated.
 
 use hexad_model::{Term, TermKind, TermParts};
-use oxilangtag::LanguageTag;
-use oxiri::Iri;
-use oxrdf::vocab::rdf;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{State, cast};
@@ -36,14 +33,12 @@ impl State {
                 blank(nonce ^ xxh3_128_with_seed(label.as_simple()?.as_bytes(), 0))
             }
             (F::StrDt, [value, datatype]) => match datatype.meaning() {
-                Meaning::Iri(iri) if iri != rdf::LANG_STRING.as_str() => {
-                    Value::Owned(Term::typed(value.as_simple()?, iri))
-                }
+                Meaning::Iri(datatype) => valid(TermParts::Typed { value: value.as_simple()?, datatype })?,
                 _ => return None,
             },
             (F::StrLang, [value, language]) => {
-                let language = LanguageTag::parse(language.as_simple()?.to_ascii_lowercase()).ok()?;
-                Value::string(value.as_simple()?.to_owned(), Some(language.as_str()))
+                let language = &language.as_simple()?.to_ascii_lowercase();
+                valid(TermParts::Tagged { value: value.as_simple()?, language })?
             }
             (F::Uuid, []) => Value::Owned(Term::iri(&format!("urn:uuid:{}", self.uuid()))),
             (F::StrUuid, []) => text(self.uuid()),
@@ -68,12 +63,12 @@ impl State {
     }
 
     fn iri(&self, value: &Value<'_>) -> Option<Value<'static>> {
-        Some(Value::Owned(match (value.meaning(), &self.base_iri) {
-            (Meaning::Iri(iri), _) => Term::iri(iri),
-            (Meaning::String(text), Some(base)) => Term::iri(base.resolve(text).ok()?.as_str()),
-            (Meaning::String(text), None) => Term::iri(Iri::parse(text).ok()?.as_str()),
-            _ => return None,
-        }))
+        match (value.meaning(), &self.base_iri) {
+            (Meaning::Iri(iri), _) => Some(Value::Owned(Term::iri(iri))),
+            (Meaning::String(text), Some(base)) => valid(TermParts::Iri(base.resolve(text).ok()?.as_str())),
+            (Meaning::String(text), None) => valid(TermParts::Iri(text)),
+            _ => None,
+        }
     }
 
     fn draw(&mut self) -> u128 {
@@ -90,6 +85,11 @@ impl State {
 
 pub(super) fn text(value: impl Into<String>) -> Value<'static> {
     Value::Text(value.into().into())
+}
+
+/// A term that could not be written out and read back is an error of the expression.
+fn valid(term: TermParts<'_>) -> Option<Value<'static>> {
+    term.check().is_ok().then(|| Value::Owned(Term::new(term)))
 }
 
 fn blank(number: u128) -> Value<'static> {

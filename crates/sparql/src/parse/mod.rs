@@ -28,7 +28,6 @@ use self::limits::Limits;
 pub use self::limits::{DEPTH_MAX, Reserve};
 pub use self::pattern::service_text;
 use self::query::Level;
-pub use self::terms::text_bytes;
 use self::token::{Kind, Tokens};
 use crate::Update;
 

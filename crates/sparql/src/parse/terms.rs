@@ -2,8 +2,7 @@
 
 use std::borrow::Cow;
 
-use hexad_model::Result;
-use oxilangtag::LanguageTag;
+use hexad_model::{Result, TermParts};
 use oxiri::Iri;
 use oxrdf::vocab::xsd;
 use oxrdf::{Literal, NamedNode, TermRef, Variable};
@@ -12,15 +11,6 @@ use spargebra::term::NamedNodePattern;
 use super::limits::NODE_BYTES;
 use super::token::{Kind, Token};
 use super::{Parser, magic};
-
-/// The heap that a parsed term takes.
-pub fn text_bytes(term: TermRef<'_>) -> usize {
-    match term {
-        TermRef::NamedNode(iri) => iri.as_str().len(),
-        TermRef::BlankNode(node) => node.as_str().len(),
-        TermRef::Literal(literal) => literal.value().len() + literal.datatype().as_str().len(),
-    }
-}
 
 impl<'a> Parser<'a, '_> {
     /// Reads any declarations that come next.
@@ -82,7 +72,8 @@ impl<'a> Parser<'a, '_> {
                 match (Iri::parse(written.as_ref().to_owned()), &self.base) {
                     (Err(_), Some(base)) => {
                         self.limits.spend(base.len())?;
-                        base.resolve(&written)
+                        // Removing dot segments can leave a path that reads as a host, so the result is checked.
+                        base.resolve(&written).and_then(|iri| Iri::parse(iri.into_inner()))
                     }
                     (parsed, _) => parsed,
                 }
@@ -124,17 +115,18 @@ impl<'a> Parser<'a, '_> {
 
     fn quoted_literal(&mut self, token: Token<'a>) -> Result<Literal> {
         let value = self.string_of(token)?;
-        if self.tokens.take("^^")? {
-            return Ok(Literal::new_typed_literal(value, self.iri()?));
-        }
-        if self.tokens.peek()?.kind != Kind::Language {
+        let literal = if self.tokens.take("^^")? {
+            Literal::new_typed_literal(value, self.iri()?)
+        } else if self.tokens.peek()?.kind == Kind::Language {
+            let tag = self.tokens.next()?;
+            self.limits.spend(tag.text.len())?;
+            Literal::new_language_tagged_literal_unchecked(value, tag.text[1..].to_ascii_lowercase())
+        } else {
             return Ok(Literal::new_simple_literal(value));
-        }
-        let tag = self.tokens.next()?;
-        self.limits.spend(tag.text.len())?;
-        let language = LanguageTag::parse(tag.text[1..].to_ascii_lowercase())
-            .map_err(|error| self.tokens.error(tag.at, format!("bad language tag: {error}")))?;
-        Ok(Literal::new_language_tagged_literal_unchecked(value, language.into_inner()))
+        };
+        let term = TermParts::from(TermRef::from(&literal));
+        term.check().map_err(|error| self.tokens.error(token.at, error.to_string()))?;
+        Ok(literal)
     }
 
     /// What is between the quotes of a string token.

@@ -1,18 +1,23 @@
 //! Cuts N-Triples and N-Quads into blocks of whole lines, which can be parsed apart. No other syntax can be
 //! cut safely: a line break there may be inside a literal, and a prefix may be redefined at any point.
 
-use std::cell::Cell;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::Read;
 
-/// A line is held whole, so input without line breaks must be refused at some point.
-const LINE_BYTES_MAX: usize = 64 << 20;
+use hexad_model::Result;
 
-pub(crate) struct Block {
+use crate::meter::{fill, unreadable};
+
+/// A line is held in its block, and once more as parsed terms.
+const COPIES_OF_BLOCK: usize = 2;
+
+/// Whole lines of a document.
+pub struct Block {
     pub text: Vec<u8>,
     pub lines_before: u64,
 }
 
-pub(crate) struct Blocks<R> {
+/// Cuts a text into blocks.
+pub struct Blocks<R> {
     reader: R,
     block_bytes: usize,
     /// The unfinished line at the end of the last read.
@@ -21,6 +26,7 @@ pub(crate) struct Blocks<R> {
 }
 
 impl<R: Read> Blocks<R> {
+    /// Blocks have about `block_bytes`, unless a line is longer.
     pub fn new(reader: R, block_bytes: usize) -> Self {
         Self { reader, block_bytes, rest: Vec::new(), lines: 0 }
     }
@@ -30,13 +36,18 @@ impl<R: Read> Blocks<R> {
         self.lines
     }
 
-    /// `text` is a buffer to reuse.
-    pub fn next(&mut self, mut text: Vec<u8>) -> io::Result<Option<Block>> {
+    /// `text` is a buffer to reuse. `reserve` is told how much memory the block needs, and may refuse.
+    pub fn next(
+        &mut self,
+        mut text: Vec<u8>,
+        mut reserve: impl FnMut(usize) -> Result<()>,
+    ) -> Result<Option<Block>> {
         let mut filled = self.rest.len();
+        reserve(COPIES_OF_BLOCK * (filled + self.block_bytes))?;
         text.resize(filled + self.block_bytes, 0);
         text[..filled].copy_from_slice(&self.rest);
         let end = loop {
-            filled += fill(&mut self.reader, &mut text[filled..])?;
+            filled += fill(&mut self.reader, &mut text[filled..]).map_err(unreadable)?;
             if filled < text.len() {
                 break filled;
             }
@@ -45,10 +56,10 @@ impl<R: Read> Blocks<R> {
             if let Some(position) = memchr::memrchr2(b'\n', b'\r', whole) {
                 break position + 1;
             }
-            if filled > LINE_BYTES_MAX {
-                return Err(io::Error::other(format!("a line is longer than {LINE_BYTES_MAX} bytes")));
-            }
-            text.resize(2 * filled, 0);
+            // Growing by a part of the length keeps the search above linear.
+            let longer = filled + filled.div_ceil(4);
+            reserve(COPIES_OF_BLOCK * longer)?;
+            text.resize(longer, 0);
         };
         self.rest.clear();
         self.rest.extend_from_slice(&text[end..filled]);
@@ -59,48 +70,6 @@ impl<R: Read> Blocks<R> {
             line_feeds => line_feeds,
         } as u64;
         Ok((end > 0).then_some(Block { text, lines_before }))
-    }
-}
-
-/// Reads until `buffer` is full or the input ends.
-fn fill(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<usize> {
-    let mut filled = 0;
-    while filled < buffer.len() {
-        match reader.read(&mut buffer[filled..]) {
-            Ok(0) => break,
-            Ok(count) => filled += count,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(filled)
-}
-
-/// Gives a parser one line at a time, and notes which. The RDF/XML parser does not say where it failed.
-pub(crate) struct LineByLine<'a, R> {
-    reader: BufReader<R>,
-    line: &'a Cell<u64>,
-    is_at_line_start: bool,
-}
-
-impl<'a, R: Read> LineByLine<'a, R> {
-    pub fn new(reader: R, line: &'a Cell<u64>) -> Self {
-        Self { reader: BufReader::with_capacity(64 << 10, reader), line, is_at_line_start: true }
-    }
-}
-
-impl<R: Read> Read for LineByLine<'_, R> {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let text = self.reader.fill_buf()?;
-        let text = &text[..text.len().min(out.len())];
-        let line_end = memchr::memchr(b'\n', text);
-        let len = line_end.map_or(text.len(), |position| position + 1);
-        out[..len].copy_from_slice(&text[..len]);
-        self.reader.consume(len);
-        if len > 0 && std::mem::replace(&mut self.is_at_line_start, line_end.is_some()) {
-            self.line.set(self.line.get() + 1);
-        }
-        Ok(len)
     }
 }
 
@@ -120,7 +89,7 @@ mod tests {
             let text = lines.join(line_break);
             let mut blocks = Blocks::new(text.as_bytes(), block_bytes);
             let mut seen = String::new();
-            while let Some(block) = blocks.next(b"stale".to_vec()).unwrap() {
+            while let Some(block) = blocks.next(b"stale".to_vec(), |_| Ok(())).unwrap() {
                 prop_assert!(seen.is_empty() || seen.ends_with(line_break));
                 prop_assert_eq!(block.lines_before, seen.matches(line_break).count() as u64);
                 seen += str::from_utf8(&block.text).unwrap();

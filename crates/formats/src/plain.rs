@@ -27,13 +27,13 @@ const CLASSES: [u8; 256] = {
     classes
 };
 
-pub(super) struct PlainLine<'a> {
+pub(crate) struct PlainLine<'a> {
     pub triple: [TermParts<'a>; 3],
     pub graph: Option<TermParts<'a>>,
 }
 
 /// `line` has no line feed. `None` says nothing about whether it is valid.
-pub(super) fn parse(line: &str) -> Option<PlainLine<'_>> {
+pub(crate) fn parse(line: &str) -> Option<PlainLine<'_>> {
     let mut cursor = Cursor { line, position: 0 };
     let subject = cursor.node()?;
     let predicate = TermParts::Iri(cursor.after_spaces().iri()?);
@@ -41,6 +41,11 @@ pub(super) fn parse(line: &str) -> Option<PlainLine<'_>> {
     let graph = if cursor.after_spaces().peek() == b'.' { None } else { Some(cursor.node()?) };
     let is_end = matches!(cursor.after_spaces().rest(), b"." | b".\r");
     is_end.then_some(PlainLine { triple: [subject, predicate, object], graph })
+}
+
+/// Whether `text` is certainly a valid IRI. `false` says nothing.
+pub(crate) fn is_plain_iri(text: &str) -> bool {
+    Cursor { line: text, position: 0 }.bare_iri().is_some_and(|iri| iri.len() == text.len())
 }
 
 struct Cursor<'a> {
@@ -77,9 +82,15 @@ impl<'a> Cursor<'a> {
         Some(TermParts::Typed { value, datatype })
     }
 
-    /// An absolute IRI in ASCII, without a user or a port.
     fn iri(&mut self) -> Option<&'a str> {
-        (self.take(b'<') && self.peek().is_ascii_alphabetic()).then_some(())?;
+        self.take(b'<').then_some(())?;
+        let iri = self.bare_iri()?;
+        self.take(b'>').then_some(iri)
+    }
+
+    /// An absolute IRI in ASCII, without a user or a port. It ends before `>`, or with the text.
+    fn bare_iri(&mut self) -> Option<&'a str> {
+        self.peek().is_ascii_alphabetic().then_some(())?;
         let start = self.position;
         self.skip_class(SCHEME);
         self.take(b':').then_some(())?;
@@ -91,15 +102,13 @@ impl<'a> Cursor<'a> {
         loop {
             self.skip_class(PATH);
             match self.rest() {
-                [b'>', ..] => break,
+                [] | [b'>', ..] => return Some(&self.line[start..self.position]),
                 [b'#', ..] if !has_fragment => has_fragment = true,
                 [b'%', high, low, ..] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit() => {}
                 _ => return None,
             }
             self.position += 1;
         }
-        self.position += 1;
-        Some(&self.line[start..self.position - 1])
     }
 
     /// One or more such characters, with a space after them.

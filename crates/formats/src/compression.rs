@@ -1,0 +1,75 @@
+//! From a document's stored bytes to its text.
+
+use std::io::{self, BufReader, Read};
+
+use oxrdfio::RdfFormat;
+
+const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
+const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
+/// `pzstd` begins its files with a skippable frame.
+const ZSTD_SKIPPABLE_MAGIC: &[u8] = &[0x50, 0x2a, 0x4d, 0x18];
+const COMPRESSED_SUFFIXES: [&str; 3] = [".gz", ".zst", ".zstd"];
+const BUFFER_BYTES: usize = 64 << 10;
+
+type Text<'a> = Box<dyn Read + Send + 'a>;
+
+/// The text of a document that is plain, gzip or zstd. Reading it fails if the compressed stream is cut off or
+/// damaged, or if zstd needs a window of more than `window_bytes_max`.
+///
+/// The first bytes decide, because browsers and proxies decompress files without renaming them. `name` only
+/// tells an empty file, which is an empty document, from a compressed one that has lost all its bytes.
+pub fn decompress<'a>(
+    name: &str,
+    stored: impl Read + Send + 'a,
+    window_bytes_max: usize,
+) -> io::Result<Text<'a>> {
+    let (magic, stored) = peek(Box::new(stored))?;
+    let buffered = |bytes| BufReader::with_capacity(BUFFER_BYTES, bytes);
+    let text: Text<'a> = if magic.starts_with(GZIP_MAGIC) {
+        Box::new(flate2::bufread::MultiGzDecoder::new(buffered(stored)))
+    } else if magic == ZSTD_MAGIC || magic == ZSTD_SKIPPABLE_MAGIC {
+        let mut decoder = zstd::Decoder::with_buffer(buffered(stored))?;
+        decoder.window_log_max(window_bytes_max.max(1).ilog2().clamp(10, 31))?;
+        Box::new(decoder)
+    } else if magic.len() < ZSTD_MAGIC.len() && without_compression_suffix(name).is_some() {
+        return Err(io::Error::other("the compressed file is empty or cut off"));
+    } else {
+        stored
+    };
+    let (start, text) = peek(text)?;
+    if start.is_empty() && magic == ZSTD_SKIPPABLE_MAGIC {
+        // `pzstd` announces each frame of data with a skippable one, and the data never came.
+        return Err(io::Error::other("the compressed file is empty or cut off"));
+    }
+    Ok(text)
+}
+
+/// Whether `stored` begins as gzip or zstd does.
+pub fn is_compressed(stored: &[u8]) -> bool {
+    [GZIP_MAGIC, ZSTD_MAGIC, ZSTD_SKIPPABLE_MAGIC].iter().any(|magic| stored.starts_with(magic))
+}
+
+/// The syntax that a name such as `genes.ttl.gz` stands for, if it is one that can be read.
+pub fn format_of_name(name: &str) -> Option<RdfFormat> {
+    let name = without_compression_suffix(name).unwrap_or(name);
+    match name.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
+        "nt" | "ntriples" => Some(RdfFormat::NTriples),
+        "nq" | "nquads" => Some(RdfFormat::NQuads),
+        "ttl" | "turtle" => Some(RdfFormat::Turtle),
+        "trig" => Some(RdfFormat::TriG),
+        "rdf" | "xml" | "owl" | "rdfxml" => Some(RdfFormat::RdfXml),
+        _ => None,
+    }
+}
+
+fn without_compression_suffix(name: &str) -> Option<&str> {
+    let (stem, suffix) = name.split_at(name.rfind('.')?);
+    COMPRESSED_SUFFIXES.iter().any(|known| known.eq_ignore_ascii_case(suffix)).then_some(stem)
+}
+
+/// The first four bytes, and a reader that still starts with them.
+fn peek(mut bytes: Text<'_>) -> io::Result<(Vec<u8>, Text<'_>)> {
+    let mut start = Vec::new();
+    bytes.by_ref().take(4).read_to_end(&mut start)?;
+    Ok((start.clone(), Box::new(io::Cursor::new(start).chain(bytes))))
+}

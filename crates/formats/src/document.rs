@@ -1,0 +1,215 @@
+//! The way in: a [`Document`] says how to read a text, and a [`Sink`] takes its quads.
+
+use std::fmt::Write;
+use std::io::Read;
+
+use hexad_model::{Error, Result, TermParts};
+use oxiri::Iri;
+use oxrdf::{GraphNameRef, Quad};
+use oxrdfio::RdfFormat;
+use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
+
+use crate::lines::{Block, Blocks};
+use crate::meter::Meter;
+use crate::plain::{self, PlainLine};
+use crate::{rdf_xml, turtle};
+
+/// The size of the blocks in which one thread reads N-Triples and N-Quads.
+const BLOCK_BYTES: usize = 32 << 10;
+
+/// Editors on Windows put this at the start of UTF-8 text.
+pub(crate) const BYTE_ORDER_MARK: &[u8] = &[0xef, 0xbb, 0xbf];
+
+/// Takes what a reader finds. An error from either method ends the reading, and is returned unchanged.
+pub trait Sink {
+    /// Takes a subject, a predicate and an object, and the graph unless it is the default one.
+    fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()>;
+
+    /// The reader needs `bytes` of memory in all, not counting quads that it has handed over. This is also
+    /// called every few milliseconds of work, so it is the place to check a deadline.
+    fn reserve(&mut self, bytes: usize) -> Result<()>;
+}
+
+/// What becomes of a document's blank nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BlankNodes {
+    /// They are new, and distinct from those of any document with another random number.
+    Fresh(u128),
+    /// The document is part of a backup. Its terms were in a store before, and are taken as they are.
+    Restored,
+}
+
+/// How to read one document.
+pub struct Document {
+    format: RdfFormat,
+    base: Option<Iri<String>>,
+    /// Goes before every blank node label. It is empty for a backup, whose labels are kept.
+    blank_prefix: String,
+    is_backup: bool,
+}
+
+impl Document {
+    /// Relative IRIs are resolved against `base`, and are errors without one.
+    pub fn new(format: RdfFormat, base: Option<&str>, blank_nodes: BlankNodes) -> Result<Self> {
+        let parse = |base: &str| {
+            Iri::parse(base.to_owned())
+                .map_err(|error| Error::Invalid(format!("the base {base} is not an IRI: {error}")))
+        };
+        let blank_prefix = match blank_nodes {
+            BlankNodes::Fresh(random) => format!("b{:020x}_", random & ((1 << 80) - 1)),
+            BlankNodes::Restored => String::new(),
+        };
+        let is_backup = blank_nodes == BlankNodes::Restored;
+        Ok(Self { format, base: base.map(parse).transpose()?, blank_prefix, is_backup })
+    }
+
+    /// Whether the text can be cut into [`Blocks`], for [`Self::read_block`].
+    pub fn is_line_based(&self) -> bool {
+        matches!(self.format, RdfFormat::NTriples | RdfFormat::NQuads)
+    }
+
+    /// Reads a whole text. After an error, the sink must discard the quads that it has been given.
+    pub fn read(&self, text: impl Read, sink: &mut impl Sink) -> Result<()> {
+        if self.is_line_based() {
+            let (mut blocks, mut buffer) = (Blocks::new(text, BLOCK_BYTES), Vec::new());
+            while let Some(block) = blocks.next(buffer, |bytes| sink.reserve(bytes))? {
+                self.read_block(&block, sink)?;
+                buffer = block.text;
+            }
+            return Ok(());
+        }
+        let mut sink = Scoped { prefix: &self.blank_prefix, sink };
+        let (meter, base) = (Meter::new(&mut sink), self.base.clone());
+        match self.format {
+            RdfFormat::Turtle => turtle::read(text, turtle::Parser::turtle(base)?, meter),
+            RdfFormat::TriG => turtle::read(text, turtle::Parser::trig(base)?, meter),
+            RdfFormat::RdfXml => rdf_xml::read(text, base, meter),
+            other => {
+                Err(Error::Invalid(format!("hexad does not read {other}; send Turtle, N-Triples or RDF/XML")))
+            }
+        }
+    }
+
+    /// Reads some lines of N-Triples or N-Quads. Blocks may be read in any order, and on any thread.
+    pub fn read_block(&self, block: &Block, sink: &mut impl Sink) -> Result<()> {
+        let sink = &mut Scoped { prefix: &self.blank_prefix, sink };
+        let bytes = block.text.strip_prefix(BYTE_ORDER_MARK).filter(|_| block.lines_before == 0);
+        let bytes = bytes.unwrap_or(&block.text);
+        let Ok(text) = str::from_utf8(bytes) else {
+            return self.read_with_library(bytes, block.lines_before, sink);
+        };
+        let mut start = 0;
+        let ends = memchr::memchr_iter(b'\n', text.as_bytes()).chain([text.len()]);
+        for (lines_before, end) in (block.lines_before..).zip(ends) {
+            let line = &text[start..end];
+            start = end + 1;
+            match plain::parse(line) {
+                Some(PlainLine { triple, graph }) if graph.is_none() || self.format.supports_datasets() => {
+                    sink.quad(triple, graph)?;
+                }
+                _ if line.is_empty() => {}
+                _ if self.is_backup => {
+                    self.read_with_library(with_valid_labels(line).as_bytes(), lines_before, sink)?;
+                }
+                _ => self.read_with_library(line.as_bytes(), lines_before, sink)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn read_with_library(&self, text: &[u8], lines_before: u64, sink: &mut impl Sink) -> Result<()> {
+        let give = |quad: Result<Quad, TurtleSyntaxError>| {
+            let quad = quad.map_err(|error| syntax_error(&error, lines_before))?;
+            let (triple, graph) = parts_of(&quad);
+            sink.quad(triple, graph)
+        };
+        match (self.format, self.is_backup) {
+            (RdfFormat::NTriples, _) => (NTriplesParser::new().for_slice(text))
+                .map(|triple| Ok(triple?.in_graph(GraphNameRef::DefaultGraph)))
+                .try_for_each(give),
+            (_, false) => NQuadsParser::new().for_slice(text).try_for_each(give),
+            (_, true) => NQuadsParser::new().lenient().for_slice(text).try_for_each(give),
+        }
+    }
+}
+
+/// Puts a document's prefix before the labels of its blank nodes, and escapes all but their ASCII letters, digits
+/// and underscores. Syntaxes differ in the labels that they allow, and so do clients' parsers.
+struct Scoped<'a, S> {
+    prefix: &'a str,
+    sink: &'a mut S,
+}
+
+impl<S> Scoped<'_, S> {
+    #[inline]
+    fn scoped<'t>(&self, term: TermParts<'t>, buffer: &'t mut String) -> TermParts<'t> {
+        let TermParts::Blank(label) = term else { return term };
+        if self.prefix.is_empty() {
+            return term;
+        }
+        buffer.reserve(self.prefix.len() + label.len());
+        buffer.push_str(self.prefix);
+        for byte in label.bytes() {
+            if byte.is_ascii_alphanumeric() || byte == b'_' {
+                buffer.push(byte.into());
+            } else {
+                write!(buffer, "-{byte:02x}").expect("a string takes any text");
+            }
+        }
+        TermParts::Blank(buffer)
+    }
+}
+
+impl<S: Sink> Sink for Scoped<'_, S> {
+    #[inline]
+    fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
+        let [subject, predicate, object] = triple;
+        let mut labels: [String; 3] = Default::default();
+        let [for_subject, for_object, for_graph] = &mut labels;
+        let triple = [self.scoped(subject, for_subject), predicate, self.scoped(object, for_object)];
+        let graph = graph.map(|graph| self.scoped(graph, for_graph));
+        self.sink.quad(triple, graph)
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Result<()> {
+        self.sink.reserve(bytes)
+    }
+}
+
+/// Early versions stored blank node labels that N-Quads cannot spell, such as `a.` from RDF/XML, and wrote them
+/// to backups. This renames them. A backup's terms are separated by single spaces, and only its literal can
+/// hold a space or a quote.
+fn with_valid_labels(line: &str) -> String {
+    let renamed = |terms: &str| {
+        let rename = |term: &str| match term.strip_prefix("_:") {
+            Some(label) => format!("_:{}", hexad_model::valid_blank_label(label)),
+            None => term.to_owned(),
+        };
+        terms.split(' ').map(rename).collect::<Vec<_>>().join(" ")
+    };
+    match (line.find('"'), line.rfind('"')) {
+        (Some(start), Some(end)) => {
+            [&renamed(&line[..start]), &line[start..end], &renamed(&line[end..])].concat()
+        }
+        _ => renamed(line),
+    }
+}
+
+pub(crate) fn parts_of(quad: &Quad) -> ([TermParts<'_>; 3], Option<TermParts<'_>>) {
+    let triple = [quad.subject.as_ref().into(), quad.predicate.as_ref().into(), quad.object.as_ref()];
+    let graph = match quad.graph_name.as_ref() {
+        GraphNameRef::NamedNode(iri) => Some(TermParts::Iri(iri.as_str())),
+        GraphNameRef::BlankNode(blank) => Some(TermParts::Blank(blank.as_str())),
+        GraphNameRef::DefaultGraph => None,
+    };
+    (triple.map(TermParts::from), graph)
+}
+
+pub(crate) fn syntax_error(error: &TurtleSyntaxError, lines_before: u64) -> Error {
+    let start = error.location().start;
+    Error::Syntax {
+        message: error.message().to_owned(),
+        line: lines_before + start.line + 1,
+        column: start.column + 1,
+    }
+}

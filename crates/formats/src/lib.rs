@@ -1,0 +1,31 @@
+//! Reads RDF documents. `hexad load`, `hexad restore`, the Graph Store Protocol and `LOAD` all come here, so
+//! they accept the same documents and take them to mean the same.
+//!
+//! Whatever the document, a reader keeps three rules:
+//!
+//! - Every term that it gives out is valid, as [`hexad_model::TermParts::check`] defines it.
+//! - It leaves nothing out. What it cannot read is an error, and so is a document that is cut off, wherever
+//!   the syntax lets that be seen.
+//! - It asks its [`Sink`] before it takes memory, and its work is at most a fixed multiple of the text's length.
+//!
+//! ```text
+//! compression    gzip and zstd, found from the first bytes
+//! lines, plain   N-Triples and N-Quads, in blocks that can be parsed in parallel
+//! turtle         Turtle and TriG
+//! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
+//! meter          counts memory and work for all of them
+//! ```
+
+mod compression;
+mod document;
+mod lines;
+mod meter;
+mod plain;
+mod rdf_xml;
+mod turtle;
+mod xml;
+
+pub use compression::{decompress, format_of_name, is_compressed};
+pub use document::{BlankNodes, Document, Sink};
+pub use lines::{Block, Blocks};
+pub use xml::in_declared_charset;

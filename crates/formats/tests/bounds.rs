@@ -1,0 +1,181 @@
+//! A reader never takes more memory than it has asked for, and its work is bounded, whatever the document.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+
+use hexad_formats::{BlankNodes, Document, Sink};
+use hexad_model::{Error, Result, TermParts};
+use oxrdfio::RdfFormat;
+
+const LIMIT_BYTES: usize = 32 << 20;
+/// For small things that no reader counts.
+const SLACK_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// This thread's allocated bytes now, and at their peak.
+    static ALLOCATED: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
+}
+
+struct Counting;
+
+fn count(change: isize) {
+    let (now, peak) = ALLOCATED.get();
+    ALLOCATED.set((now + change, peak.max(now + change)));
+}
+
+// SAFETY: every call is passed on to the system's allocator unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        count(size as isize - layout.size() as isize);
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.realloc(pointer, layout, size) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        count(-(layout.size() as isize));
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+/// Throws quads away, as a bulk load in effect does, so that only the reader's own bounds can stop it.
+#[derive(Default)]
+struct Limited {
+    granted_bytes: usize,
+    quads: usize,
+}
+
+impl Sink for Limited {
+    fn quad(&mut self, _: [TermParts<'_>; 3], _: Option<TermParts<'_>>) -> Result<()> {
+        self.quads += 1;
+        Ok(())
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Result<()> {
+        if bytes > LIMIT_BYTES {
+            return Err(Error::OverBudget("the test's limit".into()));
+        }
+        self.granted_bytes = self.granted_bytes.max(bytes);
+        Ok(())
+    }
+}
+
+/// The number of quads, and the memory that was granted.
+#[track_caller]
+fn read(format: RdfFormat, text: &str) -> Result<(usize, usize)> {
+    let (document, mut sink) = (Document::new(format, None, BlankNodes::Fresh(0))?, Limited::default());
+    ALLOCATED.set((0, 0));
+    let outcome = document.read(text.as_bytes(), &mut sink);
+    let (peak, granted) = (ALLOCATED.get().1 as usize, sink.granted_bytes);
+    assert!(peak <= granted + SLACK_BYTES, "took {peak} bytes with leave for {granted}: {text:.300}");
+    outcome.map(|()| (sink.quads, granted))
+}
+
+fn xml(entities: &str, content: &str) -> String {
+    format!(
+        "<!DOCTYPE r [{entities}]><r:RDF xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns='e:'>{content}</r:RDF>"
+    )
+}
+
+fn numbered(count: usize, text: impl Fn(usize) -> String) -> String {
+    (0..count).map(text).collect()
+}
+
+#[test]
+fn rdf_xml_that_expands_is_refused() {
+    let long = format!("<!ENTITY k '{}'><!ENTITY long 'e:{}'>", "x".repeat(1000), "&k;".repeat(500));
+    let tenfold = |leaf| {
+        let level = |level| format!("<!ENTITY e{} '{}'>", level + 1, format!("&e{level};").repeat(10));
+        format!("<!ENTITY e0 '{leaf}'>{}", numbered(12, level))
+    };
+    let attributes = numbered(20_000, |n| format!(" p:a{n}=''"));
+    let declarations = numbered(2000, |n| format!(" xmlns:p{n}='&long;'"));
+    for document in [
+        xml(&long, &format!("<p:A xmlns:p='&long;'>{}", "<p:p><p:A>".repeat(2000))),
+        xml(&long, &format!("<A xmlns:p='&long;'{attributes}/>")),
+        xml(&long, &format!("<A{declarations}/>")),
+        xml(&long, &format!("<A r:about='&long;'>{}</A>", "<p/>".repeat(100_000))),
+        xml(&long, &format!("<A xml:base='&long;/'>{}", "<p xml:base='a/'><A>".repeat(2000))),
+        xml(
+            &long,
+            &format!("<A xmlns:p='&long;'><p r:parseType='Literal'>{}</p></A>", "<p:a/>".repeat(2000)),
+        ),
+        xml(&long, &format!("<A><p>{}</p></A>", "&long;".repeat(2000))),
+        xml(&tenfold("x"), "<A><p>&e12;</p></A>"),
+        xml(&tenfold(""), "<A><p>&e12;</p></A>"),
+        xml(&tenfold(""), "<A p:q='&e12;'/>"),
+        xml(&tenfold("<A/>"), "&e12;"),
+        xml("", &"<A><p>".repeat(200_000)),
+        xml("", &format!("<A><p r:parseType='Literal'>{}", "<a>".repeat(400_000))),
+        xml("", &format!("<!--{}", "x".repeat(20 << 20))),
+    ] {
+        let outcome = read(RdfFormat::RdfXml, &document);
+        assert!(
+            matches!(outcome, Err(Error::OverBudget(_))),
+            "{outcome:?}: {:.200}",
+            &document[document.len() - 99..]
+        );
+    }
+}
+
+#[test]
+fn turtle_that_expands_is_refused() {
+    let long = format!("<e:/{}/>", "x".repeat(200_000));
+    // Quotes, brackets and comments inside other tokens must not hide what follows.
+    let decoys = r#"<e:s> <e:#'> "", '"', """ "" \""" # """, ''''a''', "\\" . # ' "#.to_owned() + "\n";
+    for text in [
+        format!("{decoys}@prefix p: {long} . p:s p:p {}", "[p:\\' ".repeat(10_000)),
+        format!("{decoys}BASE{long} <s> <p> {}", "[<p>".repeat(10_000)),
+        format!("@base {long} . {}", numbered(10_000, |n| format!("PREFIX p{n}:#\n<>"))),
+        format!("@base {long} . {}", "@base<a>.".repeat(100_000)),
+        format!("{long} <e:p> 0{} .", ",1".repeat(100_000)),
+        format!("<e:s> <e:p> {}", "(".repeat(1_000_000)),
+        format!("<e:s> <e:p> '''{}", "x\n".repeat(10 << 20)),
+    ] {
+        let outcome = read(RdfFormat::TriG, &text);
+        assert!(matches!(outcome, Err(Error::OverBudget(_))), "{outcome:?}: {}", &text[text.len() - 99..]);
+    }
+    assert!(matches!(read(RdfFormat::NTriples, &"x".repeat(40 << 20)), Err(Error::OverBudget(_))));
+}
+
+#[test]
+fn memory_does_not_grow_with_the_length_of_an_ordinary_document() {
+    const COUNT: usize = 50_000;
+    let turtle = "@base <http://e/a/> . @prefix p: <b#> . <s> p:database <x> ; p: <y>, [ p:q (1) ] .\n";
+    let description = "<A r:about='&e;s' xmlns:p='&e;'><p:p>text</p:p><q r:parseType='Literal'><b/></q></A>";
+    let list = format!("<A><p r:parseType='Collection'>{}</p></A>", "<A/>".repeat(COUNT));
+    for (format, text, quads) in [
+        (RdfFormat::Turtle, turtle.repeat(COUNT), 6 * COUNT),
+        (RdfFormat::NTriples, "<e:s> <e:p> \"\\n\" .\n".repeat(COUNT), COUNT),
+        (RdfFormat::RdfXml, xml("<!ENTITY e 'http://e/'>", &description.repeat(COUNT)), 3 * COUNT),
+        (RdfFormat::RdfXml, xml("", &list), 3 * COUNT + 2),
+    ] {
+        let (found, granted_bytes) = read(format, &text).unwrap();
+        assert_eq!(found, quads);
+        assert!(granted_bytes < 2 << 20, "{granted_bytes} bytes for {format}");
+    }
+}
+
+#[test]
+fn long_literals_and_deep_nests_are_read_if_there_is_room() {
+    let literal = "x".repeat(3 << 20);
+    let nest = |open: &str, middle: &str, close: &str| open.repeat(5000) + middle + &close.repeat(5000);
+    for (format, text) in [
+        (RdfFormat::NTriples, format!("<e:s> <e:p> \"\\n{literal}\" .")),
+        (RdfFormat::Turtle, format!("<e:s> <e:p> '{literal}' .")),
+        (RdfFormat::RdfXml, xml("", &format!("<A><p>{literal}</p></A>"))),
+        (RdfFormat::Turtle, format!("<e:s> <e:p> {} .", nest("[ <e:p> ", "1", "]"))),
+        (RdfFormat::RdfXml, xml("", &nest("<A><p>", "1", "</p></A>"))),
+    ] {
+        read(format, &text).unwrap();
+    }
+}

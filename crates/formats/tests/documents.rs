@@ -1,0 +1,203 @@
+//! What documents mean, and which are refused.
+
+use std::io::{Read, Write};
+
+use hexad_formats::{BlankNodes, Document, Sink, decompress, in_declared_charset};
+use hexad_model::{Error, Result, TermParts};
+use oxrdfio::RdfFormat;
+
+#[derive(Default)]
+struct Lines(Vec<String>);
+
+impl Sink for Lines {
+    fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
+        let terms = triple.into_iter().chain(graph);
+        let line = terms.map(|term| term.to_rdf().to_string()).collect::<Vec<_>>().join(" ");
+        let line = line.replace("http://www.w3.org/1999/02/22-rdf-syntax-ns#", "rdf:");
+        self.0.push(line.replace("_:b00000000000000000000_", "_:"));
+        Ok(())
+    }
+
+    fn reserve(&mut self, _: usize) -> Result<()> {
+        Ok(())
+    }
+}
+
+fn read(format: RdfFormat, text: impl AsRef<[u8]>) -> Result<Vec<String>> {
+    let mut lines = Lines::default();
+    Document::new(format, Some("http://b/d/f"), BlankNodes::Fresh(0))?.read(text.as_ref(), &mut lines)?;
+    Ok(lines.0)
+}
+
+/// A document that describes `<e:s>` with these property elements.
+fn xml(prolog: &str, properties: &str) -> String {
+    format!(
+        "{prolog}<rdf:RDF xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns:e='e:'>\
+         <rdf:Description rdf:about='e:s'>{properties}</rdf:Description></rdf:RDF>"
+    )
+}
+
+#[track_caller]
+fn assert_object(document: impl AsRef<[u8]>, object: &str) {
+    assert_eq!(read(RdfFormat::RdfXml, document), Ok(vec![format!("<e:s> <e:p> {object}")]));
+}
+
+#[test]
+fn text_is_whole_across_comments_cdata_and_references() {
+    assert_object(xml("", "<e:p>a<!-- c -->b<?pi x?>c</e:p>"), r#""abc""#);
+    assert_object(xml("", "<e:p> <![CDATA[<a>]]> &amp;&#x41;</e:p>"), r#"" <a> &A""#);
+    assert_object(xml("", "<e:p>a\r\nb\rc&#13;</e:p>"), r#""a\nb\nc\r""#);
+    assert_object(xml("", "<e:p/>"), r#""""#);
+}
+
+#[test]
+fn attribute_values_are_normalized() {
+    let lines = read(RdfFormat::RdfXml, xml("", "<e:p rdf:resource='e:o' e:q='a\r\n\tb&#10;'/>")).unwrap();
+    assert_eq!(lines[1], r#"<e:o> <e:q> "a  b\n""#);
+}
+
+#[test]
+fn language_and_base_are_inherited_and_can_be_changed() {
+    let inside =
+        |outer: &str, property| xml("", property).replace("rdf:about", &format!("{outer} rdf:about"));
+    assert_object(inside("xml:lang='en-GB'", "<e:p>a</e:p>"), r#""a"@en-gb"#);
+    assert_object(inside("xml:lang='en'", "<e:p xml:lang=''>a</e:p>"), r#""a""#);
+    assert_object(inside("xml:base='x/'", "<e:p xml:base='y/' rdf:resource='z'/>"), "<http://b/d/x/y/z>");
+}
+
+#[test]
+fn entities_may_be_quoted_either_way_and_hold_entities_and_markup() {
+    let dtd = r#"<!DOCTYPE r [<!-- <!ENTITY a "hidden"> ' --><!ENTITY a '"&b;>'><!ENTITY b "b"><!ENTITY b "2nd">
+        <!ENTITY ns "e&#58;"><!ENTITY whole "<e:p>&b;&#38;#60;</e:p>"><!ELEMENT r ANY>]>"#;
+    assert_object(xml(dtd, "<n:p xmlns:n='&ns;'>&a;</n:p>"), r#""\"b>""#);
+    assert_object(xml(dtd, "&whole;"), r#""b<""#);
+}
+
+#[test]
+fn encodings_are_found_from_the_first_bytes_or_the_media_type() {
+    let declared = |name| xml(&format!("<?xml version='1.0' encoding='{name}'?>"), "<e:p>é\u{80}</e:p>");
+    let latin1 = |text: String| text.chars().map(|character| character as u8).collect::<Vec<_>>();
+    assert_object(latin1(declared("ISO-8859-1")), "\"é\u{80}\"");
+    assert_object(latin1(declared("windows-1252")), "\"é€\"");
+    assert_object(in_declared_charset(&latin1(declared("UTF-8")), "iso-8859-1").unwrap(), "\"é\u{80}\"");
+    for mark in ["\u{FEFF}", ""] {
+        for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+            let text = format!("{mark}{}", declared("UTF-16"));
+            assert_object(text.encode_utf16().flat_map(to_bytes).collect::<Vec<_>>(), "\"é\u{80}\"");
+        }
+    }
+    assert!(read(RdfFormat::RdfXml, latin1(declared("UTF-8"))).is_err());
+    assert!(read(RdfFormat::RdfXml, declared("Klingon")).is_err());
+}
+
+#[test]
+fn any_other_parse_type_gives_a_canonical_xml_literal() {
+    for parse_type in ["Literal", "Other", "Triple"] {
+        let property = format!("<e:p rdf:parseType='{parse_type}'>a<e:b z='\"' a='1'><e:c/></e:b>&gt;</e:p>");
+        let literal =
+            r#""a<e:b xmlns:e=\"e:\" a=\"1\" z=\"&quot;\"><e:c></e:c></e:b>&gt;"^^<rdf:XMLLiteral>"#;
+        assert_object(xml("", &property), literal);
+    }
+    assert_object(xml("", "<e:p rdf:parseType='Literal'/>"), r#"""^^<rdf:XMLLiteral>"#);
+}
+
+#[test]
+fn collections_members_reification_and_type_attributes_give_their_triples() {
+    let properties = "<e:p rdf:parseType='Collection'><e:C rdf:nodeID='a.'/></e:p>\
+                      <rdf:li rdf:ID='i' rdf:type='e:T'/>";
+    let expected = [
+        "_:a-2e <rdf:type> <e:C>",
+        "<e:s> <e:p> _:1",
+        "_:1 <rdf:first> _:a-2e",
+        "_:1 <rdf:rest> <rdf:nil>",
+        "<e:s> <rdf:_1> _:2",
+        "<http://b/d/f#i> <rdf:type> <rdf:Statement>",
+        "<http://b/d/f#i> <rdf:subject> <e:s>",
+        "<http://b/d/f#i> <rdf:predicate> <rdf:_1>",
+        "<http://b/d/f#i> <rdf:object> _:2",
+        "_:2 <rdf:type> <e:T>",
+    ];
+    assert_eq!(read(RdfFormat::RdfXml, xml("", properties)).unwrap(), expected);
+}
+
+#[test]
+fn what_has_no_meaning_is_refused_and_not_dropped() {
+    let dtd = |declarations| format!("<!DOCTYPE r [{declarations}]>");
+    for document in [
+        xml("", "<e:p rdf:about='e:o'/>"),
+        xml("", "<e:p rdf:resource='e:o'>text</e:p>"),
+        xml("", "<e:p rdf:parseType='Resource' e:q='lost'/>"),
+        xml("", "<e:p><e:A/><e:B/></e:p>"),
+        xml("", "<e:p>text<e:A/></e:p>"),
+        xml("", "<e:p rdf:datatype='e:t'><e:A/></e:p>"),
+        xml("", "<e:p><e:A rdf:resource='e:o'/></e:p>"),
+        xml("", "<e:p e:q='1' f:q='2' xmlns:f='e:'/>"),
+        xml("", "<e:p rdf:datatype='http://www.w3.org/1999/02/22-rdf-syntax-ns#langString'>x</e:p>"),
+        xml("", "<e:p xml:lang='x-a-'>x</e:p>"),
+        xml("", "<e:p rdf:resource='a b'/>"),
+        xml("", "<e:p>\0</e:p>"),
+        xml("", "<e:p>&unknown;</e:p>"),
+        xml(&dtd("<!ENTITY a SYSTEM 'file:///etc/passwd'>"), "<e:p>&a;</e:p>"),
+        xml(&dtd("<!ENTITY a '&a;'>"), "<e:p>&a;</e:p>"),
+        xml(&dtd("<!ENTITY a '&a;'>"), "<e:p e:q='&a;'/>"),
+        xml(&dtd("<!ENTITY a '<e:p>'>"), "&a;</e:p>"),
+        xml(&dtd("<!ATTLIST e:p xml:lang CDATA 'en'>"), "<e:p>x</e:p>"),
+        xml("", "").repeat(2),
+        xml("", "") + "text",
+    ] {
+        let outcome = read(RdfFormat::RdfXml, &document);
+        assert!(matches!(outcome, Err(Error::Syntax { .. })), "{document}: {outcome:?}");
+    }
+}
+
+#[test]
+fn rdf_xml_that_is_cut_off_anywhere_is_refused() {
+    let whole = xml("<?xml version='1.0'?>\n<!DOCTYPE r [<!ENTITY a 'é'>]><!-- c -->", "<e:p>&a;</e:p>");
+    assert_object(&whole, "\"é\"");
+    for length in 0..whole.len() {
+        assert!(read(RdfFormat::RdfXml, &whole.as_bytes()[..length]).is_err(), "{length}");
+    }
+}
+
+#[test]
+fn a_compressed_file_that_is_cut_off_anywhere_is_refused() {
+    let text = b"<e:s> <e:p> <e:o> .\n";
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    gzip.write_all(text).unwrap();
+    for (name, whole) in
+        [("a.nt.gz", gzip.finish().unwrap()), ("a.nt.zst", zstd::encode_all(&text[..], 1).unwrap())]
+    {
+        let text_of =
+            |length: usize| decompress(name, &whole[..length], 1 << 30)?.read_to_end(&mut Vec::new());
+        assert_eq!(text_of(whole.len()).unwrap(), text.len());
+        (0..whole.len()).for_each(|length| assert!(text_of(length).is_err(), "{name}, {length} bytes"));
+    }
+}
+
+#[test]
+fn turtle_cannot_build_an_invalid_iri_from_valid_pieces() {
+    for text in ["@prefix p: <e:a> . p: p: p:\u{E0001} .", "@base <e:/a> . <s> <p> <.//b:c> ."] {
+        for line in read(RdfFormat::Turtle, text).unwrap_or_default() {
+            assert!(read(RdfFormat::NTriples, format!("{line} .")).is_ok(), "{line}");
+        }
+    }
+}
+
+#[test]
+fn every_syntax_may_begin_with_a_byte_order_mark() {
+    for format in [RdfFormat::NTriples, RdfFormat::NQuads, RdfFormat::Turtle, RdfFormat::TriG] {
+        assert_eq!(read(format, "\u{FEFF}<e:s> <e:p> <e:o> .").unwrap(), ["<e:s> <e:p> <e:o>"]);
+    }
+    assert_object(xml("\u{FEFF}", "<e:p rdf:resource='e:o'/>"), "<e:o>");
+}
+
+#[test]
+fn labels_that_an_early_backup_could_not_spell_are_renamed_alike() {
+    let text = "_:a. <e:p> \"x _:a. y\" _:a. .\n_:a <e:p> _:a. .\n";
+    let mut lines = Lines::default();
+    Document::new(RdfFormat::NQuads, None, BlankNodes::Restored)
+        .unwrap()
+        .read(text.as_bytes(), &mut lines)
+        .unwrap();
+    assert_eq!(lines.0, ["_:renamed612e <e:p> \"x _:a. y\" _:renamed612e", "_:a <e:p> _:renamed612e"]);
+}

@@ -1,0 +1,176 @@
+//! RDF documents that come by the Graph Store protocol or by `LOAD`, parsed within a [`Room`] of memory.
+//! A bulk load uses the same reader, `hexad_formats`, but in its client.
+
+use std::io::Read;
+
+use axum::http::{HeaderMap, StatusCode, header};
+use bytes::Bytes;
+use hexad_formats::{BlankNodes, Document, Sink};
+use hexad_model::{Error, TermParts};
+use oxrdf::NamedNode;
+use oxrdfio::RdfFormat;
+use spargebra::term::{GraphName, Quad};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::parameters::{self, header_text};
+use crate::room::Room;
+use crate::{Problem, Server};
+
+/// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
+const QUAD_BYTES: usize = 2 * size_of::<Quad>();
+const TERM_COPIES: usize = 2;
+/// The most that `zstd` uses unless it is given `--long` or `--ultra`.
+const ZSTD_WINDOW_BYTES_MAX: usize = 8 << 20;
+const DECOMPRESS_STEP_BYTES: u64 = 256 << 10;
+
+/// The one document of a plain body, or the several of a form.
+pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat, Bytes)>, Problem> {
+    if let Some(charset) = charset_of_rdf_xml(headers) {
+        return Ok(vec![(RdfFormat::RdfXml, hexad_formats::in_declared_charset(&body, charset)?.into())]);
+    }
+    let media_type = parameters::media_type(headers)?;
+    let unsupported = |name: &str| {
+        let detail = format!("{name:?} is not an RDF syntax that hexad reads; try text/turtle");
+        Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail)
+    };
+    if media_type != "multipart/form-data" {
+        return Ok(vec![(
+            RdfFormat::from_media_type(&media_type).ok_or_else(|| unsupported(&media_type))?,
+            body,
+        )]);
+    }
+    let malformed = |error| Problem::bad_request(format!("the form is malformed: {error}"));
+    let boundary = multer::parse_boundary(header_text(headers, header::CONTENT_TYPE).unwrap_or_default());
+    let whole = futures::stream::iter([Ok::<_, std::convert::Infallible>(body)]);
+    let mut form = multer::Multipart::new(whole, boundary.map_err(malformed)?);
+    let mut documents = Vec::new();
+    while let Some(field) = form.next_field().await.map_err(malformed)? {
+        let media_type = field.content_type().map(ToString::to_string).unwrap_or_default();
+        let by_name = field.file_name().and_then(hexad_formats::format_of_name);
+        let format =
+            by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
+        let name = field.file_name().unwrap_or_default().to_owned();
+        let stored = field.bytes().await.map_err(malformed)?;
+        refuse_if_cut_off(&name, &stored)?;
+        documents.push((format, stored));
+    }
+    // This is what a browser sends when no file was chosen.
+    if documents.iter().all(|(_, document)| document.is_empty()) {
+        return Err(Problem::bad_request("the form holds no document"));
+    }
+    Ok(documents)
+}
+
+/// Only XML may be in another encoding than UTF-8.
+fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<&str> {
+    let mut parts = header_text(headers, header::CONTENT_TYPE)?.split(';').map(str::trim);
+    (RdfFormat::from_media_type(parts.next()?)? == RdfFormat::RdfXml).then_some(())?;
+    let (_, charset) = parts
+        .filter_map(|part| part.split_once('='))
+        .find(|(name, _)| name.eq_ignore_ascii_case("charset"))?;
+    Some(charset.trim_matches('"'))
+}
+
+/// A compressed file that has lost all its bytes can be told from an empty document only by its name.
+pub fn refuse_if_cut_off(name: &str, stored: &[u8]) -> Result<(), Error> {
+    match stored {
+        [] => hexad_formats::decompress(name, stored, ZSTD_WINDOW_BYTES_MAX).map(drop).map_err(unreadable),
+        _ => Ok(()),
+    }
+}
+
+/// The triples of `documents`, put in `graph`, and the room that now holds them.
+///
+/// Even a short document can take long, so this runs on another thread. It stops at the deadline, or when the
+/// client hangs up.
+pub async fn parse(
+    server: &Server,
+    documents: Vec<(RdfFormat, Bytes)>,
+    base: NamedNode,
+    graph: GraphName,
+    room: Room,
+    deadline: Instant,
+) -> Result<(Vec<Quad>, Room), Problem> {
+    let env = server.node.env();
+    let abandoned = CancellationToken::new();
+    let _on_drop = abandoned.clone().drop_guard();
+    let held_bytes = documents.iter().map(|(_, stored)| stored.len()).sum();
+    let mut collector = Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0, abandoned };
+    let random = env.random.u128();
+    let work = move || {
+        for (number, (format, stored)) in (0..).zip(documents) {
+            let blank_nodes = BlankNodes::Fresh(random.wrapping_add(number));
+            let text = collector.text_of(stored)?;
+            Document::new(format, Some(base.as_str()), blank_nodes)?.read(&text[..], &mut collector)?;
+        }
+        Ok((collector.quads, collector.room))
+    };
+    timeout_at(deadline, env.tasks.blocking(work)).await.unwrap_or_else(|_| Err(out_of_time().into()))
+}
+
+/// Gathers quads, and keeps their memory and the reader's within a room.
+struct Collector {
+    quads: Vec<Quad>,
+    graph: GraphName,
+    room: Room,
+    /// The documents, and the quads so far.
+    held_bytes: usize,
+    reader_bytes: usize,
+    abandoned: CancellationToken,
+}
+
+impl Collector {
+    /// Decompresses a document whole, so that the room bounds its length as it does that of a plain one.
+    fn text_of(&mut self, stored: Bytes) -> Result<Bytes, Error> {
+        if !hexad_formats::is_compressed(&stored) {
+            return Ok(stored);
+        }
+        self.reserve(ZSTD_WINDOW_BYTES_MAX)?;
+        let mut reader =
+            hexad_formats::decompress("", &stored[..], ZSTD_WINDOW_BYTES_MAX).map_err(unreadable)?;
+        let mut text = Vec::new();
+        while reader.by_ref().take(DECOMPRESS_STEP_BYTES).read_to_end(&mut text).map_err(unreadable)? > 0 {
+            // Twice, because the vector grows by doubling.
+            self.reserve(ZSTD_WINDOW_BYTES_MAX + 2 * text.len())?;
+        }
+        self.held_bytes += text.len();
+        Ok(text.into())
+    }
+}
+
+impl Sink for Collector {
+    fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<(), Error> {
+        if graph.is_some() {
+            return Err(Error::Invalid(
+                "the document names graphs of its own; use `hexad load` for it".into(),
+            ));
+        }
+        let graph_bytes = if let GraphName::NamedNode(iri) = &self.graph { iri.as_str().len() } else { 0 };
+        let text_bytes: usize = triple.map(TermParts::text_bytes).iter().sum();
+        self.held_bytes += QUAD_BYTES + graph_bytes + TERM_COPIES * text_bytes;
+        self.room.cover(self.held_bytes.saturating_add(self.reader_bytes))?;
+        let [subject, predicate, object] = triple.map(|term| term.to_rdf().into_owned());
+        let oxrdf::Triple { subject, predicate, object } =
+            oxrdf::Triple::from_terms(subject, predicate, object)
+                .map_err(|error| Error::Internal(error.to_string()))?;
+        self.quads.push(Quad { subject, predicate, object, graph_name: self.graph.clone() });
+        Ok(())
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Result<(), Error> {
+        if self.abandoned.is_cancelled() {
+            return Err(out_of_time());
+        }
+        self.reader_bytes = bytes;
+        self.room.cover(self.held_bytes.saturating_add(bytes))
+    }
+}
+
+fn unreadable(error: std::io::Error) -> Error {
+    Error::Invalid(format!("the document cannot be read: {error}"))
+}
+
+fn out_of_time() -> Error {
+    Error::Timeout("while the document was parsed; nothing changed".into())
+}

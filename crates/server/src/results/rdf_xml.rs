@@ -1,0 +1,82 @@
+//! Triples as [RDF/XML](https://www.w3.org/TR/rdf-syntax-grammar/), one `rdf:Description` for each.
+//!
+//! RDF/XML cannot hold every graph: a predicate must end in an XML name, and a literal must be XML text. Such
+//! a triple is an error, and is never written in a form that would read back as something else.
+
+use hexad_model::{
+    RDF_NAMESPACE, Result, TermParts, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part,
+    is_xml_name_start,
+};
+
+use super::escape::{check_xml_text, put, xml_text};
+use super::inexpressible;
+
+pub const HEAD: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<rdf:RDF xmlns:rdf=\"http://www.w3.org/1999/02/22-rdf-syntax-ns#\">\n";
+pub const TAIL: &str = "</rdf:RDF>\n";
+
+/// XML allows no prefix to be bound to these.
+const RESERVED_NAMESPACES: [&str; 2] =
+    ["http://www.w3.org/2000/xmlns/", "http://www.w3.org/XML/1998/namespace"];
+
+pub fn write(
+    subject: TermParts<'_>,
+    predicate: &str,
+    object: TermParts<'_>,
+    out: &mut Vec<u8>,
+) -> Result<()> {
+    let (namespace, local) = split(predicate)
+        .ok_or_else(|| inexpressible(format!("RDF/XML cannot spell the predicate <{predicate:.200}>")))?;
+    check_xml_text(object)?;
+    put(out, ["<rdf:Description"]);
+    node("rdf:about", subject, out);
+    let prefix = if namespace == RDF_NAMESPACE { "rdf:" } else { "p:" };
+    put(out, ["><", prefix, local]);
+    if namespace != RDF_NAMESPACE {
+        attribute("xmlns:p", namespace, out);
+    }
+    match object {
+        TermParts::Iri(_) | TermParts::Blank(_) => node("rdf:resource", object, out),
+        TermParts::Tagged { language, .. } => attribute("xml:lang", language, out),
+        TermParts::Typed { datatype, .. } => attribute("rdf:datatype", datatype, out),
+        TermParts::Simple(_) => {}
+    }
+    put(out, [">"]);
+    if let TermParts::Simple(value) | TermParts::Tagged { value, .. } | TermParts::Typed { value, .. } =
+        object
+    {
+        xml_text(value, out);
+    }
+    put(out, ["</", prefix, local, "></rdf:Description>\n"]);
+    Ok(())
+}
+
+/// Splits a predicate into a namespace and a local name. An ASCII name is preferred, because many parsers
+/// follow an old edition of XML that allows fewer characters in names.
+fn split(predicate: &str) -> Option<(&str, &str)> {
+    if let Some(local) = predicate.strip_prefix(RDF_NAMESPACE).filter(|local| is_xml_name(local)) {
+        return (!is_rdf_xml_syntax_name(local)).then_some((RDF_NAMESPACE, local));
+    }
+    [true, false].into_iter().find_map(|is_ascii_only| {
+        let is_part =
+            |character: char| is_xml_name_part(character) && (character.is_ascii() || !is_ascii_only);
+        let name_parts_start = predicate.trim_end_matches(is_part).len();
+        (predicate[name_parts_start..].match_indices(is_xml_name_start))
+            .map(|(offset, _)| predicate.split_at(name_parts_start + offset))
+            .find(|(namespace, _)| !RESERVED_NAMESPACES.contains(namespace))
+    })
+}
+
+fn node(iri_attribute: &str, node: TermParts<'_>, out: &mut Vec<u8>) {
+    match node {
+        TermParts::Iri(iri) => attribute(iri_attribute, iri, out),
+        // A label may begin with a digit, and a name in XML may not.
+        TermParts::Blank(label) => put(out, [" rdf:nodeID=\"n", label, "\""]),
+        _ => unreachable!("a literal is not a node"),
+    }
+}
+
+fn attribute(name: &str, value: &str, out: &mut Vec<u8>) {
+    put(out, [" ", name, "=\""]);
+    xml_text(value, out);
+    put(out, ["\""]);
+}
