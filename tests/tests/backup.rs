@@ -123,3 +123,77 @@ fn a_dump_to_a_file_is_compressed_as_its_name_says_and_loads_again() {
         assert_eq!((before.len(), dump(&cluster)), (2, before));
     }
 }
+
+#[test]
+fn of_backups_to_one_folder_at_once_one_succeeds_and_restores() {
+    let (source, target) = (loaded(Cluster::builder().nodes(1)), Cluster::start(1));
+    let place = source.dir().join("backup");
+    let start =
+        |_| hexad().args(["backup", "--quiet", "--endpoint", source.url(1)]).arg(&place).spawn().unwrap();
+    let mut statuses = [(); 4].map(start).map(|mut backup| backup.wait().unwrap().code());
+    statuses.sort_unstable();
+    assert_eq!(statuses, [0, 1, 1, 1].map(Some));
+    run(&target, &["restore", place.to_str().unwrap()], 0);
+    assert!(dump(&target) == dump(&source));
+}
+
+#[test]
+fn a_backup_that_is_killed_is_not_taken_for_a_whole_one() {
+    let (source, target) = (loaded(Cluster::builder().nodes(1)), Cluster::start(1));
+    let folder = source.dir().join("backup");
+    let place = folder.to_str().unwrap();
+    let mut backup =
+        hexad().args(["backup", "--threads=1", "--endpoint", source.url(1), place]).spawn().unwrap();
+    while !folder.join("unfinished").exists() {
+        assert!(backup.try_wait().unwrap().is_none(), "the backup never claimed its folder");
+    }
+    backup.kill().unwrap();
+    backup.wait().unwrap();
+    for (cluster, command) in [(&target, "restore"), (&source, "backup")] {
+        let complaint = String::from_utf8(run(cluster, &[command, place], 1).stderr).unwrap();
+        assert!(complaint.contains("interrupted"), "{complaint}");
+    }
+}
+
+#[test]
+fn a_backup_whose_manifest_is_edited_is_refused_in_either_version() {
+    use serde_json::{Value, json};
+
+    let cluster = Cluster::start(1);
+    let folder = cluster.dir().join("backup");
+    let (place, manifest_path) = (folder.to_str().unwrap(), folder.join("manifest.json"));
+    let write_manifest = |manifest: &Value| std::fs::write(&manifest_path, manifest.to_string()).unwrap();
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 1, 2 }").ok();
+    run(&cluster, &["backup", place], 0);
+    cluster.update(1, "DROP ALL").ok();
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    manifest["commit"] = json!(999);
+    write_manifest(&manifest);
+    run(&cluster, &["restore", place], 1);
+
+    // Version 1 had no checksum of the manifest, and could hold a label that N-Quads cannot spell.
+    let texts = ["<urn:a> <urn:p> _:a. .\n", "_:a. <urn:p> <urn:b> .\n", "<urn:c> <urn:p> <urn:d> .\n"];
+    let write_part = |number: usize| {
+        let (name, bytes) =
+            (format!("part-{number:06}.nq.zst"), zstd::encode_all(texts[number].as_bytes(), 1).unwrap());
+        std::fs::write(folder.join(&name), &bytes).unwrap();
+        json!({"name": name, "size_bytes": bytes.len(), "xxh3": format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&bytes))})
+    };
+    let parts = [0, 1, 2].map(write_part);
+    let restore = |numbers: &[usize], quads: usize, status| {
+        let parts: Vec<_> = numbers.iter().map(|&number| &parts[number]).collect();
+        write_manifest(&json!({"format_version": 1, "commit": 5, "quads": quads, "parts": parts}));
+        run(&cluster, &["restore", place], status);
+    };
+    restore(&[0, 1], 2, 1);
+    restore(&[0, 2], 2, 1);
+    restore(&[0, 0, 2], 3, 1);
+    restore(&[0, 1, 2], 4, 1);
+    std::fs::remove_file(folder.join("part-000002.nq.zst")).unwrap();
+    restore(&[0, 1, 2], 3, 1);
+    restore(&[0, 1], 3, 1);
+    assert!(dump(&cluster).is_empty());
+    write_part(2);
+    restore(&[0, 1, 2], 3, 0);
+    assert_eq!(cluster.select(1, "SELECT ?o { <urn:a> <urn:p>/<urn:p> ?o }"), [["<urn:b>"]]);
+}

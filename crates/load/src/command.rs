@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, Connection};
 use crate::input::source::{Source, parse_format};
-use crate::load::{Failure, Report};
+use crate::load::{Failure, Inputs, Report};
 use crate::settings::Settings;
 
 const NOTHING_CHANGED: u8 = 1;
@@ -76,17 +76,17 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         0 | 1 => sources.collect(),
         _ => Err(Error::Invalid("standard input can be read only once".into())),
     };
-    run(connection, settings, |_| sources).await
+    run(connection, settings, |_| sources.map(|sources| Inputs { sources, expected_quads: None })).await
 }
 
 pub(crate) async fn run(
     connection: Connection,
     settings: Settings,
-    sources: impl FnOnce(&Cluster) -> Result<Vec<Source>> + Send + 'static,
+    inputs: impl FnOnce(&Cluster) -> Result<Inputs> + Send + 'static,
 ) -> ExitCode {
     let quiet = settings.quiet;
     let load = move |cluster: &Cluster| {
-        crate::load::load(cluster, &sources(cluster).map_err(Failure::NothingChanged)?, &settings)
+        crate::load::load(cluster, &inputs(cluster).map_err(Failure::NothingChanged)?, &settings)
     };
     let outcome = match Cluster::connect(connection).await {
         Ok(cluster) => {

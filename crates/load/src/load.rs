@@ -28,6 +28,13 @@ pub(crate) struct Job<'a> {
     pub space: &'a Arc<ScratchSpace>,
 }
 
+/// What is to be loaded.
+pub(crate) struct Inputs {
+    pub sources: Vec<Source>,
+    /// How many quads the sources must hold, if a backup's manifest says.
+    pub expected_quads: Option<u64>,
+}
+
 pub(crate) struct Report {
     pub commit: Commit,
     /// Repeats are counted.
@@ -51,7 +58,7 @@ struct Built {
     new_terms: u64,
 }
 
-pub(crate) fn load(cluster: &Cluster, sources: &[Source], settings: &Settings) -> Result<Report, Failure> {
+pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> Result<Report, Failure> {
     let mut steps = Steps::new(settings.quiet);
     let session = steps.run("open", Amount::Pieces(1), |progress| Session::open(cluster, progress));
     let session = session.map_err(Failure::NothingChanged)?;
@@ -66,7 +73,7 @@ pub(crate) fn load(cluster: &Cluster, sources: &[Source], settings: &Settings) -
         let placement = cluster.fetch_layout(session.load).map_err(abort)?.placement.clone();
         let (partitions, space) = (Partitions::new(&placement), ScratchSpace::new(settings.temp_dir.clone()));
         let job = Job { session, settings, placement: &placement, partitions: &partitions, space: &space };
-        let Built { files, quads, new_terms } = build(&job, sources, &mut steps).map_err(abort)?;
+        let Built { files, quads, new_terms } = build(&job, inputs, &mut steps).map_err(abort)?;
         let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &files, progress))?;
         let staged_bytes = files.iter().flatten().map(|file| file.bytes.len()).sum();
         let scratch_peak_bytes = space.peak_bytes();
@@ -74,13 +81,19 @@ pub(crate) fn load(cluster: &Cluster, sources: &[Source], settings: &Settings) -
     })
 }
 
-fn build(job: &Job<'_>, sources: &[Source], steps: &mut Steps) -> Result<Built> {
+fn build(job: &Job<'_>, inputs: &Inputs, steps: &mut Steps) -> Result<Built> {
+    let Inputs { sources, expected_quads } = inputs;
     let cluster = job.session.cluster;
     let input_bytes = sources.iter().map(|source| source.size_bytes).sum();
     let parsed = steps.run("parse", Amount::Bytes(input_bytes), |progress| {
         input::parse(sources, job.settings, job.partitions, job.space, progress, &cluster.stop)
     })?;
     let quads = parsed.quad_count;
+    if let Some(expected) = expected_quads.filter(|&expected| expected != quads) {
+        return Err(Error::Invalid(format!(
+            "the backup is not whole: its parts hold {quads} quads, and its manifest says {expected}"
+        )));
+    }
 
     let (numbered, layout) = steps.run("terms", Amount::Pieces(2 * job.partitions.count()), |progress| {
         let numbered = terms::number(job, parsed.segments, progress)?;

@@ -158,5 +158,8 @@ impl Spellings {
 
 /// One zstd frame. Frames can be joined end to end, so each thread compresses its own pieces.
 fn compress(text: &str) -> Result<Vec<u8>> {
-    Ok(zstd::bulk::compress(text.as_bytes(), zstd::DEFAULT_COMPRESSION_LEVEL)?)
+    let mut compressor = zstd::bulk::Compressor::new(zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    // Without a checksum, a flipped bit can decompress to other terms that are just as valid.
+    compressor.include_checksum(true)?;
+    Ok(compressor.compress(text.as_bytes())?)
 }

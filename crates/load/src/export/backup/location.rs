@@ -1,0 +1,151 @@
+//! The folder or S3 prefix that holds a backup, and the claim that lets only one backup write to it.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use hexad_model::{Error, Result};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+
+pub(super) const MANIFEST: &str = "manifest.json";
+/// Exists while a backup is being written, and holds that backup's random id.
+pub(super) const CLAIM: &str = "unfinished";
+
+/// A folder, or a prefix in a bucket.
+pub(super) struct Location {
+    pub name: String,
+    store: Box<dyn ObjectStore>,
+}
+
+/// The right to write to a location.
+pub(super) struct Claim<'a> {
+    location: &'a Location,
+    id: Bytes,
+}
+
+impl Location {
+    pub fn open(name: &str) -> Result<Self> {
+        let failed = |error| Error::Invalid(format!("{name}: {error}"));
+        let store: Box<dyn ObjectStore> = match name.split_once("://") {
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build().map_err(failed)?;
+                Box::new(PrefixStore::new(bucket, prefix))
+            }
+            Some(_) => {
+                return Err(Error::Invalid(format!("{name} is neither a folder nor s3://BUCKET/PREFIX")));
+            }
+            None => Box::new(LocalFileSystem::new_with_prefix(name).map_err(failed)?.with_fsync(true)),
+        };
+        Ok(Self { name: name.trim_end_matches('/').to_owned(), store })
+    }
+
+    pub async fn get(&self, name: &str) -> object_store::Result<Bytes> {
+        self.store.get(&Path::from(name)).await?.bytes().await
+    }
+
+    /// The names and sizes of up to `count` files.
+    pub async fn files(&self, count: usize) -> Result<Vec<(String, u64)>> {
+        let files = self.store.list(None).take(count).map_ok(|file| (file.location.to_string(), file.size));
+        files.try_collect().await.map_err(|error| Error::Invalid(format!("{}: {error}", self.name)))
+    }
+
+    /// Claims a location that is empty. Of several backups that try at once, at most one succeeds.
+    pub async fn claim(&self) -> Result<Claim<'_>> {
+        if let [(name, _), ..] = &self.files(1).await?[..] {
+            let is_unfinished = name == CLAIM || self.get(CLAIM).await.is_ok();
+            return Err(if is_unfinished { self.claimed_by_another() } else { self.not_empty() });
+        }
+        let claim = Claim { location: self, id: format!("{:032x}\n", rand::random::<u128>()).into() };
+        match self.store.put_opts(&Path::from(CLAIM), claim.id.clone().into(), PutMode::Create.into()).await {
+            // A request that was sent twice finds its own file, so the content decides.
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+            // Some stores and file systems cannot create a file only if it is absent. The last claim then
+            // stands, and the other backups notice before their next write.
+            Err(_) if self.get(CLAIM).await.is_err() => self.put(CLAIM, claim.id.clone()).await?,
+            Err(_) => {}
+        }
+        claim.check().await?;
+        // A whole backup may have come and gone since the first look.
+        if self.files(2).await?.iter().any(|(name, _)| name != CLAIM) {
+            claim.release([]).await;
+            return Err(self.not_empty());
+        }
+        Ok(claim)
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let put = self.store.put(&Path::from(name), bytes.into()).await;
+        put.map(drop).map_err(|error| Error::Disk(format!("{}/{name}: {error}", self.name)))
+    }
+
+    fn not_empty(&self) -> Error {
+        Error::Invalid(format!("cannot back up to {}: it is not empty", self.name))
+    }
+
+    fn claimed_by_another(&self) -> Error {
+        Error::Invalid(format!(
+            "{}; another backup is being written there, or was interrupted and can be deleted",
+            self.not_empty()
+        ))
+    }
+}
+
+impl Claim<'_> {
+    /// Writes a file, unless the claim has been lost: somebody may have emptied the location, and started anew.
+    pub async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.check().await?;
+        self.location.put(name, bytes.into()).await
+    }
+
+    /// Deletes `files` and then the claim, if it is still ours. What cannot be deleted is left behind: it is
+    /// harmless beside a whole backup, and without a manifest nobody takes it for one.
+    pub async fn release(self, files: impl IntoIterator<Item = String>) {
+        if self.check().await.is_err() {
+            return;
+        }
+        for name in files.into_iter().chain([CLAIM.to_owned()]) {
+            match self.location.store.delete(&Path::from(name)).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(_) => return,
+            }
+        }
+    }
+
+    async fn check(&self) -> Result<()> {
+        match self.location.get(CLAIM).await {
+            Ok(id) if id == self.id => Ok(()),
+            Ok(_) => Err(self.location.claimed_by_another()),
+            Err(error) => Err(Error::Disk(format!("cannot back up to {}: {error}", self.location.name))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backup_whose_prefix_was_emptied_and_claimed_again_neither_writes_nor_deletes() {
+        let bucket = Arc::new(InMemory::new());
+        let open =
+            || Location { name: "s3://b/p".into(), store: Box::new(PrefixStore::new(bucket.clone(), "p")) };
+        let (first, second) = (open(), open());
+        let lost = first.claim().await.unwrap();
+        assert!(second.claim().await.is_err());
+
+        bucket.delete(&Path::from("p/unfinished")).await.unwrap();
+        let held = second.claim().await.unwrap();
+        held.put("part", b"second".into()).await.unwrap();
+        assert!(lost.put("part", b"first".into()).await.is_err());
+        lost.release(["part".to_owned()]).await;
+        held.release([]).await;
+        assert_eq!(first.files(9).await.unwrap(), [("part".to_owned(), 6)]);
+    }
+}

@@ -1,0 +1,100 @@
+//! The manifest says what a whole backup consists of, and a restore believes it only after checking it.
+
+use hexad_model::Commit;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Version 1 had no checksum of its own, and is still read.
+const FORMAT_VERSION: u32 = 2;
+const PART_PREFIX: &str = "part-";
+const PART_SUFFIX: &str = ".nq.zst";
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    format_version: u32,
+    pub commit: Commit,
+    pub quads: u64,
+    pub parts: Vec<Part>,
+    /// The checksum of the three fields above.
+    xxh3: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub name: String,
+    pub size_bytes: u64,
+    pub xxh3: String,
+}
+
+impl Part {
+    /// Describes the part with this number and content.
+    pub fn new(number: usize, bytes: &[u8]) -> Self {
+        Self { name: part_name(number), size_bytes: bytes.len() as u64, xxh3: checksum(bytes) }
+    }
+
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        checksum(bytes) == self.xxh3
+    }
+}
+
+impl Manifest {
+    pub fn new(commit: Commit, quads: u64, parts: Vec<Part>) -> Self {
+        let manifest = Self { format_version: FORMAT_VERSION, commit, quads, parts, xxh3: None };
+        Self { xxh3: Some(manifest.checksum()), ..manifest }
+    }
+
+    /// Reads a manifest, and checks it against itself and against the names and sizes of the `files` beside it.
+    /// The error says what is wrong.
+    pub fn read(json: &[u8], files: &[(String, u64)]) -> Result<Self, String> {
+        #[derive(Deserialize)]
+        struct Version {
+            format_version: u32,
+        }
+        let unreadable = |error| format!("its manifest cannot be read: {error}");
+        let Version { format_version } = serde_json::from_slice(json).map_err(unreadable)?;
+        if !(1..=FORMAT_VERSION).contains(&format_version) {
+            return Err(format!("it has format {format_version}, which this hexad does not know"));
+        }
+        let manifest: Self = serde_json::from_slice(json).map_err(unreadable)?;
+        let may_lack_checksum = format_version == 1 && manifest.xxh3.is_none();
+        if !may_lack_checksum && manifest.xxh3 != Some(manifest.checksum()) {
+            return Err("its manifest is damaged, or has been edited".into());
+        }
+
+        let is_part = |name: &str| name.starts_with(PART_PREFIX) && name.ends_with(PART_SUFFIX);
+        let mut unlisted: std::collections::BTreeMap<_, _> = files
+            .iter()
+            .filter(|(name, _)| is_part(name))
+            .map(|(name, size)| (name.as_str(), *size))
+            .collect();
+        for (number, part) in manifest.parts.iter().enumerate() {
+            let name = part_name(number);
+            if part.name != name {
+                return Err(format!("its manifest lists {} where {name} should be", part.name));
+            }
+            match unlisted.remove(name.as_str()) {
+                None => return Err(format!("{name} is missing")),
+                Some(size) if size != part.size_bytes => {
+                    return Err(format!("{name} is damaged: it has {size} bytes, not {}", part.size_bytes));
+                }
+                Some(_) => {}
+            }
+        }
+        match unlisted.keys().next() {
+            Some(name) => Err(format!("its manifest does not list {name}")),
+            None => Ok(manifest),
+        }
+    }
+
+    fn checksum(&self) -> String {
+        checksum(&serde_json::to_vec(&(self.commit, self.quads, &self.parts)).expect("plain data"))
+    }
+}
+
+fn part_name(number: usize) -> String {
+    format!("{PART_PREFIX}{number:06}{PART_SUFFIX}")
+}
+
+fn checksum(bytes: &[u8]) -> String {
+    format!("{:016x}", xxh3_64(bytes))
+}

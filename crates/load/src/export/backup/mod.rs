@@ -1,0 +1,160 @@
+//! `hexad backup` and `hexad restore`.
+//!
+//! A backup is compressed N-Quads in numbered parts, and a manifest that is written last and lists them with
+//! their checksums. It holds no ids and no store files, so a cluster of any size or version can restore it, and
+//! so can any other RDF store. A restore is a bulk load that keeps the labels of blank nodes.
+//!
+//! A backup goes only to an empty location, which it claims first, so it never harms another. A restore checks
+//! the manifest, every part and the number of quads before it sends the cluster anything.
+
+mod location;
+mod manifest;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use hexad_model::{Error, Result};
+use hexad_node::load::QuadsAfter;
+use oxrdfio::RdfFormat;
+use parking_lot::Mutex;
+
+use self::location::{CLAIM, Claim, Location, MANIFEST};
+use self::manifest::{Manifest, Part};
+use super::{ExportOptions, Exported, compress, export};
+use crate::cluster::{Cluster, Connection};
+use crate::command::{self, Resources, interruptibly};
+use crate::input::source::{Reader, Source};
+use crate::load::Inputs;
+use crate::settings::{Origin, Settings};
+
+/// A part is held in memory, both ways.
+const PART_BYTES: usize = 8 << 20;
+const PLACE_HELP: &str = "A folder, or s3://BUCKET/PREFIX. For S3, set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY \
+    and AWS_REGION; for a compatible store also AWS_ENDPOINT, and AWS_ALLOW_HTTP=true if it has no TLS";
+
+#[derive(Debug, clap::Args)]
+pub struct BackupArgs {
+    #[arg(value_name = "PLACE", help = PLACE_HELP)]
+    place: String,
+    #[command(flatten)]
+    options: ExportOptions,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RestoreArgs {
+    #[arg(value_name = "PLACE", help = PLACE_HELP)]
+    place: String,
+    #[command(flatten)]
+    resources: Resources,
+}
+
+/// Writes one snapshot of the store to a place that is empty.
+pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
+    let cluster = Cluster::connect(connection).await?;
+    if !args.place.contains("://") {
+        std::fs::create_dir_all(&args.place)
+            .map_err(|error| Error::Disk(format!("{}: {error}", args.place)))?;
+    }
+    let location = Location::open(&args.place)?;
+    interruptibly(cluster, move |cluster| {
+        let claim = cluster.runtime.block_on(location.claim())?;
+        let parts = Mutex::new(Vec::new());
+        let written = write_backup(cluster, &args.options, &claim, &parts);
+        // A backup that failed removes its files, so that it can be tried again. The manifest goes first.
+        let files =
+            [MANIFEST.to_owned()].into_iter().chain(parts.into_inner().into_iter().map(|part| part.name));
+        cluster.runtime.block_on(claim.release(files.filter(|_| written.is_err())));
+        let Manifest { quads, commit, parts, .. } = written?;
+        if !args.options.quiet {
+            let (size, name) =
+                (bytesize::ByteSize(parts.iter().map(|part| part.size_bytes).sum()), location.name);
+            println!("Backed up {quads} quads ({size}), as of commit {commit}, to {name}.");
+        }
+        Ok(())
+    })
+    .await?
+}
+
+/// Adds each part to `parts` before it is written.
+fn write_backup(
+    cluster: &Cluster,
+    options: &ExportOptions,
+    claim: &Claim<'_>,
+    parts: &Mutex<Vec<Part>>,
+) -> Result<Manifest> {
+    let put_part = |bytes: Vec<u8>| {
+        let mut parts = parts.lock();
+        let part = Part::new(parts.len(), &bytes);
+        parts.push(part.clone());
+        drop(parts);
+        cluster.runtime.block_on(claim.put(&part.name, bytes))
+    };
+    let filling = Mutex::new(Vec::new());
+    let Exported { commit, quads } = export(cluster, options, |text| {
+        let frame = compress(text)?;
+        let full = {
+            let mut part = filling.lock();
+            part.extend_from_slice(&frame);
+            (part.len() >= PART_BYTES).then(|| std::mem::take(&mut *part))
+        };
+        full.map_or(Ok(()), put_part)
+    })?;
+    let last = filling.into_inner();
+    if !last.is_empty() {
+        put_part(last)?;
+    }
+    let manifest = Manifest::new(commit, quads, parts.lock().clone());
+    let json = serde_json::to_vec_pretty(&manifest).map_err(|error| Error::Internal(error.to_string()))?;
+    cluster.runtime.block_on(claim.put(MANIFEST, json))?;
+    Ok(manifest)
+}
+
+/// Loads a backup into an empty cluster, with the exit codes of a load.
+pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
+    let settings = Settings { origin: Origin::Backup, ..args.resources.settings() };
+    command::run(connection, settings, move |cluster| {
+        let location = Arc::new(Location::open(&args.place)?);
+        let Manifest { quads, parts, .. } = cluster.runtime.block_on(read_manifest(&location))?;
+        check_empty(cluster)?;
+        let sources = parts.into_iter().map(|part| source(cluster, location.clone(), part)).collect();
+        Ok(Inputs { sources, expected_quads: Some(quads) })
+    })
+    .await
+}
+
+async fn read_manifest(location: &Location) -> Result<Manifest> {
+    let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", location.name));
+    let files = location.files(usize::MAX).await?;
+    let has = |wanted| files.iter().any(|(name, _)| name == wanted);
+    if has(CLAIM) && !has(MANIFEST) {
+        return Err(invalid("it is still being written, or was interrupted".to_owned()));
+    }
+    let json = location.get(MANIFEST).await.map_err(|error| invalid(error.to_string()))?;
+    Manifest::read(&json, &files).map_err(invalid)
+}
+
+/// Restoring on top of data would give neither the backup's graph nor the old one.
+fn check_empty(cluster: &Cluster) -> Result<()> {
+    let at = cluster.ask_anyone(&hexad_node::load::ReadCommit)?;
+    for shard in cluster.fetch_layout(at)?.placement.shards() {
+        if !cluster.ask_shard(shard.id, &QuadsAfter { shard: shard.id, at, after: None })?.is_empty() {
+            return Err(Error::Invalid(
+                "the cluster is not empty; restore into a new one, or DROP ALL".into(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn source(cluster: &Cluster, location: Arc<Location>, part: Part) -> Source {
+    let (name, size_bytes) = (format!("{}/{}", location.name, part.name), Some(part.size_bytes));
+    let runtime = cluster.runtime.clone();
+    let open = move || {
+        let bytes = runtime.block_on(location.get(&part.name))?;
+        if !part.matches(&bytes) {
+            return Err(std::io::Error::other("it is damaged: its checksum is not the manifest's"));
+        }
+        Ok(Box::new(std::io::Cursor::new(bytes)) as Reader)
+    };
+    Source { name, format: RdfFormat::NQuads, base_iri: None, size_bytes, open: Box::new(open) }
+}
