@@ -19,7 +19,7 @@ async fn write(cluster: &TestCluster, node: NodeId, name: &str) -> hexad_model::
 fn recover_from(world: &World, node: NodeId) {
     let env = world.start(node);
     let report = recovery::inspect(&env).unwrap().unwrap();
-    recovery::Plan::new(&[report]).unwrap().apply(&env).unwrap();
+    recovery::Plan::new(std::slice::from_ref(&report)).unwrap().apply(&env, &report).unwrap();
 }
 
 #[test]
