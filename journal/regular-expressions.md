@@ -34,6 +34,12 @@ The evaluator alone, in a release build, on a label of 23 characters. Each figur
 | `REPLACE(?s, "in", "x")` | 505 ns | 595 ns |
 | `REGEX(?s, "^\\w{1,50}$")`, by the backtracker | refused | 796 ns, and 23 µs to compile |
 
+## Checked
+
+A property test compares the two matchers. We also compared `REGEX` and `REPLACE` with Python's `re` on 12,000 random pairs of pattern and text,
+with and without back-references. Ten differed, all in `REPLACE` with a loop whose body can match nothing, as in `((a*)|b)+`, where engines
+disagree about a last, empty round.
+
 ## Strict, but not needlessly
 
 XPath has no `\b`, `(?i)` or `\/`. Jena and Oxigraph both take them, with one meaning, so refusing them would only break queries that

@@ -10,14 +10,18 @@ use super::backtrack::Program;
 use super::class::{Class, Member};
 use super::syntax::{Anchor, Node, Pattern};
 
-/// About five times `\w`.
-const REPEATED_RANGES_MAX: usize = 4096;
+/// About ten times `\w`.
+const REPEATED_RANGES_MAX: usize = 8192;
+/// Classes this small, such as the cases of one letter, cost little more than a character.
+const SMALL_CLASS_RANGES_MAX: usize = 4;
 const AUTOMATON_BYTES_MAX: usize = 2 << 20;
 const SEARCH_CACHE_BYTES_MAX: usize = 256 << 10;
 
 /// Returns `None` if the automaton would be large, or if the pattern has back-references.
 pub(super) fn build(pattern: &Pattern, program: &Program) -> Option<Regex> {
-    if program.repeated_ranges() > REPEATED_RANGES_MAX {
+    if program.class_sizes().filter(|&ranges| ranges > SMALL_CLASS_RANGES_MAX).sum::<usize>()
+        > REPEATED_RANGES_MAX
+    {
         return None;
     }
     let tree = translate(&pattern.root, pattern.flags.ignore_case, program)?;

@@ -90,13 +90,12 @@ impl Program {
         self.set_numbers.get(class).map(|&number| &self.sets[number as usize])
     }
 
-    /// The ranges of all classes, counted again for each repetition.
-    pub fn repeated_ranges(&self) -> usize {
-        let ranges = |instruction: &Instruction| match *instruction {
-            Instruction::Set(number) => self.sets[number as usize].ranges().len(),
-            _ => 0,
-        };
-        self.instructions.iter().map(ranges).sum()
+    /// The number of ranges in each class, given again for each repetition.
+    pub fn class_sizes(&self) -> impl Iterator<Item = usize> {
+        self.instructions.iter().filter_map(|instruction| match *instruction {
+            Instruction::Set(number) => Some(self.sets[number as usize].ranges().len()),
+            _ => None,
+        })
     }
 
     fn emit(&mut self, node: &Node, work: &mut Work) -> Result<()> {

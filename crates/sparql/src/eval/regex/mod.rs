@@ -245,6 +245,13 @@ mod tests {
         })
     }
 
+    #[test]
+    fn a_long_list_of_words_in_any_case_gets_an_automaton() {
+        let words: Vec<_> = (0..500).map(|number| format!("{number}transferase")).collect();
+        let compiled = Compiled::new(&words.join("|"), "i", &mut Work::default()).unwrap().unwrap();
+        assert!(compiled.automaton.is_some());
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(1024))]
 
