@@ -133,7 +133,8 @@ fn dates_and_durations_have_arithmetic() {
         "2020-03-01+05:00"^^xsd:date - "PT1S"^^xsd:dayTimeDuration => 2020-02-29+05:00 date
         "23:12:00"^^xsd:time + "P1DT3H"^^xsd:dayTimeDuration = "02:12:00"^^xsd:time => true boolean
         "23:12:00"^^xsd:time + "P1M"^^xsd:yearMonthDuration => error
-        "2020-01-01"^^xsd:date - "2020-01-01T00:00:00"^^xsd:dateTime => error
+        NOW() - "1970-01-01"^^xsd:date => P1DT0.5S dayTimeDuration
+        "2020-01-01"^^xsd:date - "00:00:00"^^xsd:time => error
         YEAR("2000-01-01"^^xsd:date + "P146097000000000D"^^xsd:duration) => 400000002000 integer
         "P146097000000000D"^^xsd:duration > "P1Y"^^xsd:duration => true boolean
         "P1M"^^xsd:duration < "P30D"^^xsd:duration => error

@@ -142,7 +142,9 @@ impl Moment {
 
     /// `self - earlier`. XPath supplies a missing time zone, which here is UTC, so `NOW() - ?born` has a value.
     pub fn since(self, earlier: Self) -> Option<Duration> {
-        if self.kind != earlier.kind || !self.has_arithmetic() {
+        // As in Jena, a date and a dateTime may be mixed. The date stands for its first moment.
+        let are_alike = (self.kind == MomentKind::Time) == (earlier.kind == MomentKind::Time);
+        if !(are_alike && self.has_arithmetic() && earlier.has_arithmetic()) {
             return None;
         }
         let utc = Some(TimezoneOffset::UTC);

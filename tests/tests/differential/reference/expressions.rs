@@ -311,14 +311,13 @@ fn midnight(term: Term) -> Term {
     }
 }
 
-/// `a - b`, if both are dates or both are dates with times. A missing time zone is UTC.
+/// `a - b`, if both are dates, with or without times. A missing time zone is UTC.
 fn difference_of_dates(a: &Term, b: &Term) -> Option<Term> {
-    [xsd::DATE, xsd::DATE_TIME]
-        .into_iter()
-        .find(|&datatype| has_type(a, datatype) && has_type(b, datatype))?;
-    let instant = |term: &Term| {
-        let Term::Literal(literal) = midnight(term.clone()) else { return None };
-        literal.value().parse::<DateTime>().ok()?.adjust(Some(TimezoneOffset::UTC))
+    let instant = |term: &Term| match midnight(term.clone()) {
+        Term::Literal(literal) if literal.datatype() == xsd::DATE_TIME => {
+            literal.value().parse::<DateTime>().ok()?.adjust(Some(TimezoneOffset::UTC))
+        }
+        _ => None,
     };
     let difference = instant(a)?.checked_sub(instant(b)?)?;
     Some(Literal::new_typed_literal(difference.to_string(), xsd::DAY_TIME_DURATION).into())
