@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use hexad_tests::Cluster;
+use hexad_tests::{Cluster, wait_until};
 
 const MEMORY_MIB: u64 = 128;
 /// More than a node of that size has connections for, and fewer than a process may usually open.
@@ -86,31 +86,20 @@ fn a_body_that_waited_on_disk_arrives_whole() {
     );
 }
 
-/// Asks `count` times for an answer that is more than the kernel buffers, and reads only the start of each.
-fn stall_on_answers(cluster: &Cluster, parameters: &str, count: usize) -> Vec<TcpStream> {
-    let query = format!("SELECT * {{ ?s <v> ?v BIND('{}' AS ?padding) }}", "x".repeat(3_000));
+/// Each of these queries would run until its client had read an answer that is far more than the kernel buffers.
+#[test]
+fn streams_that_are_not_read_make_way() {
+    let cluster = start();
+    insert_numbers(&cluster, 2_000);
+    let query = "SELECT * { ?a <v> ?b . ?c <v> ?d }";
     let stall = |_| {
         let (mut socket, mut status) =
-            (send(cluster, &post(parameters, "query", query.len(), &query)), [0; 12]);
+            (send(&cluster, &post("stream=true", "query", query.len(), query)), [0; 12]);
         socket.read_exact(&mut status).unwrap();
         assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 200");
         socket
     };
-    (0..count).map(stall).collect()
-}
-
-#[test]
-fn answers_that_are_not_read_hold_up_nobody() {
-    let cluster = start();
-    insert_numbers(&cluster, 2_000);
-    let _crowd = stall_on_answers(&cluster, "", 60);
-    assert_others_are_served(&cluster);
-}
-
-#[test]
-fn streams_that_are_not_read_hold_up_nobody() {
-    let cluster = start();
-    insert_numbers(&cluster, 2_000);
-    let _crowd = stall_on_answers(&cluster, "stream=true", 30);
+    let _crowd: Vec<_> = (0..8).map(stall).collect();
+    wait_until("most of the streams are closed", || cluster.metric(1, "hexad_requests_running") <= 2.0);
     assert_others_are_served(&cluster);
 }

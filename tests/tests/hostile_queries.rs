@@ -228,3 +228,44 @@ fn the_service_calls_of_one_query_do_not_crowd_each_other_out() {
     let query = format!("SELECT (COUNT(?v) AS ?n) {{ {{}} {} }}", arm.repeat(60));
     assert_eq!(cluster.select(1, &query), [["120000"]]);
 }
+
+#[test]
+fn a_long_graph_name_is_not_copied_for_every_pattern_of_an_update() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let (graph, objects) = (format!("<{}>", "g".repeat(200_000)), ", 1".repeat(2_000));
+    cluster.update(1, &format!("INSERT DATA {{ GRAPH {graph} {{ <a> <v> 1 }} }}")).ok();
+    cluster.update(1, &format!("INSERT {{ ?s <w> 1 }} USING {graph} WHERE {{ ?s <v> 1 {objects} }}")).ok();
+    cluster
+        .update(1, &format!("INSERT {{ ?s <w> 2 }} WHERE {{ GRAPH {graph} {{ ?s <v> 1 {objects} }} }}"))
+        .ok();
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
+    assert_eq!(cluster.select(1, "SELECT ?n { <a> <w> ?n } ORDER BY ?n"), [["1"], ["2"]]);
+}
+
+#[test]
+fn a_long_base_in_every_sort_key_is_counted() {
+    let (base, keys) = ("x".repeat(200_000), "IRI(?s) ".repeat(2_000));
+    let query = format!("BASE <http://e/{base}> SELECT ?v {{ ?s ?p ?v }} ORDER BY {keys}");
+    assert_copies_are_counted(Cluster::builder(), &query, 422);
+}
+
+#[test]
+fn a_long_aggregate_is_not_copied_for_every_distinct_one() {
+    let counts: String = (0..400).map(|n| format!(", COUNT(DISTINCT ?x{n})")).collect();
+    let long = format!("MAX(STRLEN(CONCAT(STR(?v), '{}')))", "x".repeat(500_000));
+    let query = format!("SELECT (COALESCE({long} {counts}) AS ?n) {{ ?s <v> 1, ?v }}");
+    assert_copies_are_counted(Cluster::builder(), &query, 200);
+}
+
+/// Each `?x` is bound in half of the rows, so the pattern is tested for 512 different sets of bound variables.
+#[test]
+fn a_long_filter_is_not_copied_for_every_set_of_bound_variables() {
+    let values: String = (0..9).map(|n| format!("VALUES ?x{n} {{ 1 UNDEF }} ")).collect();
+    let patterns: String = (0..9).map(|n| format!("<n1> <v> ?x{n} . ")).collect();
+    let filter = format!(
+        "FILTER(STRLEN(CONCAT(STR(?x0 + ?x1 + ?x2 + ?x3 + ?x4 + ?x5 + ?x6 + ?x7 + ?x8), '{}')) > 0)",
+        "x".repeat(500_000)
+    );
+    let query = format!("SELECT * {{ {values} FILTER EXISTS {{ {patterns} {filter} }} }}");
+    assert_copies_are_counted(Cluster::builder(), &query, 200);
+}

@@ -243,6 +243,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn answers_that_are_read_slowly_leave_memory_for_requests() {
+        let folder = tempfile::tempdir().unwrap();
+        let env = Env::offline(1, folder.path(), 128 << 20).unwrap();
+        let (spools, mut half_read) = (Spools::new(&env, 1 << 30).unwrap(), Vec::new());
+        for _ in 0..200 {
+            let mut spool = spools.open(&lone_connection());
+            spool.push(vec![0; 3 * CHUNK_BYTES], true).await.unwrap();
+            spool.next_chunk().await.unwrap();
+            half_read.push(spool);
+        }
+        assert!(env.memory.used(Pool::Client) < env.memory.limit(Pool::Client) / 2);
+    }
+
+    #[tokio::test]
     async fn an_answer_larger_than_the_quota_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let env = Env::offline(1, folder.path(), 128 << 20).unwrap();

@@ -93,7 +93,8 @@ impl Coordinator<'_> {
             };
             let [bound, unbound] = self.split_by_bound(seed, var, &Want::set_of(keys.union(&outer))).await?;
             let bound = self.substitute(bound, pattern, keys).await?;
-            Ok(Flow::union([bound, self.substitute(unbound, pattern, keys).await?]))
+            let unbound = self.substitute(unbound, pattern, keys).await?;
+            self.reunite([bound, unbound], &Want::set_of(keys.clone())).await
         })
     }
 

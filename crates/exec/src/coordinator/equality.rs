@@ -26,7 +26,8 @@ impl Coordinator<'_> {
             return Ok(sought);
         }
         let whole = self.join(Flow::unit(), plan, &want.and(&others.vars)).await?;
-        Ok(Flow::union([sought, self.join_flows(others, whole, want).await?]))
+        let others = self.join_flows(others, whole, want).await?;
+        self.reunite([sought, others], want).await
     }
 
     /// As [`Coordinator::join`], less some rows that `filter` would remove. This is for the filters of `OPTIONAL`
@@ -43,7 +44,8 @@ impl Coordinator<'_> {
         let pair = equalities(filter).into_iter().find(|&[x, y]| input.certain.contains(x) && is_new(y));
         let Some(pair) = pair.filter(|_| !plan.may_vary()) else { return self.join(input, plan, want).await };
         let [sought, others] = self.seek(input, equals_only_itself(pair[0]), pair, plan, want).await?;
-        Ok(Flow::union([sought, self.join(others, plan, want).await?]))
+        let others = self.join(others, plan, want).await?;
+        self.reunite([sought, others], want).await
     }
 
     /// The rows that pass `test`, joined with the solutions whose `to` is their `from`; and the other rows.

@@ -87,7 +87,8 @@ impl Coordinator<'_> {
             if let Some(var) = partial_key.filter(|_| !plan.may_vary()) {
                 let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
                 let bound = self.join(bound, plan, want).await?;
-                return Ok(Flow::union([bound, self.join(unbound, plan, want).await?]));
+                let unbound = self.join(unbound, plan, want).await?;
+                return self.reunite([bound, unbound], want).await;
             }
 
             // These look at many rows at once, so they can take a set of keys, but not rows. A slice cannot even that.
@@ -109,8 +110,15 @@ impl Coordinator<'_> {
             let solutions = self.share(solutions, &inner).await?;
             let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
             let bound = self.join_flows(bound, solutions.clone(), want).await?;
-            Ok(Flow::union([bound, self.join_flows(unbound, solutions, want).await?]))
+            let unbound = self.join_flows(unbound, solutions, want).await?;
+            self.reunite([bound, unbound], want).await
         })
+    }
+
+    /// The union of two halves of a split. Each half may have been split again, so without a bound the branches
+    /// would double with every variable that only some rows bind.
+    pub(super) async fn reunite(&mut self, halves: [Flow; 2], want: &Want) -> Result<Flow> {
+        Ok(Merger::new().add(Flow::union(halves), self, want).await?.finish())
     }
 
     /// The rows, and each different combination of their `keys`.

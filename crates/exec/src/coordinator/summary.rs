@@ -2,7 +2,7 @@
 
 use hexad_model::Result;
 use hexad_plan::{Aggregate, Plan, Select, Var, VarSet};
-use hexad_sparql::Expr;
+use hexad_sparql::{Accumulator, Expr};
 
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
@@ -41,7 +41,13 @@ impl Coordinator<'_> {
         let fold = |is_fed: &dyn Fn(&Aggregate) -> bool| {
             let function = |aggregate: &Aggregate| {
                 let Aggregate { var, kind, argument, .. } = aggregate;
-                Function { var: *var, kind: kind.clone(), argument: argument.clone(), fed: is_fed(aggregate) }
+                let fed = is_fed(aggregate);
+                Function {
+                    var: *var,
+                    kind: kind.clone(),
+                    argument: argument.as_ref().filter(|_| fed).cloned(),
+                    fed,
+                }
             };
             Fold::Aggregates(aggregates.iter().map(function).collect())
         };
@@ -55,7 +61,15 @@ impl Coordinator<'_> {
         } else {
             // The rows as they are, and each set of distinct arguments, feed their own functions.
             let rows = if feeds.len() > 1 { self.share(flow, &want).await? } else { flow };
-            let mut partials = Vec::new();
+            // Each feed has a copy of every function, though of the arguments only its own.
+            let (mut partials, mut grant) = (Vec::new(), self.context.grant());
+            let function_bytes = |aggregate: &Aggregate| {
+                size_of::<Function>() + Accumulator::new(&aggregate.kind).heap_bytes()
+            };
+            grant.need(
+                feeds.len() * aggregates.iter().map(function_bytes).sum::<usize>(),
+                "planning DISTINCT aggregates",
+            )?;
             for (feed, rows) in feeds.iter().zip(std::iter::repeat_n(rows, feeds.len())) {
                 let rows = match feed {
                     Some(vars) => self.distinct(rows, &keys.with(vars.iter().copied())).await?,

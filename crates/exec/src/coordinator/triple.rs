@@ -31,7 +31,8 @@ impl Coordinator<'_> {
             {
                 let [bound, unbound] = self.split_by_bound(flow, var, &before).await?;
                 let bound = self.match_triple(bound, triple, side, want).await?;
-                return Ok(Flow::union([bound, self.match_triple(unbound, triple, side, want).await?]));
+                let unbound = self.match_triple(unbound, triple, side, want).await?;
+                return self.reunite([bound, unbound], want).await;
             }
             let side = side_of(triple, side, &flow.certain);
             let flow = self.approach(flow, triple, side, false, &before).await?;

@@ -59,6 +59,7 @@ impl hexad_sparql::Row for Row<'_> {
 pub(super) struct Metered {
     pub evaluator: Evaluator,
     grant: Grant,
+    base_bytes: usize,
 }
 
 impl Metered {
@@ -66,14 +67,17 @@ impl Metered {
         // No two evaluators may draw the same random numbers or blank nodes.
         let mut settings = context.header.context.clone();
         settings.seed ^= context.engine.env.random.u64();
-        Ok(Self { evaluator: Evaluator::new(expr, &settings)?, grant: context.grant() })
+        // Each has a copy of the base IRI, and one task can have thousands.
+        let (mut grant, base_bytes) = (context.grant(), settings.base_iri.as_ref().map_or(0, String::len));
+        grant.need(base_bytes, "evaluating expressions")?;
+        Ok(Self { evaluator: Evaluator::new(expr, &settings)?, grant, base_bytes })
     }
 
     /// After each row.
     #[inline]
     pub async fn pay(&mut self, context: &Context) -> Result<()> {
         let Some(toll) = self.evaluator.take_toll() else { return Ok(()) };
-        self.grant.need(toll.held_bytes, "regular expressions")?;
+        self.grant.need(self.base_bytes + toll.held_bytes, "regular expressions")?;
         context.pace(toll.steps / STEPS_PER_ROW).await
     }
 }

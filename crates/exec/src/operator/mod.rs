@@ -164,7 +164,7 @@ pub(crate) fn pipeline<'a>(
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit, input),
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),
         Op::Unseen { set, vars } => reshape::unseen(context, *set, vars, input),
-        Op::Instantiate { triples, output } => reshape::instantiate(triples, *output, input),
+        Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),
     })
 }
 

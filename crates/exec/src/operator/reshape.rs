@@ -102,6 +102,7 @@ pub(super) fn unseen<'a>(
 
 /// [Leaves out](https://www.w3.org/TR/sparql11-query/#construct) what is unbound or is no RDF triple.
 pub(super) fn instantiate<'a>(
+    context: &'a Context,
     triples: &'a [[Operand; 3]],
     output: [Var; 3],
     mut input: Rows<'a>,
@@ -109,6 +110,8 @@ pub(super) fn instantiate<'a>(
     Box::pin(try_stream! {
         while let Some(batch) = input.try_next().await? {
             for triple in triples {
+                // Whoever reads the output counts only the rows that are valid, which may be none.
+                context.pace(batch.len).await?;
                 let [subject, predicate, object] = triple.map(|operand| values(&batch, operand));
                 let is_valid: Vec<bool> = (0..batch.len)
                     .map(|row| {

@@ -19,6 +19,8 @@ use crate::worker::Context;
 
 /// Keys can be long, so they are built for few rows at a time.
 const KEYED_ROWS_MAX: usize = 4_096;
+/// Copying this much takes as long as one row of a join.
+const COPIED_BYTES_PER_ROW: usize = 128;
 /// Sorted runs are merged [`SPILL_PARTS`] at a time, with one piece of each in memory.
 const RUN_PIECE_BYTES: usize = 32 << 10;
 
@@ -35,7 +37,8 @@ pub(super) fn with_keys<'a>(
     top: Option<usize>,
     input: Rows<'a>,
 ) -> Rows<'a> {
-    let mut input = keys.iter().fold(input, |input, (expr, _)| separately(context, expr, input));
+    let random_key = keys.iter().find(|(expr, _)| !expr.is_deterministic());
+    let mut input = random_key.into_iter().fold(input, |input, (expr, _)| separately(context, expr, input));
     Box::pin(try_stream! {
         let prepare = |(expr, descending): &(Expr, bool)| {
             Ok(Key { metered: Metered::new(context, expr)?, vars: expr.columns(), descending: *descending })
@@ -45,7 +48,9 @@ pub(super) fn with_keys<'a>(
         while let Some(batch) = input.try_next().await? {
             for mut rows in batch.chunks(KEYED_ROWS_MAX) {
                 for key in &mut keys {
-                    context.pace(4 * rows.len).await?;
+                    // Each key copies the notes of those before it.
+                    let copied_bytes = rows.notes.as_ref().map_or(0, |notes| notes.bytes.len());
+                    context.pace(4 * rows.len + copied_bytes / COPIED_BYTES_PER_ROW).await?;
                     rows.notes = Some(key.append(context, &rows, &mut grant, best.size_bytes()).await?);
                     if let Some(top) = top {
                         rows = contenders(rows, &best, top);

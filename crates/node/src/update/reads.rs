@@ -22,6 +22,11 @@ use spargebra::term::{GroundTerm, NamedNode, NamedNodePattern, TermPattern, Trip
 const HOPS_MAX: usize = 6;
 /// Only this many triples of a join are compared at each step, so that a huge one takes linear time.
 const RANKED_TRIPLES_MAX: usize = 32;
+/// The known domains are copied for each part of a pattern, so only this many variables of a scope get one.
+const DOMAINS_MAX: usize = 256;
+/// The names of variables and graphs are copied many times too. A variable with a longer name gets no domain, and a
+/// graph with one is taken for any graph. Both only make the reads wider.
+const NAME_BYTES_MAX: usize = 512;
 
 /// The quads with these terms; `None` matches anything.
 #[derive(Debug, Clone)]
@@ -47,6 +52,12 @@ pub(super) enum Graphs {
     Default,
     One(NamedNode),
     AnyNamed,
+}
+
+impl Graphs {
+    fn named(iri: &NamedNode) -> Self {
+        if iri.as_str().len() <= NAME_BYTES_MAX { Self::One(iri.clone()) } else { Self::AnyNamed }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -109,7 +120,7 @@ impl Domain {
 pub(super) fn reads_of(pattern: &GraphPattern, dataset: Option<&QueryDataset>) -> Vec<Read> {
     let default_graphs = match dataset.map(|dataset| dataset.default.as_slice()) {
         None => Graphs::Default,
-        Some([only]) => Graphs::One(only.clone()),
+        Some([only]) => Graphs::named(only),
         Some(_) => Graphs::AnyNamed,
     };
     let mut walk = Walk { default_graphs, reads: Vec::new() };
@@ -181,7 +192,7 @@ impl Walk {
                     Expression::Literal(literal) => literal.clone().into(),
                     _ => return bound,
                 };
-                bound.insert(variable.to_string(), Arc::new(Domain::Listed(vec![constant])));
+                add_domains(&mut bound, [(variable.to_string(), Arc::new(Domain::Listed(vec![constant])))]);
                 bound
             }
             GraphPattern::OrderBy { inner, expression } => {
@@ -231,7 +242,8 @@ impl Walk {
                 GraphPattern::Values { variables, bindings } => {
                     for (column, variable) in variables.iter().enumerate() {
                         let terms: Option<_> = bindings.iter().map(|row| row[column].clone()).collect();
-                        bound.extend(
+                        add_domains(
+                            &mut bound,
                             terms.map(|terms| (variable.to_string(), Arc::new(Domain::Listed(terms)))),
                         );
                     }
@@ -241,7 +253,7 @@ impl Walk {
         }
 
         let mut known = given.clone();
-        known.extend(bound.clone());
+        add_domains(&mut known, bound.clone());
         let mut others = others.into_iter();
         loop {
             let nearest =
@@ -257,8 +269,8 @@ impl Walk {
                     None => return bound,
                 },
             };
-            known.extend(found.clone());
-            bound.extend(found);
+            add_domains(&mut known, found.clone());
+            add_domains(&mut bound, found);
         }
     }
 
@@ -268,7 +280,8 @@ impl Walk {
         let narrowed = ends.iter().find_map(|&(end, term)| Some((end, domain(term)?)));
         let is_tied = narrowed.is_some() || ends.iter().any(|(_, term)| name(term).is_none());
         let from = narrowed.as_ref().map(|(_, domain)| domain.clone());
-        let is_near = from.as_ref().is_none_or(|from| from.hops() < HOPS_MAX);
+        let is_near = from.as_ref().is_none_or(|from| from.hops() < HOPS_MAX)
+            && graph.is_none_or(|graph| name_bytes(graph) <= NAME_BYTES_MAX);
         let found = ends.iter().filter_map(|&(end, term)| {
             let matched =
                 || Domain::Matched { triple: triple.clone(), graph: graph.cloned(), end, from: from.clone() };
@@ -341,7 +354,7 @@ impl Walk {
     fn graphs(&self, graph: Graph<'_>) -> Graphs {
         match graph {
             None => self.default_graphs.clone(),
-            Some(NamedNodePattern::NamedNode(iri)) => Graphs::One(iri.clone()),
+            Some(NamedNodePattern::NamedNode(iri)) => Graphs::named(iri),
             Some(NamedNodePattern::Variable(_)) => Graphs::AnyNamed,
         }
     }
@@ -358,7 +371,12 @@ enum Distance {
 }
 
 fn distance(triple: &TriplePattern, known: &Domains) -> Distance {
-    let is_tied = |term| name(term).is_none_or(|name| known.contains_key(&name));
+    // This is asked again and again of a triple that waits for its turn, so a long name is not copied.
+    let is_tied = |term: &TermPattern| match term {
+        TermPattern::Variable(variable) if variable.as_str().len() > NAME_BYTES_MAX => false,
+        TermPattern::BlankNode(node) if node.as_str().len() > NAME_BYTES_MAX => false,
+        _ => name(term).is_none_or(|name| known.contains_key(&name)),
+    };
     match (&triple.predicate, &triple.object) {
         _ if is_tied(&triple.subject) => Distance::Subject,
         (_, object) if !is_tied(object) => Distance::Free,
@@ -377,6 +395,22 @@ fn constant(term: &TermPattern) -> Option<GroundTerm> {
         TermPattern::NamedNode(iri) => Some(iri.clone().into()),
         TermPattern::Literal(literal) => Some(literal.clone().into()),
         TermPattern::Variable(_) | TermPattern::BlankNode(_) => None,
+    }
+}
+
+/// Adds as many of the `new` domains as the limits allow.
+fn add_domains(domains: &mut Domains, new: impl IntoIterator<Item = (String, Arc<Domain>)>) {
+    for (name, domain) in new {
+        if name.len() <= NAME_BYTES_MAX && domains.len() < DOMAINS_MAX {
+            domains.insert(name, domain);
+        }
+    }
+}
+
+fn name_bytes(graph: &NamedNodePattern) -> usize {
+    match graph {
+        NamedNodePattern::NamedNode(iri) => iri.as_str().len(),
+        NamedNodePattern::Variable(variable) => variable.as_str().len(),
     }
 }
 
@@ -402,7 +436,7 @@ fn add_equalities(filter: &Expression, domains: &mut Domains) {
         _ => None,
     };
     if let (Expression::Variable(variable), Some(iris)) = (&**left, candidates.iter().map(iri).collect()) {
-        domains.insert(variable.to_string(), Arc::new(Domain::Listed(iris)));
+        add_domains(domains, [(variable.to_string(), Arc::new(Domain::Listed(iris)))]);
     }
 }
 

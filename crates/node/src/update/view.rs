@@ -7,6 +7,7 @@ use hexad_log::{ReadPattern, ReadPoint};
 use hexad_model::{AnswerRows, Commit, Error, GraphTarget, Id, Quad, Result, TermList};
 use hexad_runtime::Pool;
 use oxiri::Iri;
+use rustc_hash::FxHashMap;
 use spargebra::Query;
 use spargebra::algebra::{GraphPattern, QueryDataset};
 use spargebra::term::Variable;
@@ -110,11 +111,16 @@ impl<'a> View<'a> {
 
     /// The patterns for the log to check, each narrowed to its domain if that is small.
     pub async fn read_patterns(&self, reads: &[Read], changes: &mut Changes) -> Result<Vec<ReadPattern>> {
-        let mut domains: Vec<&Domain> = Vec::new();
+        // A domain can be a long list, and thousands of reads can share it. So each is compared with the others
+        // once, and is then known by its address.
+        let (mut domains, mut positions) = (Vec::<&Domain>::new(), FxHashMap::default());
         for (_, domain) in reads.iter().filter_map(|read| read.narrowed.as_ref()).take(NARROWED_READS_MAX) {
-            if !domains.contains(&&**domain) {
-                domains.push(domain);
-            }
+            positions.entry(Arc::as_ptr(domain).addr()).or_insert_with(|| {
+                domains.iter().position(|known| *known == &**domain).unwrap_or_else(|| {
+                    domains.push(domain);
+                    domains.len() - 1
+                })
+            });
         }
         let mut values = Vec::new();
         for some in domains.chunks(PROBES_AT_ONCE) {
@@ -127,7 +133,7 @@ impl<'a> View<'a> {
             let wide = changes.pattern(read);
             let narrowing = read.narrowed.as_ref().filter(|_| narrowed_count < NARROWED_READS_MAX);
             let narrowing = narrowing.and_then(|(end, domain)| {
-                Some((*end, values[domains.iter().position(|known| *known == &**domain)?].as_ref()?))
+                Some((*end, values[*positions.get(&Arc::as_ptr(domain).addr())?].as_ref()?))
             });
             let Some((end, terms)) = narrowing else {
                 patterns.push(wide);

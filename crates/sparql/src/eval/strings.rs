@@ -10,6 +10,8 @@ use super::functions::text;
 use crate::Function;
 use crate::value::{Number, Value};
 
+/// Hashing a byte takes longer than reading one, and a row is evaluated without a pause.
+const STEPS_PER_BYTE_HASHED: usize = 16;
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 impl State {
@@ -25,6 +27,10 @@ impl State {
         let compatible =
             || rest.first()?.as_string().filter(|b| b.1.is_none() || b.1 == language).map(|b| b.0);
         let flags = |index: usize| rest.get(index).map_or(Some(""), Value::as_simple);
+        if matches!(function, F::Md5 | F::Sha1 | F::Sha256 | F::Sha384 | F::Sha512) {
+            let spent = self.work.spend(value.len() * STEPS_PER_BYTE_HASHED);
+            self.within_limits(spent)?;
+        }
         let (result, language) = match (function, rest) {
             (F::StrLen, []) => return Some(Value::integer(value.chars().count() as u64)),
             (F::StrStarts, _) => return Some(Value::Boolean(value.starts_with(compatible()?))),
