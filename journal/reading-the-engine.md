@@ -136,7 +136,4 @@ cheaper, but a store also syncs by itself, and may apply more between the wait a
   written, and a store synced by itself, for a load or for lack of memory, in the 200 ms before the next try.
 - A voter that reads the disk for a lagging follower does so on its one task, so a slow read delays its heartbeats.
 - `hexad load` does not guard against RDF/XML entities made of entities, as the server does. Such a file can exhaust the loader's memory, but no node's.
-- A lone query's own tasks can fill a node's query pool with `SERVICE` rows, which do not spill. It then gets a 429 that blames other queries, or, if the service is that node, a 400. The
-  fuzzer met this in about one scrambled plan in forty of one query (`three_nodes`, seed 20, at 256 MiB, with 69 of the pool's 70 MB reserved). That test's nodes now have 1 GiB; the engine is as it was.
-  A reviewer found the test as strict about answers, but not about memory. It should go back to 256 MiB once this is mended.
-- Groups spill between batches, never within one. The first query above is refused, though it could have been answered.
+- Groups spill between pieces of 256 rows, never within one. The first query above is refused, though it could have been answered.

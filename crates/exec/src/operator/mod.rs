@@ -191,7 +191,7 @@ pub(crate) fn read(context: &Context, buffer: Arc<Buffer>) -> Rows<'_> {
             for piece in batch?.chunks(rows) {
                 let has_notes = gathered.notes.is_some();
                 if gathered.len + piece.len > rows || has_notes {
-                    context.pace(gathered.len).await?;
+                    context.pace(gathered.work_rows()).await?;
                     yield std::mem::take(&mut gathered);
                 }
                 gathered.append(piece);

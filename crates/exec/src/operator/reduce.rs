@@ -117,7 +117,7 @@ pub(super) fn reduce<'a>(
                 if is_full {
                     grant.need(groups.bytes_with(&batch), "grouping")?;
                 }
-                context.pace(batch.len).await?;
+                context.pace(batch.work_rows()).await?;
                 let known = groups.table.len();
                 groups.add(context, &batch, &mut grant).await?;
                 if groups.table.len() - known < batch.len {

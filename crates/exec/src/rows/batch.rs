@@ -6,6 +6,8 @@ use std::ops::Range;
 use hexad_model::{Error, Id, Result};
 use hexad_plan::Var;
 
+const ORDINARY_COLUMNS_MAX: usize = 16;
+
 /// A variable that has no column is unbound in every row.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Batch {
@@ -72,6 +74,13 @@ impl Batch {
         let notes = self.notes.as_ref().map_or(0, |notes| notes.bytes.len() + 4 * self.len);
         let columns = self.columns.len() + usize::from(self.weights.is_some());
         size_of::<Self>() + columns * (8 * self.len + 32) + notes
+    }
+
+    /// What handling it costs, in rows of ordinary width. Each column is found by a search among the others, which
+    /// matters once there are hundreds.
+    pub fn work_rows(&self) -> usize {
+        let widths = self.columns.len() / ORDINARY_COLUMNS_MAX;
+        self.len * (1 + widths) + ORDINARY_COLUMNS_MAX * widths * widths
     }
 
     pub fn get(&self, var: Var) -> Option<&[Id]> {

@@ -47,7 +47,7 @@ impl<'a> Exchange<'a> {
     }
 
     pub async fn push(&mut self, batch: Batch) -> Result<()> {
-        self.context.pace(batch.len).await?;
+        self.context.pace(batch.work_rows()).await?;
         if !batch.is_empty() {
             self.pending.append(batch);
         }
