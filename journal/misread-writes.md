@@ -25,3 +25,21 @@ So `/sparql` has a list of what is refused, which can never be complete. Writes 
 
 **Empty bodies.** An empty Turtle document is valid, and the specification says that putting it empties the graph. We keep that when the client
 says `Content-Length: 0`, and refuse every other way in which a body can turn out to be empty.
+
+**Later operations.** An operation sees the changes of those before it through an overlay, and only the changes that its `WHERE` clause could read were put
+in. That list of reads missed that a step of length zero, deep in a path, asks whether a term is in any triple. The same list finds conflicts, so the
+hole also let two concurrent updates miss each other. Its property test had five fixed paths, and now draws them at random.
+
+| overlay | 300 operations that each replace one value, in one request (3 nodes, unoptimised build, busy machine, two runs) |
+| --- | --- |
+| only the changes that match a triple pattern | 0.73 and 0.74 s |
+| every change | 1.8 and 2.8 s, since each operation first needs a commit that numbers the new terms |
+
+The second row was measured by writing the predicate as a path, so it includes that path's cost. We kept the filter where it cannot be wrong, for
+clauses whose reads are all triple patterns as written. A clause with a path, or one that asks which graphs exist, sees every change.
+
+**Messages.** `println!` panics on a full disk, so a committed update exited with 101. Fixing each call would last until the next one is written. The
+command line's crates replace the macro instead, and write the output that is a command's purpose with `writeln!`.
+
+**How we know.** The differential fuzzer now sends [whole requests](../tests/tests/differential/requests.rs). While the parser still kept one base for a request, and
+turned `MOVE` into an `INSERT`, it failed on 9 of its first 10 seeds.
