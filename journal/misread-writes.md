@@ -8,7 +8,7 @@ nothing looked at. [docs/protocols.md](../docs/protocols.md) has the rules that 
 | option | verdict |
 | --- | --- |
 | hash the request into the key | Both requests would be applied. A client that changed its text between tries would write twice, and never hear of it. |
-| keep a 64-bit fingerprint beside each key | Chosen. A key takes 32 bytes in a file instead of 24. The Bloom filters, which bound the rate, are unchanged. |
+| keep a 64-bit fingerprint beside each key | Chosen. A key takes 32 bytes instead of 24, in its file and while it is among the latest in memory. By arithmetic that lowers the highest rate of keyed writes by 120 a second. |
 
 The key's name includes the token's hash and not its name, because a name can be given out again. The refusal waits until the first
 commit is durable, as the repeat always did: a leader that is deposed must not refuse a request for a commit that never happened.

@@ -59,6 +59,12 @@ fn a_command_fails_if_the_output_that_is_its_purpose_is_lost() {
         assert_eq!(status(&cluster, "", Stdio::null, args), Some(0), "{args:?}");
         assert_eq!(status(&cluster, "", full_disk, args), Some(1), "{args:?}");
     }
+    cluster.down();
+    let report = ["recover", "--report", "--dir", cluster.dir().to_str().unwrap()];
+    assert_eq!(
+        [Stdio::null, full_disk].map(|stream| status(&cluster, "", stream, &report)),
+        [Some(0), Some(1)]
+    );
 }
 
 #[test]

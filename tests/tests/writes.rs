@@ -94,6 +94,8 @@ fn a_request_that_is_incomplete_or_not_understood_destroys_nothing() {
     let requests = [
         replace(&form_type, "--b--\r\n"),
         replace(&form_type, ""),
+        replace("application/rdf+xml", ""),
+        replace("application/rdf+xml", "<?xml version=\"1.0\"?>\n<!-- nothing -->"),
         replace(&form_type, &empty_file),
         replace(&form_type, whole_form.trim_end_matches("\r\n--b--\r\n")),
         replace(TURTLE, "").header("Content-Encoding", "gzip"),

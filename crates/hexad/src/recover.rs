@@ -1,5 +1,6 @@
 //! `hexad recover`: a working cluster from the folders that are left. See [`hexad_node::recovery`].
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -72,7 +73,8 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(!survivors.is_empty(), "no such folder in {} holds a node's data", args.dir.display());
     if args.report {
         let reports: Vec<&Report> = survivors.iter().map(|survivor| &survivor.report).collect();
-        return Ok(serde_json::to_writer(std::io::stdout().lock(), &reports)?);
+        // With the line feed nothing stays in the buffer, whose failure to be written at exit would go unseen.
+        return Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(&reports)?)?);
     }
 
     let reports = all_reports(&args, &folder, &config, &survivors)?;
