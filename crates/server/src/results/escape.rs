@@ -104,7 +104,7 @@ fn reads_back_bare(value: &str, datatype: &str) -> bool {
 }
 
 /// The inside of a string, in the escapes that JSON and N-Triples share.
-fn backslashed(text: &str, out: &mut Vec<u8>) {
+pub fn backslashed(text: &str, out: &mut Vec<u8>) {
     if !has_any(text, |byte| (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
         return put(out, [text]);
     }

@@ -1,50 +1,38 @@
-//! Triples as JSON-LD, through `oxrdfio`.
+//! Triples as [expanded JSON-LD](https://www.w3.org/TR/json-ld11/#expanded-document-form), one node object for
+//! each. Readers merge the objects that have the same `@id`, so the writer need remember nothing.
 
-use std::io::{self, Write};
-use std::sync::Arc;
+use hexad_model::TermParts;
 
-use hexad_model::Result;
-use oxrdf::TripleRef;
-use oxrdfio::{JsonLdProfileSet, RdfFormat, RdfSerializer, WriterQuadSerializer};
-use parking_lot::Mutex;
+use super::escape::{backslashed, put};
 
-use super::inexpressible;
+pub const HEAD: &str = "[";
+pub const TAIL: &str = "\n]\n";
 
-pub struct JsonLdWriter {
-    serializer: Box<WriterQuadSerializer<SharedBuffer>>,
-    written: SharedBuffer,
+pub fn write(
+    is_first: bool,
+    subject: TermParts<'_>,
+    predicate: &str,
+    object: TermParts<'_>,
+    out: &mut Vec<u8>,
+) {
+    put(out, [if is_first { "\n{" } else { ",\n{" }]);
+    entries(subject, out);
+    put(out, [",\"", predicate, "\":[{"]);
+    entries(object, out);
+    put(out, ["}]}"]);
 }
 
-/// The serializer keeps its writer to itself until it ends, and we need its output as it goes.
-#[derive(Clone, Default)]
-struct SharedBuffer(Arc<Mutex<Vec<u8>>>);
-
-impl JsonLdWriter {
-    pub fn new() -> Self {
-        let format = RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() };
-        let written = SharedBuffer::default();
-        Self { serializer: Box::new(RdfSerializer::from_format(format).for_writer(written.clone())), written }
-    }
-
-    pub fn write(&mut self, triple: TripleRef<'_>, out: &mut Vec<u8>) -> Result<()> {
-        self.serializer.serialize_triple(triple).map_err(inexpressible)?;
-        out.append(&mut self.written.0.lock());
-        Ok(())
-    }
-
-    pub fn end(self, out: &mut Vec<u8>) -> Result<()> {
-        self.serializer.finish().map_err(inexpressible)?;
-        out.append(&mut self.written.0.lock());
-        Ok(())
-    }
-}
-
-impl Write for SharedBuffer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.lock().write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+/// Only the text of a literal can hold a character that JSON must escape.
+fn entries(term: TermParts<'_>, out: &mut Vec<u8>) {
+    let (value, qualifier) = match term {
+        TermParts::Iri(iri) => return put(out, ["\"@id\":\"", iri, "\""]),
+        TermParts::Blank(label) => return put(out, ["\"@id\":\"_:", label, "\""]),
+        TermParts::Simple(value) => (value, ["", ""]),
+        TermParts::Tagged { value, language } => (value, ["\",\"@language\":\"", language]),
+        TermParts::Typed { value, datatype } => (value, ["\",\"@type\":\"", datatype]),
+    };
+    put(out, ["\"@value\":\""]);
+    backslashed(value, out);
+    put(out, qualifier);
+    put(out, ["\""]);
 }

@@ -16,13 +16,11 @@ mod rdf_xml;
 #[cfg(test)]
 mod tests;
 
-use hexad_model::{AnswerRows, Error, Result, TermParts};
+use hexad_model::{AnswerRows, Error, Result, TermParts, TermRef};
 use hexad_runtime::prefetch;
-use oxrdf::{NamedOrBlankNodeRef, TermRef, TripleRef};
 
 pub use format::Format;
 pub(crate) use format::weighted;
-use json_ld::JsonLdWriter;
 use punctuation::Punctuation;
 
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
@@ -54,7 +52,7 @@ enum Syntax {
     Boolean(Format),
     Punctuated(Punctuation),
     RdfXml,
-    JsonLd(JsonLdWriter),
+    JsonLd,
 }
 
 /// The distinct terms of the current batch, as they appear in the output.
@@ -72,7 +70,7 @@ impl ResultWriter {
             (Shape::Boolean, _) => Syntax::Boolean(format),
             (Shape::Solutions(variables), _) => Syntax::Punctuated(Punctuation::solutions(format, variables)),
             (Shape::Triples, Format::RdfXml) => Syntax::RdfXml,
-            (Shape::Triples, Format::JsonLd) => Syntax::JsonLd(JsonLdWriter::new()),
+            (Shape::Triples, Format::JsonLd) => Syntax::JsonLd,
             // N-Triples is also valid Turtle, TriG and N-Quads.
             (Shape::Triples, _) => Syntax::Punctuated(Punctuation::triples()),
         };
@@ -83,7 +81,8 @@ impl ResultWriter {
         match &self.syntax {
             Syntax::Punctuated(punctuation) => out.extend_from_slice(&punctuation.head),
             Syntax::RdfXml => out.extend_from_slice(rdf_xml::HEAD.as_bytes()),
-            Syntax::Boolean(_) | Syntax::JsonLd(_) => {}
+            Syntax::JsonLd => out.extend_from_slice(json_ld::HEAD.as_bytes()),
+            Syntax::Boolean(_) => {}
         }
     }
 
@@ -120,15 +119,13 @@ impl ResultWriter {
             match &mut self.syntax {
                 Syntax::Boolean(_) => {}
                 Syntax::RdfXml => {
-                    let TripleRef { subject, predicate, object } = triple(batch, row)?;
-                    rdf_xml::write(
-                        TermParts::from(TermRef::from(subject)),
-                        predicate.as_str(),
-                        object.into(),
-                        out,
-                    )?;
+                    let (subject, predicate, object) = triple(batch, row)?;
+                    rdf_xml::write(subject, predicate, object, out)?;
                 }
-                Syntax::JsonLd(writer) => writer.write(triple(batch, row)?, out)?,
+                Syntax::JsonLd => {
+                    let (subject, predicate, object) = triple(batch, row)?;
+                    json_ld::write(self.rows_written == 0, subject, predicate, object, out);
+                }
                 Syntax::Punctuated(punctuation) => {
                     let cells = &batch.cells[row * batch.width..][..batch.width];
                     let escaped = &self.escaped;
@@ -149,7 +146,7 @@ impl ResultWriter {
             }
             Syntax::Punctuated(punctuation) => out.extend_from_slice(punctuation.tail),
             Syntax::RdfXml => out.extend_from_slice(rdf_xml::TAIL.as_bytes()),
-            Syntax::JsonLd(writer) => writer.end(out)?,
+            Syntax::JsonLd => out.extend_from_slice(json_ld::TAIL.as_bytes()),
         }
         Ok(())
     }
@@ -179,21 +176,21 @@ impl EscapedTerms {
 
 /// A batch may list terms that none of its rows uses, and those are no reason to refuse it.
 fn check_xml_text(batch: &AnswerRows) -> Result<()> {
-    let check = |term: hexad_model::TermRef<'_>| escape::check_xml_text(term.parts());
+    let check = |term: TermRef<'_>| escape::check_xml_text(term.parts());
     (batch.terms.iter().try_for_each(check))
         .or_else(|_| (0..batch.rows).flat_map(|row| batch.row(row)).flatten().try_for_each(check))
 }
 
-fn triple(batch: &AnswerRows, row: usize) -> Result<TripleRef<'_>> {
-    let mut terms = batch.row(row).map(|term| term.map(hexad_model::TermRef::to_rdf));
-    let not_a_triple = || Error::Internal("a constructed row is not a triple".into());
-    let subject: NamedOrBlankNodeRef<'_> = match terms.next().flatten() {
-        Some(TermRef::NamedNode(iri)) => iri.into(),
-        Some(TermRef::BlankNode(blank)) => blank.into(),
-        _ => return Err(not_a_triple()),
-    };
-    let Some(TermRef::NamedNode(predicate)) = terms.next().flatten() else { return Err(not_a_triple()) };
-    Ok(TripleRef::new(subject, predicate, terms.next().flatten().ok_or_else(not_a_triple)?))
+fn triple(batch: &AnswerRows, row: usize) -> Result<(TermParts<'_>, &str, TermParts<'_>)> {
+    let mut terms = batch.row(row).flatten().map(TermRef::parts);
+    match (terms.next(), terms.next(), terms.next()) {
+        (
+            Some(subject @ (TermParts::Iri(_) | TermParts::Blank(_))),
+            Some(TermParts::Iri(predicate)),
+            Some(object),
+        ) => Ok((subject, predicate, object)),
+        _ => Err(Error::Internal("a constructed row is not a triple".into())),
+    }
 }
 
 fn inexpressible(reason: impl std::fmt::Display) -> Error {
