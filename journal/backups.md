@@ -18,6 +18,8 @@ Some S3-compatible stores ignore the condition. So the marker holds a random id,
 stops a backup whose folder somebody has emptied and given to another. On such a store a window of one request remains, and the parts' checksums
 would show it at the restore.
 
+Four backups at once to one prefix were tried against a small imitation of S3, with the condition honoured and with it ignored, and not against S3 itself.
+
 A marker left by a killed backup does not expire. No clock can tell a dead backup from a slow one, and deleting the folder is easy.
 
 ## Believing the manifest

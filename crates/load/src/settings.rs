@@ -42,7 +42,11 @@ impl Settings {
 
     /// The most that the reader of one document may hold.
     pub fn reader_bytes(&self) -> usize {
-        (self.memory_bytes / self.threads / 2).max(READER_BYTES_MIN)
+        match self.origin {
+            Origin::Documents => (self.memory_bytes / self.threads / 2).max(READER_BYTES_MIN),
+            // Whatever a store once took must restore, and its terms may be long.
+            Origin::Backup => self.memory_bytes.max(READER_BYTES_MIN),
+        }
     }
 
     /// The most that one thread holds of the data. The rest of its share is for buffers, and for arrays

@@ -1,7 +1,7 @@
 //! The folder or S3 prefix that holds a backup, and the claim that lets only one backup write to it.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use hexad_model::{Error, Result};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
@@ -46,16 +46,16 @@ impl Location {
         self.store.get(&Path::from(name)).await?.bytes().await
     }
 
-    /// The names and sizes of up to `count` files.
-    pub async fn files(&self, count: usize) -> Result<Vec<(String, u64)>> {
-        let files = self.store.list(None).take(count).map_ok(|file| (file.location.to_string(), file.size));
-        files.try_collect().await.map_err(|error| Error::Invalid(format!("{}: {error}", self.name)))
+    /// The names and sizes of its files, without those in subfolders.
+    pub async fn files(&self) -> Result<Vec<(String, u64)>> {
+        let listing = self.store.list_with_delimiter(None).await.map_err(|error| self.unlistable(error))?;
+        Ok(listing.objects.into_iter().map(|file| (file.location.to_string(), file.size)).collect())
     }
 
     /// Claims a location that is empty. Of several backups that try at once, at most one succeeds.
     pub async fn claim(&self) -> Result<Claim<'_>> {
-        if let [(name, _), ..] = &self.files(1).await?[..] {
-            let is_unfinished = name == CLAIM || self.get(CLAIM).await.is_ok();
+        if self.store.list(None).try_next().await.map_err(|error| self.unlistable(error))?.is_some() {
+            let is_unfinished = self.get(CLAIM).await.is_ok();
             return Err(if is_unfinished { self.claimed_by_another() } else { self.not_empty() });
         }
         let claim = Claim { location: self, id: format!("{:032x}\n", rand::random::<u128>()).into() };
@@ -69,7 +69,7 @@ impl Location {
         }
         claim.check().await?;
         // A whole backup may have come and gone since the first look.
-        if self.files(2).await?.iter().any(|(name, _)| name != CLAIM) {
+        if self.files().await?.iter().any(|(name, _)| name != CLAIM) {
             claim.release([]).await;
             return Err(self.not_empty());
         }
@@ -79,6 +79,10 @@ impl Location {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let put = self.store.put(&Path::from(name), bytes.into()).await;
         put.map(drop).map_err(|error| Error::Disk(format!("{}/{name}: {error}", self.name)))
+    }
+
+    fn unlistable(&self, error: object_store::Error) -> Error {
+        Error::Invalid(format!("cannot list {}: {error}", self.name))
     }
 
     fn not_empty(&self) -> Error {
@@ -146,6 +150,6 @@ mod tests {
         assert!(lost.put("part", b"first".into()).await.is_err());
         lost.release(["part".to_owned()]).await;
         held.release([]).await;
-        assert_eq!(first.files(9).await.unwrap(), [("part".to_owned(), 6)]);
+        assert_eq!(first.files().await.unwrap(), [("part".to_owned(), 6)]);
     }
 }

@@ -124,7 +124,7 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
 
 async fn read_manifest(location: &Location) -> Result<Manifest> {
     let invalid = |problem| Error::Invalid(format!("{} is not a whole backup: {problem}", location.name));
-    let files = location.files(usize::MAX).await?;
+    let files = location.files().await?;
     let has = |wanted| files.iter().any(|(name, _)| name == wanted);
     if has(CLAIM) && !has(MANIFEST) {
         return Err(invalid("it is still being written, or was interrupted".to_owned()));
