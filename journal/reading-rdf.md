@@ -42,6 +42,18 @@ expands to nothing. So work is counted too, and may be 64 MiB plus a thousand ti
 A test with a counting allocator checks that no reader takes more than it asked for. It showed that my guess of 256 bytes for each
 open bracket was too low: the parser took about 350.
 
+## What it costs
+
+Parsing alone, in a release build on one core of a busy machine, 1.5 million triples, the median of three runs:
+
+| | the library alone | this reader |
+| --- | --- | --- |
+| Turtle | 1.06 s | 1.35 s |
+| RDF/XML | 2.03 s | 2.34 s |
+
+Turtle took 40% longer than the library until the scanner learned to skip the insides of tokens. What is left is spread over the scanner and a second check of
+each IRI, which the library does not make for all that it builds from a prefix. N-Triples and N-Quads, which large loads use, are parsed as before.
+
 ## Valid terms
 
 `TermParts::check` is the definition: N-Quads can spell the term, and a strict parser reads it back. Documents, SPARQL's literals,
@@ -56,6 +68,7 @@ backup or changing the data. Labels that such a backup misspells are renamed, wh
 
 A format now gives back the exact terms or fails, and since an answer is finished before its status line, the client sees a 400.
 RDF/XML is written by sixty lines of our own, one description for each triple, since the library's writer neither escapes nor refuses enough.
+JSON-LD is written in the same way. The library's writer was exact, but it remembered every predicate of the current subject, outside the budget.
 
 ## The property test
 

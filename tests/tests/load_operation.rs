@@ -23,6 +23,8 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
     std::fs::create_dir(&data).unwrap();
     std::fs::write(data.join("good.ttl"), "[] <urn:from> 'file' .").unwrap();
     std::fs::write(data.join("bad.ttl"), "<urn:s> <urn:from> 'bad' . oops").unwrap();
+    let compressed = zstd::encode_all(&b"[] <urn:from> 'file' ."[..], 1).unwrap();
+    std::fs::write(data.join("good.ttl.zst"), compressed).unwrap();
     std::fs::write(data.join("empty.ttl.gz"), "").unwrap();
     std::fs::write(root.join("secret.ttl"), "<urn:s> <urn:from> 'secret' .").unwrap();
     std::os::unix::fs::symlink(root.join("secret.ttl"), data.join("link.ttl")).unwrap();
@@ -47,11 +49,11 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
         .update(
             1,
             &format!(
-                "LOAD <{data}/good.ttl> ; LOAD <{data}/good.ttl> ; LOAD <{web}/data/moved> INTO GRAPH <urn:g>"
+                "LOAD <{data}/good.ttl> ; LOAD <{data}/good.ttl.zst> ; LOAD <{data}/good.ttl> ; LOAD <{web}/data/moved> INTO GRAPH <urn:g>"
             ),
         )
         .ok();
     let rows =
         cluster.select(1, "SELECT ?o { { ?s ?p ?o } UNION { GRAPH <urn:g> { ?s ?p ?o } } } ORDER BY ?o");
-    assert_eq!(rows.concat(), ["\"file\"", "\"file\"", "\"web\""]);
+    assert_eq!(rows.concat(), ["\"file\"", "\"file\"", "\"file\"", "\"web\""]);
 }

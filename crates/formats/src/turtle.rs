@@ -182,17 +182,39 @@ impl Scanner {
 
     /// Scans a piece from the start of `text`, and returns its length.
     fn scan(&mut self, text: &[u8]) -> usize {
-        for (index, &byte) in text.iter().enumerate() {
+        let mut scanned = 0;
+        while self.work_bytes <= PIECE_WORK_BYTES {
+            scanned += self.skip_inside_token(&text[scanned..]);
+            let Some(&byte) = text.get(scanned) else { break };
             self.step(byte);
+            scanned += 1;
             self.line_bytes += 1;
             if byte == b'\n' {
                 self.line_bytes_max = self.line_bytes_max.max(std::mem::take(&mut self.line_bytes));
             }
-            if self.work_bytes > PIECE_WORK_BYTES {
-                return index + 1;
-            }
         }
-        text.len()
+        scanned
+    }
+
+    /// Passes over bytes that only make the current token longer, as most do, and returns their number.
+    #[inline]
+    fn skip_inside_token(&mut self, text: &[u8]) -> usize {
+        let end = match self.state {
+            _ if self.is_escaped => return 0,
+            State::Word => text.iter().position(|&byte| ENDS_RUN_OF_WORD[usize::from(byte)]),
+            State::Iri => memchr::memchr2(b'>', b'\\', text),
+            State::ShortString { quote } | State::LongString { quote, closing_count: 0 } => {
+                memchr::memchr2(quote, b'\\', text)
+            }
+            _ => return 0,
+        };
+        let count = end.unwrap_or(text.len());
+        if self.state == State::Word {
+            text[count.saturating_sub(4)..count].iter().for_each(|&byte| self.extend_word(byte));
+        }
+        self.token_bytes += count;
+        self.line_bytes += count;
+        count
     }
 
     #[inline]
@@ -297,8 +319,18 @@ impl Scanner {
     }
 }
 
+/// The bytes at which [`Scanner::step`] has to look when they come in a word.
+const ENDS_RUN_OF_WORD: [bool; 256] = {
+    let (mut table, mut byte) = ([false; 256], 0_u8);
+    while byte < 128 {
+        table[byte as usize] = is_delimiter(byte) || byte == b'\\';
+        byte += 1;
+    }
+    table
+};
+
 #[inline]
-fn is_delimiter(byte: u8) -> bool {
+const fn is_delimiter(byte: u8) -> bool {
     matches!(
         byte,
         0..=b' ' | b'#' | b'<' | b'"' | b'\'' | b'[' | b']' | b'(' | b')' | b'{' | b'}' | b',' | b';'

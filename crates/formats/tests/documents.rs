@@ -11,7 +11,7 @@ struct Lines(Vec<String>);
 
 impl Sink for Lines {
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
-        let terms = triple.into_iter().chain(graph);
+        let terms = triple.into_iter().chain(graph).inspect(|term| term.check().unwrap());
         let line = terms.map(|term| term.to_rdf().to_string()).collect::<Vec<_>>().join(" ");
         let line = line.replace("http://www.w3.org/1999/02/22-rdf-syntax-ns#", "rdf:");
         self.0.push(line.replace("_:b00000000000000000000_", "_:"));
@@ -200,4 +200,53 @@ fn labels_that_an_early_backup_could_not_spell_are_renamed_alike() {
         .read(text.as_bytes(), &mut lines)
         .unwrap();
     assert_eq!(lines.0, ["_:renamed612e <e:p> \"x _:a. y\" _:renamed612e", "_:a <e:p> _:renamed612e"]);
+}
+
+const RICH_DTD: &str = "<!DOCTYPE r [<!-- ] --><?pi ?><!ENTITY a 'é&#13;'><!ENTITY m \"<e:q>&a;</e:q>\">]>";
+const RICH_PROPERTIES: &str = "&m;<e:p rdf:ID='i' xml:lang='en'>\r\n🧬<![CDATA[]]]]><!-- c --></e:p>\
+    <e:p rdf:parseType='Literal'><a xmlns='x:'>&a;</a></e:p><e:p rdf:parseType='Collection'><e:C e:q='&a;'/></e:p>";
+const RICH_TRIG: &str =
+    "@base <//h/> . PREFIX p: <a#> p:g { p:\\- a [ <p> (1.5 '' \"\"\"\"\\\"é\n\"\"\"@en) ] } # c\n";
+
+/// Readers take their text in pieces of up to 32 KiB.
+#[test]
+fn a_document_means_the_same_wherever_a_piece_ends() {
+    for (format, text) in
+        [(RdfFormat::RdfXml, xml(RICH_DTD, RICH_PROPERTIES)), (RdfFormat::TriG, RICH_TRIG.into())]
+    {
+        // Turtle's anonymous nodes get random labels.
+        let without_labels = |lines: Vec<String>| {
+            lines
+                .join(" ")
+                .split(' ')
+                .filter(|term| !term.starts_with("_:"))
+                .map(String::from)
+                .collect::<Vec<_>>()
+        };
+        let expected = without_labels(read(format, &text).unwrap());
+        for offset in 0..text.len() {
+            let padded = " ".repeat((32 << 10) - offset) + &text;
+            assert_eq!(without_labels(read(format, padded).unwrap()), expected, "{offset}");
+        }
+    }
+}
+
+#[test]
+fn a_document_with_any_one_byte_changed_gives_valid_terms_or_an_error() {
+    for (format, text) in
+        [(RdfFormat::RdfXml, xml(RICH_DTD, RICH_PROPERTIES)), (RdfFormat::TriG, RICH_TRIG.into())]
+    {
+        for position in 0..text.len() {
+            for byte in b" <>/&;#'\"[]()!?-:.%\\=a\xff" {
+                let mut edited = text.clone().into_bytes();
+                edited[position] = *byte;
+                // The sink checks the terms.
+                let outcome = read(format, &edited);
+                assert!(
+                    matches!(outcome, Ok(_) | Err(Error::Syntax { .. } | Error::Invalid(_))),
+                    "{outcome:?}"
+                );
+            }
+        }
+    }
 }
