@@ -69,8 +69,16 @@ fn split(predicate: &str) -> Option<(&str, &str)> {
 fn node(iri_attribute: &str, node: TermParts<'_>, out: &mut Vec<u8>) {
     match node {
         TermParts::Iri(iri) => attribute(iri_attribute, iri, out),
-        // A label may begin with a digit, and a name in XML may not.
-        TermParts::Blank(label) => put(out, [" rdf:nodeID=\"n", label, "\""]),
+        TermParts::Blank(label) => {
+            // A label may begin with a digit, and a name in XML may not. Labels that begin with the added
+            // character get it too, so that no two become the same.
+            let start = if label.starts_with(|first: char| first.is_ascii_digit() || first == '_') {
+                "_"
+            } else {
+                ""
+            };
+            put(out, [" rdf:nodeID=\"", start, label, "\""]);
+        }
         _ => unreachable!("a literal is not a node"),
     }
 }
