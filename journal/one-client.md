@@ -35,6 +35,7 @@ was not measured. One mechanism closes connections for four resources: sockets, 
 
 Reading the code for that showed more of the kind. Every slow reader of a spool file was granted 256 KiB without asking. A long query waited in the
 writers' line and kept their memory while it ran. A URL of 10,000 parameters took half a megabyte while its body was awaited.
+And one client's slow requests could fill any line, so each client now has a quota of four fifths of it.
 
 ## A query that starves itself
 
@@ -65,5 +66,5 @@ Most of these are one mistake: a part of the request is copied or walked once fo
 
 ## What is left
 
-- Long queries share one line for memory, whoever sends them. A client that fills it with slow ones makes other queries of over 16 KiB wait.
+- A client is a token, or else an address. Anonymous clients behind one proxy share one quota, and two tokens can fill a line together.
 - A connection's fixed buffers, of about 20 kB, and those of TLS are bounded by the number of connections, but are in no pool.

@@ -34,6 +34,11 @@ pub struct Client {
 }
 
 impl Client {
+    /// The sender of a request that has passed the guard.
+    pub fn of(head: &Parts) -> &Self {
+        head.extensions.get().expect("the guard identifies the client of every request that it lets in")
+    }
+
     pub async fn identify(server: &Server, head: &Parts, address: IpAddr) -> Result<Self, Problem> {
         let (settings, headers, arrived) = (&server.settings, &head.headers, Instant::now());
         let anonymous = |role| {

@@ -15,6 +15,7 @@ use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::access::Client;
 use crate::connections::Connection;
 use crate::parameters::header_text;
 use crate::room::Room;
@@ -110,13 +111,14 @@ impl Text<'_> {
     }
 
     async fn into_room(self, deadline: Instant) -> Result<(Vec<u8>, Room), Problem> {
+        let reserve =
+            |kind| self.server.rooms.reserve(&Client::of(self.head).name, kind, self.len_bytes, deadline);
         let Some(mut spool) = self.spool else {
-            let room =
-                self.server.rooms.reserve(kind_of(self.head, &self.tail), self.len_bytes, deadline).await?;
+            let room = reserve(kind_of(self.head, &self.tail)).await?;
             return Ok((self.tail, room));
         };
         let mut bytes = spool.next_chunk().await?.unwrap_or_default();
-        let room = self.server.rooms.reserve(kind_of(self.head, &bytes), self.len_bytes, deadline).await?;
+        let room = reserve(kind_of(self.head, &bytes)).await?;
         bytes.reserve_exact(self.len_bytes - bytes.len());
         while let Some(chunk) = spool.next_chunk().await? {
             bytes.extend_from_slice(&chunk);

@@ -10,8 +10,7 @@ use hexad_model::{Error, TermParts};
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
 use spargebra::term::{GraphName, Quad};
-use tokio::time::{Instant, timeout_at};
-use tokio_util::sync::CancellationToken;
+use tokio::time::timeout_at;
 
 use crate::parameters::{self, header_text};
 use crate::room::Room;
@@ -54,6 +53,8 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat,
         let stored = field.bytes().await.map_err(malformed)?;
         refuse_if_cut_off(&name, &stored)?;
         documents.push((format, stored));
+        // The form is all in memory, so nothing else here would ever yield.
+        tokio::task::consume_budget().await;
     }
     // This is what a browser sends when no file was chosen.
     if documents.iter().all(|(_, document)| document.is_empty()) {
@@ -90,13 +91,11 @@ pub async fn parse(
     base: NamedNode,
     graph: GraphName,
     room: Room,
-    deadline: Instant,
 ) -> Result<(Vec<Quad>, Room), Problem> {
     let env = server.node.env();
-    let abandoned = CancellationToken::new();
-    let _on_drop = abandoned.clone().drop_guard();
+    let (deadline, abandon) = (room.deadline, room.abandoned.clone().drop_guard());
     let held_bytes = documents.iter().map(|(_, stored)| stored.len()).sum();
-    let mut collector = Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0, abandoned };
+    let mut collector = Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0 };
     let random = env.random.u128();
     let work = move || {
         for (number, (format, stored)) in (0..).zip(documents) {
@@ -106,7 +105,9 @@ pub async fn parse(
         }
         Ok((collector.quads, collector.room))
     };
-    timeout_at(deadline, env.tasks.blocking(work)).await.unwrap_or_else(|_| Err(out_of_time().into()))
+    let parsed = timeout_at(deadline, env.tasks.blocking(work)).await.map_err(|_| out_of_time())?;
+    abandon.disarm();
+    parsed
 }
 
 /// Gathers quads, and keeps their memory and the reader's within a room.
@@ -117,7 +118,6 @@ struct Collector {
     /// The documents, and the quads so far.
     held_bytes: usize,
     reader_bytes: usize,
-    abandoned: CancellationToken,
 }
 
 impl Collector {
@@ -159,7 +159,7 @@ impl Sink for Collector {
     }
 
     fn reserve(&mut self, bytes: usize) -> Result<(), Error> {
-        if self.abandoned.is_cancelled() {
+        if self.room.abandoned.is_cancelled() {
             return Err(out_of_time());
         }
         self.reader_bytes = bytes;

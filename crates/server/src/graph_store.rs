@@ -212,8 +212,7 @@ impl Operation<'_> {
             _ => parameters::stable_iri(self.server, "/store")?,
         };
         let graph = self.graph.clone();
-        let (data, _room) =
-            documents::parse(self.server, documents, base, graph, room, self.job.deadline).await?;
+        let (data, _room) = documents::parse(self.server, documents, base, graph, room).await?;
 
         let is_new = is_minted || !self.exists().await?;
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());

@@ -80,7 +80,7 @@ async fn handle(
             if let Some(dataset) = &dataset {
                 set_update_dataset(&mut update, dataset)?;
             }
-            match outbound::load_documents(&server, &mut update, deadline).await {
+            match outbound::load_documents(&server, &client.name, &mut update, deadline).await {
                 Ok(_rooms) => Ok(answer::commit(&server, job, update, key, None).await),
                 // The request may have been committed before, when its documents could still be read.
                 Err(problem) => {
@@ -107,7 +107,8 @@ async fn read_body(
     deadline: Instant,
 ) -> Result<Room, Problem> {
     if head.method != Method::POST {
-        return server.rooms.reserve(Kind::Query, head.uri.query().map_or(0, str::len), deadline).await;
+        let text_bytes = head.uri.query().map_or(0, str::len);
+        return server.rooms.reserve(&Client::of(head).name, Kind::Query, text_bytes, deadline).await;
     }
     let (bytes, room) = body::read(server, head, body, deadline).await?;
     match parameters::media_type(&head.headers)?.as_str() {

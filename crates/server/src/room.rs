@@ -7,13 +7,18 @@
 //! - short queries wait briefly, if few others do, and are otherwise told that the node is overloaded;
 //! - updates wait for as long as they may run, so writers who outrun the cluster are slowed, not refused;
 //! - long queries, and updates too long for [`Pool::Client`], each have a line that borrows from [`Pool::Query`].
+//!
+//! A request keeps its memory while it runs, which may be for minutes. So one client may take only four fifths of
+//! a line, and waits for its own requests before it waits with everybody else.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use hexad_model::Error;
 use hexad_runtime::{Memory, Pool, Reservation};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -29,118 +34,55 @@ const FUTURES_BYTES: usize = 32 << 10;
 const BYTES_PER_TEXT_BYTE: usize = 8;
 const SHORT_TEXT_BYTES: usize = 16 << 10;
 /// A request that has been let in may grow to this without asking. If that overfills the pool, the next waits.
-const GROWTH_BYTES_GRANTED: usize = 512 << 10;
+const QUERY_BYTES_GRANTED: usize = 128 << 10;
+const UPDATE_BYTES_GRANTED: usize = 512 << 10;
 const QUERY_WAIT_MAX: Duration = Duration::from_millis(500);
 
+/// The memory for all of a node's requests.
 pub struct Rooms {
     memory: Memory,
-    queries: Line,
-    updates: Line,
-    long_queries: Line,
-    long_updates: Line,
+    connections_max: usize,
+    everybody: Arc<Quotas>,
+    /// Those of the clients that have requests under way, by name.
+    clients: Mutex<HashMap<String, Weak<Quotas>>>,
 }
 
-/// First come, first served. A permit is a KiB.
-#[derive(Clone)]
-struct Line {
-    pool: Pool,
-    share_bytes: usize,
-    permits: Arc<Semaphore>,
-    /// A request that waits holds a connection, so no line may have more than a part of them.
-    waiters: Arc<Semaphore>,
-}
-
-/// Memory for a text of `text_bytes`, and for what is made from it.
-pub struct Room {
-    pub text_bytes: usize,
-    /// After this, or once it is `abandoned`, it covers nothing more, which stops whoever is parsing into it.
-    pub deadline: Instant,
-    pub abandoned: CancellationToken,
-    kind: Kind,
-    memory: Memory,
-    pool: Pool,
-    reservation: Reservation,
-    turn: Option<OwnedSemaphorePermit>,
-    /// The line whose share it counts against if it outgrows what it was given.
-    long_line: Line,
-}
-
-impl Rooms {
-    /// For a node that takes `connections_max` connections.
-    pub fn new(memory: &Memory, connections_max: usize) -> Self {
-        let line = |pool, share_bytes: usize, waiters| Line {
-            pool,
-            share_bytes,
-            permits: Arc::new(Semaphore::new(share_bytes >> 10)),
-            waiters: Arc::new(Semaphore::new(waiters)),
-        };
-        let (client_bytes, query_bytes) = (memory.limit(Pool::Client), memory.limit(Pool::Query));
-        Self {
-            queries: line(Pool::Client, client_bytes / 2, connections_max / 6),
-            updates: line(Pool::Client, client_bytes / 2, connections_max / 2),
-            // A query keeps its room while it runs, and needs the rest of the pool to do so.
-            long_queries: line(Pool::Query, query_bytes / 2, connections_max / 8),
-            long_updates: line(Pool::Query, query_bytes / 4 * 3, connections_max / 8),
-            memory: memory.clone(),
-        }
-    }
-
-    /// Refuses a text for which no line could ever have room.
-    pub fn check_length(&self, text_bytes: usize) -> Result<(), Problem> {
-        self.long_updates.check_length(text_bytes)
-    }
-
-    /// For an update that has been let in already, and finds that it has more to read.
-    pub fn empty(&self, deadline: Instant) -> Room {
-        self.empty_room(Kind::Update, Pool::Client, deadline)
-    }
-
-    fn empty_room(&self, kind: Kind, pool: Pool, deadline: Instant) -> Room {
-        Room {
-            text_bytes: 0,
-            deadline,
-            abandoned: CancellationToken::new(),
-            kind,
-            memory: self.memory.clone(),
-            pool,
-            reservation: self.memory.empty(pool),
-            turn: None,
-            long_line: if kind == Kind::Query { &self.long_queries } else { &self.long_updates }.clone(),
-        }
-    }
-
-    /// Waits in line for the memory that a text of this length usually takes.
-    pub async fn reserve(&self, kind: Kind, text_bytes: usize, deadline: Instant) -> Result<Room, Problem> {
-        let bytes = REQUEST_BYTES + text_bytes * BYTES_PER_TEXT_BYTE;
-        let (line, wait_until) = match kind {
-            Kind::Query if text_bytes <= SHORT_TEXT_BYTES => {
-                (&self.queries, deadline.min(Instant::now() + QUERY_WAIT_MAX))
-            }
-            Kind::Query => (&self.long_queries, deadline),
-            Kind::Update if bytes <= self.updates.share_bytes / 2 => (&self.updates, deadline),
-            Kind::Update => (&self.long_updates, deadline),
-        };
-        line.check_length(text_bytes)?;
-        let _waiting = line.waiters.try_acquire().map_err(|_| full())?;
-        let reserve = async {
-            let mut room = Room { text_bytes, ..self.empty_room(kind, line.pool, deadline) };
-            room.turn = line.permits.clone().acquire_many_owned(kibibytes(bytes)).await.ok();
-            if std::ptr::eq(line, &self.updates) {
-                // In the pool's own queue, a stream of small queries would overtake a large update for ever.
-                // Its share is its bound, and the queries and answers make way.
-                room.reservation.force_grow(bytes);
-            } else {
-                room.reservation = self.memory.reserve(line.pool, bytes).await?;
-            }
-            Ok(room)
-        };
-        timeout_at(wait_until, reserve).await.map_err(|_| full())?
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Line {
+    Queries,
+    Updates,
+    LongQueries,
+    LongUpdates,
 }
 
 impl Line {
-    fn check_length(&self, text_bytes: usize) -> Result<(), Problem> {
-        let most = (self.share_bytes - REQUEST_BYTES) / BYTES_PER_TEXT_BYTE;
+    const ALL: [Self; 4] = [Self::Queries, Self::Updates, Self::LongQueries, Self::LongUpdates];
+
+    fn pool(self) -> Pool {
+        match self {
+            Self::Queries | Self::Updates => Pool::Client,
+            Self::LongQueries | Self::LongUpdates => Pool::Query,
+        }
+    }
+
+    /// The memory that one client's requests in this line may hold.
+    fn client_bytes(self, memory: &Memory) -> usize {
+        // A query keeps its room while it runs, and needs the rest of the pool to do so.
+        let quarters = if self == Self::LongUpdates { 3 } else { 2 };
+        memory.limit(self.pool()) / 4 * quarters
+    }
+
+    /// How many of one client's requests may wait in this line. Each holds a connection.
+    fn client_waiters(self, connections_max: usize) -> usize {
+        match self {
+            Self::Queries => connections_max / 6,
+            Self::Updates => connections_max / 3,
+            Self::LongQueries | Self::LongUpdates => connections_max / 16,
+        }
+    }
+
+    fn check_length(self, memory: &Memory, text_bytes: usize) -> Result<(), Problem> {
+        let most = (self.client_bytes(memory) - REQUEST_BYTES) / BYTES_PER_TEXT_BYTE;
         if text_bytes > most {
             let detail =
                 format!("this node's memory takes requests of {most} bytes; `hexad load` takes any size");
@@ -150,26 +92,151 @@ impl Line {
     }
 }
 
+/// What one client, or everybody, may take of one line. First come, first served.
+struct Quota {
+    kibibytes: Arc<Semaphore>,
+    waiters: Semaphore,
+}
+
+/// One for each [`Line`].
+type Quotas = [Quota; 4];
+
+/// `scale` is applied to what one client may take.
+fn quotas(memory: &Memory, connections_max: usize, scale: fn(usize) -> usize) -> Arc<Quotas> {
+    Arc::new(Line::ALL.map(|line| Quota {
+        kibibytes: Arc::new(Semaphore::new(scale(line.client_bytes(memory)) >> 10)),
+        waiters: Semaphore::new(scale(line.client_waiters(connections_max))),
+    }))
+}
+
+/// Memory for a text of `text_bytes`, and for what is made from it.
+pub struct Room {
+    pub text_bytes: usize,
+    /// After this, or once it is `abandoned`, it covers nothing more, which stops whoever is parsing into it.
+    pub deadline: Instant,
+    pub abandoned: CancellationToken,
+    line: Line,
+    memory: Memory,
+    pool: Pool,
+    reservation: Reservation,
+    /// Its client's and everybody's.
+    quotas: [Arc<Quotas>; 2],
+    /// What it holds of each of those.
+    permits: [Option<OwnedSemaphorePermit>; 2],
+}
+
+impl Rooms {
+    /// For a node that takes `connections_max` connections.
+    pub fn new(memory: &Memory, connections_max: usize) -> Self {
+        let everybody = quotas(memory, connections_max, |for_one| for_one + for_one / 4);
+        Self { memory: memory.clone(), connections_max, everybody, clients: Mutex::default() }
+    }
+
+    /// Refuses a text for which no line could ever have room.
+    pub fn check_length(&self, text_bytes: usize) -> Result<(), Problem> {
+        Line::LongUpdates.check_length(&self.memory, text_bytes)
+    }
+
+    /// For an update that has been let in already, and finds that it has more to read.
+    pub fn empty(&self, client: &str, deadline: Instant) -> Room {
+        self.empty_room(client, Line::Updates, deadline)
+    }
+
+    fn empty_room(&self, client: &str, line: Line, deadline: Instant) -> Room {
+        Room {
+            text_bytes: 0,
+            deadline,
+            abandoned: CancellationToken::new(),
+            line,
+            memory: self.memory.clone(),
+            pool: line.pool(),
+            reservation: self.memory.empty(line.pool()),
+            quotas: [self.quotas_of(client), self.everybody.clone()],
+            permits: [None, None],
+        }
+    }
+
+    fn quotas_of(&self, client: &str) -> Arc<Quotas> {
+        let mut clients = self.clients.lock();
+        if let Some(known) = clients.get(client).and_then(Weak::upgrade) {
+            return known;
+        }
+        // Clients that have gone are forgotten before the table grows.
+        if clients.len() == clients.capacity() {
+            clients.retain(|_, quotas| quotas.strong_count() > 0);
+        }
+        let new = quotas(&self.memory, self.connections_max, |for_one| for_one);
+        clients.insert(client.to_owned(), Arc::downgrade(&new));
+        new
+    }
+
+    /// Waits in line for the memory that a text of this length usually takes.
+    pub async fn reserve(
+        &self,
+        client: &str,
+        kind: Kind,
+        text_bytes: usize,
+        deadline: Instant,
+    ) -> Result<Room, Problem> {
+        let bytes = REQUEST_BYTES + text_bytes * BYTES_PER_TEXT_BYTE;
+        let (line, wait_until) = match kind {
+            Kind::Query if text_bytes <= SHORT_TEXT_BYTES => {
+                (Line::Queries, deadline.min(Instant::now() + QUERY_WAIT_MAX))
+            }
+            Kind::Query => (Line::LongQueries, deadline),
+            Kind::Update if bytes <= Line::Updates.client_bytes(&self.memory) / 2 => {
+                (Line::Updates, deadline)
+            }
+            Kind::Update => (Line::LongUpdates, deadline),
+        };
+        line.check_length(&self.memory, text_bytes)?;
+        let mut room = Room { text_bytes, ..self.empty_room(client, line, deadline) };
+        timeout_at(wait_until, room.wait_for(bytes)).await.map_err(|_| full())??;
+        Ok(room)
+    }
+}
+
 impl Room {
+    async fn wait_for(&mut self, bytes: usize) -> Result<(), Error> {
+        let [own, everybodys] = self.quotas.each_ref().map(|quotas| &quotas[self.line as usize]);
+        let _waiting_for_own = own.waiters.try_acquire().map_err(|_| full())?;
+        let _waiting_with_others = everybodys.waiters.try_acquire().map_err(|_| full())?;
+        for (quota, permit) in [own, everybodys].into_iter().zip(&mut self.permits) {
+            *permit = quota.kibibytes.clone().acquire_many_owned(kibibytes(bytes)).await.ok();
+        }
+        if self.line == Line::Updates {
+            // In the pool's own queue, a stream of small queries would overtake a large update for ever.
+            // Its share is its bound, and the queries and answers make way.
+            self.reservation.force_grow(bytes);
+        } else {
+            self.reservation = self.memory.reserve(self.pool, bytes).await?;
+        }
+        Ok(())
+    }
+
     /// Makes sure that it holds `bytes` of text and terms. A prefix can make a short text into many long terms.
     pub fn cover(&mut self, bytes: usize) -> Result<(), Error> {
         let bytes = bytes.saturating_add(FUTURES_BYTES);
-        let is_late = || self.abandoned.is_cancelled() || Instant::now() > self.deadline;
-        if bytes > GROWTH_BYTES_GRANTED && is_late() {
+        let is_query = matches!(self.line, Line::Queries | Line::LongQueries);
+        let (long_line, granted_bytes) = match is_query {
+            true => (Line::LongQueries, QUERY_BYTES_GRANTED),
+            false => (Line::LongUpdates, UPDATE_BYTES_GRANTED),
+        };
+        if bytes > granted_bytes && (self.abandoned.is_cancelled() || Instant::now() > self.deadline) {
             return Err(Error::Timeout("before the request was parsed; nothing was changed".into()));
         }
-        if bytes <= self.reservation.bytes().max(GROWTH_BYTES_GRANTED) {
+        if bytes <= self.reservation.bytes().max(granted_bytes) {
             self.reservation.force_grow(bytes.saturating_sub(self.reservation.bytes()));
             return Ok(());
         }
-        if bytes > self.long_line.share_bytes {
+        if bytes > long_line.client_bytes(&self.memory) {
             return Err(Error::OverBudget("the parsed request does not fit in this node's memory".into()));
         }
         // A query that grows leaves the clients' pool, where it would be in the way of updates for as long as it runs.
-        if self.kind == Kind::Query {
-            self.take_long_permits(bytes)?;
+        if is_query {
+            self.grow_as_long_query(bytes)?;
         }
-        let is_modest_update = self.kind == Kind::Update && bytes <= self.memory.limit(Pool::Client) / 4;
+        let is_modest_update = !is_query && bytes <= self.memory.limit(Pool::Client) / 4;
         if !((self.pool == Pool::Query || is_modest_update) && self.reservation.try_resize(bytes)) {
             self.reservation = self.memory.try_reserve(Pool::Query, bytes).ok_or_else(full)?;
             self.pool = Pool::Query;
@@ -177,17 +244,25 @@ impl Room {
         Ok(())
     }
 
-    /// Makes its turn one for `bytes` in its long line. It does not wait, since it holds memory already.
-    fn take_long_permits(&mut self, bytes: usize) -> Result<(), Error> {
-        let permits = &self.long_line.permits;
-        let held = self.turn.take().filter(|turn| Arc::ptr_eq(turn.semaphore(), permits));
-        let held_kibibytes = held.as_ref().map_or(0, |turn| turn.num_permits() as u32);
-        let more = permits.clone().try_acquire_many_owned(kibibytes(bytes).saturating_sub(held_kibibytes));
-        let turn = self.turn.insert(more.map_err(|_| full())?);
-        held.into_iter().for_each(|held| turn.merge(held));
+    /// Takes permits for `bytes` in all in the line of long queries. It does not wait, since it holds memory already.
+    fn grow_as_long_query(&mut self, bytes: usize) -> Result<(), Error> {
+        if self.line != Line::LongQueries {
+            (self.line, self.permits) = (Line::LongQueries, [None, None]);
+        }
+        for (quotas, held) in self.quotas.iter().zip(&mut self.permits) {
+            let lacking =
+                kibibytes(bytes).saturating_sub(held.as_ref().map_or(0, |held| held.num_permits() as u32));
+            let semaphore = quotas[Line::LongQueries as usize].kibibytes.clone();
+            let more = semaphore.try_acquire_many_owned(lacking).map_err(|_| full())?;
+            match held {
+                Some(held) => held.merge(more),
+                None => *held = Some(more),
+            }
+        }
         Ok(())
     }
 
+    /// Whether its text is parsed too quickly to be worth another thread.
     pub fn is_short(&self) -> bool {
         self.text_bytes <= SHORT_TEXT_BYTES
     }
@@ -199,4 +274,41 @@ fn kibibytes(bytes: usize) -> u32 {
 
 fn full() -> Error {
     Error::Overloaded("no memory came free for the request".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_fills_a_line_leaves_room_for_another() {
+        for (kind, text_bytes) in
+            [(Kind::Query, 100), (Kind::Query, 50_000), (Kind::Update, 100), (Kind::Update, 1 << 20)]
+        {
+            let rooms = Rooms::new(&Memory::new(256 << 20), 1_024);
+            let reserve =
+                |client| rooms.reserve(client, kind, text_bytes, Instant::now() + Duration::from_secs(1));
+            let mut held = Vec::new();
+            while let Ok(room) = reserve("greedy").await {
+                held.push(room);
+            }
+            assert!(!held.is_empty() && reserve("modest").await.is_ok(), "{kind:?} of {text_bytes} bytes");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_that_grow_as_they_are_parsed_take_nothing_from_updates() {
+        let memory = Memory::new(256 << 20);
+        let (rooms, mut held) = (Rooms::new(&memory, 1_024), Vec::new());
+        loop {
+            let deadline = Instant::now() + Duration::from_secs(1);
+            let mut room = rooms.reserve("greedy", Kind::Query, 100, deadline).await.unwrap();
+            if room.cover(1 << 20).is_err() {
+                break;
+            }
+            held.push(room);
+        }
+        assert_eq!(memory.used(Pool::Client), 0);
+        assert!(!held.is_empty() && memory.used(Pool::Query) <= memory.limit(Pool::Query) / 2);
+    }
 }

@@ -23,13 +23,15 @@ const ACCEPT: &str = "application/n-triples, text/turtle, application/rdf+xml;q=
 /// Gives the memory that holds the documents' triples.
 pub async fn load_documents(
     server: &Server,
+    client: &str,
     update: &mut Update,
     deadline: Instant,
 ) -> Result<Vec<Room>, Problem> {
     let mut rooms = Vec::new();
     for operation in &mut update.operations {
         let Operation::Load { silent, source, destination } = operation else { continue };
-        let loaded = timeout_at(deadline, quads_of(server, source, destination, deadline)).await;
+        let room = server.rooms.empty(client, deadline);
+        let loaded = timeout_at(deadline, quads_of(server, source, destination, room)).await;
         let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
             Ok((data, room)) => {
                 rooms.push(room);
@@ -52,11 +54,11 @@ async fn quads_of(
     server: &Server,
     source: &NamedNode,
     graph: &GraphName,
-    deadline: Instant,
+    room: Room,
 ) -> Result<(Vec<Quad>, Room), Problem> {
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
-    let mut document = Document { source, bytes: Vec::new(), room: server.rooms.empty(deadline) };
+    let mut document = Document { source, bytes: Vec::new(), room };
     let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
         Some(path) => document.read_file(path, places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,
@@ -67,8 +69,7 @@ async fn quads_of(
 
     let Document { bytes, room, .. } = document;
     documents::refuse_if_cut_off(url.path(), &bytes)?;
-    documents::parse(server, vec![(format, bytes.into())], source.clone(), graph.clone(), room, deadline)
-        .await
+    documents::parse(server, vec![(format, bytes.into())], source.clone(), graph.clone(), room).await
 }
 
 struct Document<'a> {
