@@ -18,6 +18,8 @@ always be the one survivor. The price is real: a cluster that restarts whole, wi
 it, for an empty machine in its place, or for `hexad recover`. With three voters, so does a restart of one
 while another is down.
 
+That price was later found too high. [Six voters](absent-voters.md) avoid it.
+
 ## The rule
 
 A starting voter surveys the others (`voter/survey.rs`), and gets a *floor*: the end of the newest log. Until its

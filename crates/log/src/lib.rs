@@ -40,3 +40,4 @@ pub use loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged
 pub use record::{
     IdempotencyKey, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write,
 };
+pub use voter::Assessment;

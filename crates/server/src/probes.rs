@@ -26,6 +26,9 @@ pub struct Readiness {
     pub voter: bool,
     pub leader: bool,
     pub commit: Commit,
+    /// Why the commit log has no leader, and what would give it one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outage: Option<String>,
 }
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -42,13 +45,14 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         voter: status.voter,
         leader: status.leader,
         commit: status.commit,
+        outage: server.node.log().status().outage,
     };
     let detail = match status.state {
         NodeState::Ready => return Json(readiness).into_response(),
         NodeState::CatchingUp => "this node is catching up",
         NodeState::Unreachable => "this node cannot reach the commit log",
     };
-    not_ready(&readiness, detail)
+    not_ready(&readiness, readiness.outage.as_deref().unwrap_or(detail))
 }
 
 /// The 503 of `/ready`, which is both a problem and a [`Readiness`].

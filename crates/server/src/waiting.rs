@@ -95,6 +95,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
         voter: false,
         leader: false,
         commit: 0,
+        outage: None,
     };
     probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
 }

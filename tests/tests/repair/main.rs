@@ -1,5 +1,6 @@
 //! Real processes that are killed, emptied, rolled back, corrupted, added and retired, under load.
 
+mod absent;
 mod ledger;
 
 use std::fs;

@@ -38,6 +38,11 @@ pub struct Cluster {
 impl Cluster {
     /// With thresholds so low that a few hundred triples make hubs, trim the log and outlive old versions.
     pub fn found(world: World, seed: u64) -> Self {
+        Self::found_with(world, seed, |_| {})
+    }
+
+    /// As [`Cluster::found`], but `adjust` has the last word on what the seed has chosen.
+    pub fn found_with(world: World, seed: u64, adjust: impl FnOnce(&mut TestConfig)) -> Self {
         let random = world.random().fork();
         let pick = |options: &[u64]| *random.choose(options).expect("there are some");
         let mut config = TestConfig::new(match seed % 20 {
@@ -60,6 +65,7 @@ impl Cluster {
             operator_bytes_max: pick(&[512, 1 << 20, 1 << 20]) as usize,
             ..config.settings
         };
+        adjust(&mut config);
         tracing::info!(?config, "founding");
         let cluster = Self {
             world,

@@ -14,6 +14,7 @@
 mod check;
 mod clients;
 mod cluster;
+mod cold_starts;
 mod faults;
 mod history;
 mod requests;
@@ -23,7 +24,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hexad_runtime::sim;
@@ -37,6 +38,18 @@ const STUCK_AFTER: Duration = Duration::from_secs(300);
 
 #[test]
 fn the_promises_hold_under_faults() {
+    check_seeds(run);
+}
+
+#[test]
+fn a_cluster_starts_cold_without_one_voter() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| cold_starts::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+fn check_seeds(run: fn(u64) -> Result<History, String>) {
     let _ = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(variable("RUST_LOG").unwrap_or("off".into())))
         .with_timer(
@@ -48,13 +61,13 @@ fn the_promises_hold_under_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = variable("HEXAD_THREADS").map_or(cores.min(8), |text| text.parse().expect("a number"));
 
-    static NEXT: AtomicU64 = AtomicU64::new(0);
-    NEXT.store(seeds.start, Relaxed);
+    let next = Arc::new(AtomicU64::new(seeds.start));
     let (sender, outcomes) = mpsc::channel();
     for sender in vec![sender; threads] {
+        let next = next.clone();
         std::thread::spawn(move || {
             for seed in
-                std::iter::repeat_with(|| NEXT.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
+                std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end)
             {
                 let _ = sender.send((seed, run(seed).and_then(|history| check::check(&history))));
             }

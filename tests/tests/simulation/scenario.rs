@@ -54,7 +54,7 @@ async fn storm_and_recover(cluster: &Cluster) -> Result<(), String> {
     recover(cluster).await
 }
 
-async fn recover(cluster: &Cluster) -> Result<(), String> {
+pub async fn recover(cluster: &Cluster) -> Result<(), String> {
     cluster.ids().into_iter().for_each(|id| cluster.start(id));
     eventually(cluster, "become whole", async || cluster.is_whole()).await?;
 
@@ -87,7 +87,7 @@ fn members(cluster: &Cluster) -> Vec<NodeId> {
     cluster.layout().iter().flat_map(|layout| layout.placement.members()).map(|member| member.id).collect()
 }
 
-async fn eventually(cluster: &Cluster, what: &str, holds: impl AsyncFn() -> bool) -> Result<(), String> {
+pub async fn eventually(cluster: &Cluster, what: &str, holds: impl AsyncFn() -> bool) -> Result<(), String> {
     let deadline = Instant::now() + PATIENCE;
     while !holds().await {
         if Instant::now() > deadline {

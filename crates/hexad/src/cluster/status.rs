@@ -63,6 +63,9 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
     // A leader that was cut off may not know yet that it has been replaced. Its successor has committed more.
     let leader = answers.iter().flatten().filter(|answer| answer.leader).max_by_key(|answer| answer.commit);
     let leader = leader.map(|answer| answer.id);
+    // A node that is merely cut off also finds no leader, so its word counts only if no other leads.
+    let outage =
+        answers.iter().flatten().find_map(|answer| answer.outage.clone()).filter(|_| leader.is_none());
     let host = folder.host();
     let row = |(entry, answer): (Entry<'_>, Option<Readiness>)| {
         let Entry { member, machine, .. } = entry;
@@ -87,7 +90,12 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
         }
     };
     let rows: Vec<Row> = entries.into_iter().zip(answers).map(row).collect();
-    let text = if as_json { format!("{:#}", serde_json::json!({ "nodes": rows })) } else { table(rows) };
+    let text = match (as_json, outage) {
+        (true, None) => format!("{:#}", serde_json::json!({ "nodes": rows })),
+        (true, Some(outage)) => format!("{:#}", serde_json::json!({ "nodes": rows, "outage": outage })),
+        (false, None) => table(rows),
+        (false, Some(outage)) => format!("{}\n\nOutage: {outage}", table(rows)),
+    };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 

@@ -3,11 +3,12 @@
 mod append;
 mod detour;
 mod layouts;
+pub(crate) mod outage;
 mod read;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
@@ -48,6 +49,8 @@ pub struct LogStatus {
     pub disk_bytes: u64,
     /// What keeps this voter from working, if it is more than a passing delay.
     pub problem: Option<String>,
+    /// Why the log has no leader and what would give it one, if this node's last attempt to reach it failed.
+    pub outage: Option<String>,
 }
 
 pub(crate) struct Shared {
@@ -63,6 +66,10 @@ pub(crate) struct Shared {
     pub relays: Relays,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
+    /// The latest term in which it has heard of a commit.
+    pub known_term: AtomicU64,
+    /// The voters that an operator has told this node's voter not to wait for.
+    pub waived: Mutex<Vec<NodeId>>,
     heard: Mutex<Heard>,
     reader: Reader,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
@@ -89,6 +96,8 @@ impl Log {
             voter_failure: Mutex::default(),
             is_resigning: AtomicBool::new(false),
             relays: Relays::default(),
+            known_term: AtomicU64::new(0),
+            waived: Mutex::default(),
             heard: Mutex::default(),
             reader: Reader::default(),
             durable: Mutex::default(),
@@ -148,6 +157,11 @@ impl Log {
         self.0.expect(commit);
     }
 
+    /// Says that something was committed in this Raft term, so that a log which ends before it is not carried on.
+    pub fn note_committed_term(&self, term: u64) {
+        self.0.known_term.fetch_max(term, Ordering::Relaxed);
+    }
+
     /// The events after `after` of a range of buckets, which need not be one of the placement's shards.
     pub fn follow(&self, range: ShardId, after: Commit) -> Feed {
         self.0.expect(after);
@@ -182,6 +196,10 @@ impl Log {
         self.0.leader().map(|(leader, _)| leader)
     }
 
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.0
+    }
+
     pub fn status(&self) -> LogStatus {
         let (heard, voter) = (*self.0.heard.lock(), self.0.voter().ok());
         let view = voter.as_ref().map(|voter| voter.view.borrow().clone()).unwrap_or_default();
@@ -191,6 +209,7 @@ impl Log {
             is_leader: view.leads.is_some(),
             is_abstaining: !view.is_voting && self.0.layouts.voters().contains(&self.0.env.node),
             is_in_touch: heard.in_touch_at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR),
+            outage: self.0.outage(),
             disk_bytes: voter.map_or(0, |voter| voter.store.disk_bytes()),
             problem: view.problem.or_else(|| {
                 let failure = self.0.voter_failure.lock().clone()?;
@@ -220,6 +239,7 @@ impl Shared {
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
+        self.known_term.fetch_max(news.commit_term, Ordering::Relaxed);
         let mut heard = self.heard.lock();
         if let Some(leader) = news.leader.filter(|_| heard.leader.is_none_or(|(_, term)| term < news.term)) {
             heard.leader = Some((leader, news.term));
@@ -233,6 +253,7 @@ impl Shared {
 
     /// Notes that a feed's source is keeping up with a leader.
     pub fn note_fed(&self) {
+        self.end_outage();
         let mut heard = self.heard.lock();
         (heard.fed_at, heard.in_touch_at) = (Some(Instant::now()), Some(Instant::now()));
     }

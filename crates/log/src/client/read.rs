@@ -21,9 +21,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
 use super::detour::Confirm;
+use super::outage::{self, NO_LEADER, Standing};
 use crate::record::ReadPoint;
 use crate::state::majority;
-use crate::voter::messages::{Probe, ProbeReply};
+use crate::voter::messages::{Probe, ProbeReply, Surveying};
 
 const ROUNDS_MAX: usize = 3;
 /// The other voters are asked too if the usual ones take this long.
@@ -33,6 +34,8 @@ const DETOUR_AFTER: Duration = Duration::from_millis(400);
 /// Time for a few elections.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
+type Answer = Result<Result<ProbeReply, Surveying>>;
+
 #[derive(Default)]
 pub(super) struct Reader {
     waiting: Mutex<Vec<oneshot::Sender<Result<ReadPoint>>>>,
@@ -41,11 +44,21 @@ pub(super) struct Reader {
     usual: Mutex<Vec<NodeId>>,
     /// The voter that went between in the last round, if one had to.
     detour: Mutex<Option<NodeId>>,
+    /// Why the last round failed, until the log is heard from again.
+    outage: Mutex<Option<String>>,
 }
 
 impl Shared {
     pub(super) fn detour(&self) -> Option<NodeId> {
         *self.reader.detour.lock()
+    }
+
+    pub(super) fn outage(&self) -> Option<String> {
+        self.reader.outage.lock().clone()
+    }
+
+    pub(super) fn end_outage(&self) {
+        *self.reader.outage.lock() = None;
     }
 
     pub(crate) async fn read_commit(&self) -> Result<ReadPoint> {
@@ -54,7 +67,7 @@ impl Shared {
         self.reader.called.notify_one();
         match tokio::time::timeout(GIVE_UP_AFTER + Duration::from_secs(1), answer).await {
             Ok(Ok(point)) => point,
-            _ => Err(Error::Unavailable("the commit log has no leader that a majority confirms".into())),
+            _ => Err(Error::Unavailable(self.outage().unwrap_or_else(|| NO_LEADER.into()))),
         }
     }
 }
@@ -71,6 +84,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 if !callers.is_empty() {
                     rounds.push(async {
                         let point = round(&shared).await;
+                        if point.is_ok() {
+                            shared.end_outage();
+                        }
                         callers.into_iter().for_each(|caller| drop(caller.send(point.clone())));
                     });
                 }
@@ -82,7 +98,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
 async fn round(shared: &Shared) -> Result<ReadPoint> {
     let started = Instant::now();
     // Any answer will do, however old, since all came after the start.
-    let mut latest: BTreeMap<NodeId, Result<ProbeReply>> = BTreeMap::new();
+    let mut latest: BTreeMap<NodeId, Answer> = BTreeMap::new();
     let mut awaited: Vec<NodeId> = Vec::new();
     let mut calls = FuturesUnordered::new();
     let mut targets = shared.reader.usual.lock().clone();
@@ -94,7 +110,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
         for voter in targets.drain(..) {
             if !awaited.contains(&voter) {
                 awaited.push(voter);
-                let probe = Probe { awaits_lead: matches!(latest.get(&voter), Some(Ok(_))) };
+                let probe = Probe { awaits_lead: matches!(latest.get(&voter), Some(Ok(Ok(_)))) };
                 calls.push(async move { (voter, shared.env.net.call(voter, probe).await) });
             }
         }
@@ -105,7 +121,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
             biased;
             Some((voter, reply)) = calls.next() => {
                 awaited.retain(|&other| other != voter);
-                if let Ok(reply) = &reply {
+                if let Ok(Ok(reply)) = &reply {
                     shared.hear_from(voter, reply.news);
                 }
                 latest.insert(voter, reply);
@@ -142,25 +158,21 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
 }
 
 /// A voter that heard the leader. One of this node's zone is likely to be cut off with it.
-fn go_between(
-    shared: &Shared,
-    latest: &BTreeMap<NodeId, Result<ProbeReply>>,
-    tried: &[NodeId],
-) -> Option<NodeId> {
+fn go_between(shared: &Shared, latest: &BTreeMap<NodeId, Answer>, tried: &[NodeId]) -> Option<NodeId> {
     let (me, layout) = (shared.env.node, shared.layouts.current());
     let zone_of = |node| layout.placement.zone_of(node);
     let followers =
-        latest.iter().filter(|(_, reply)| matches!(reply, Ok(it) if it.is_fresh && it.leads.is_none()));
+        latest.iter().filter(|(_, reply)| matches!(reply, Ok(Ok(it)) if it.is_fresh && it.leads.is_none()));
     let untried = followers.map(|(&voter, _)| voter).filter(|voter| *voter != me && !tried.contains(voter));
     untried.min_by_key(|&voter| zone_of(voter) == zone_of(me))
 }
 
 /// The leader's commit, and the majority that confirms it.
-fn confirmed(latest: &BTreeMap<NodeId, Result<ProbeReply>>) -> Option<(ReadPoint, Vec<NodeId>)> {
+fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(ReadPoint, Vec<NodeId>)> {
     latest.iter().find_map(|(&leader, reply)| {
-        let ProbeReply { news, leads: Some(voters), .. } = reply.as_ref().ok()? else { return None };
+        let Ok(Ok(ProbeReply { news, leads: Some(voters), .. })) = reply else { return None };
         let backs =
-            |voter: &NodeId| matches!(latest.get(voter), Some(Ok(reply)) if reply.news.term <= news.term);
+            |voter: &NodeId| matches!(latest.get(voter), Some(Ok(Ok(reply))) if reply.news.term <= news.term);
         let mut backers: Vec<NodeId> = voters.iter().copied().filter(backs).collect();
         backers.sort_by_key(|&voter| voter != leader);
         backers.truncate(majority(voters.len()));
@@ -169,15 +181,17 @@ fn confirmed(latest: &BTreeMap<NodeId, Result<ProbeReply>>) -> Option<(ReadPoint
     })
 }
 
-fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Result<ProbeReply>>) -> Error {
-    let describe = |voter: NodeId| match latest.get(&voter) {
-        None => format!("node {voter} does not answer"),
-        Some(Err(error)) => error.to_string(),
-        Some(Ok(reply)) => format!("node {voter} is in term {}", reply.news.term),
+fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
+    let standing = |voter: NodeId| match latest.get(&voter) {
+        None => Standing::Missing(None),
+        Some(Err(error)) => Standing::Missing(Some(error.to_string())),
+        Some(Ok(Err(Surveying { problem }))) => Standing::Surveying { problem: problem.clone() },
+        Some(Ok(Ok(reply))) => Standing::InTerm(reply.news.term),
     };
-    let voters: Vec<String> = shared.layouts.voters().into_iter().map(describe).collect();
-    Error::Unavailable(format!(
-        "the commit log has no leader that a majority confirms ({})",
-        voters.join("; ")
-    ))
+    let layout = shared.layouts.current();
+    let voters = layout.placement.voters().map(|voter| (voter.id, standing(voter.id))).collect();
+    let endpoint = layout.placement.member(shared.env.node).map_or("URL", |me| &me.http);
+    let outage = outage::describe(&layout.placement, &voters, endpoint);
+    *shared.reader.outage.lock() = Some(outage.clone());
+    Error::Unavailable(outage)
 }

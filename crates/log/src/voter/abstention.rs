@@ -8,7 +8,7 @@
 //! 2. It takes entries, but stands for nothing, and backs only a candidate whose log has reached the floor.
 //! 3. Its own synced log has reached the floor, and it is an ordinary voter.
 
-use hexad_model::Commit;
+use hexad_model::{Commit, Error};
 use raft::prelude::{EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
@@ -130,6 +130,14 @@ impl Voter {
                 return self.may_stand() && !is_fenced;
             }
             MessageType::MsgAppend => {
+                if let Some(commit) = self.contradicted_commit(message) {
+                    self.shared.env.halt(Error::Invalid(format!(
+                        "this node holds commit {commit}, and the other voters have given that number to another. \
+                         They went on without it while more of their disks were old than the cluster allows for. \
+                         Move this folder aside and keep it, since it may hold the only copy of some writes"
+                    )));
+                    return false;
+                }
                 self.abstention.leader_commit = self.abstention.leader_commit.max(message.commit);
             }
             MessageType::MsgHeartbeat => self.check_heartbeat(message),
@@ -146,6 +154,23 @@ impl Voter {
             _ => {}
         }
         true
+    }
+
+    /// A commit of this voter's that the leader's log has another entry for. Raft takes that to be impossible, and
+    /// would acknowledge the leader's entries without storing them.
+    fn contradicted_commit(&self, append: &Message) -> Option<Commit> {
+        let raft = &self.raw.raft;
+        // The log of a deposed leader may well end in entries that were never committed.
+        if append.term < raft.term {
+            return None;
+        }
+        let entries = append.entries.iter().map(|entry| (entry.index, entry.term));
+        let theirs = std::iter::once((append.index, append.log_term)).chain(entries);
+        let mut committed = theirs.take_while(|&(index, _)| index <= raft.raft_log.committed);
+        let differs = |&(index, term): &(Commit, u64)| {
+            raft.raft_log.term(index).is_ok_and(|own| own != 0 && own != term)
+        };
+        committed.find(differs).map(|(index, _)| index)
     }
 
     /// A heartbeat says "commit what you have acknowledged". If this log does not hold that, it must commit

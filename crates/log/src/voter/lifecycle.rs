@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Either;
-use hexad_model::{Error, Layout, Result};
+use hexad_model::{Error, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 use protobuf::Message as _;
 use raft::prelude::{Message, MessageType};
@@ -20,11 +20,11 @@ use tokio::time::{sleep, timeout};
 use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Canvass, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Survey,
+    Append, AppendReply, Canvass, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Seen, Survey,
+    Surveying, Waiver,
 };
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
-use crate::record::ReadPoint;
 use crate::state::{FOUNDING_COMMIT, State, voters};
 use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 
@@ -64,7 +64,7 @@ async fn open(shared: &Shared, failed_starts: &mut usize) -> Result<Opened> {
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
-    let mut failed_starts = 0;
+    let (mut failed_starts, mut dismissed) = (0, Vec::new());
     loop {
         let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
         if !has_vote(&shared.layouts.current()) {
@@ -74,19 +74,24 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             discarded.await;
         }
         let (disk, config) = (shared.env.disk.clone(), shared.config.clone());
-        let result = match run(&shared, opened.take(), &mut failed_starts).await {
-            Stop::Found => {
-                tracing::info!("founding the commit log");
-                let position = Position { term: 1, index: FOUNDING_COMMIT };
-                let snapshot = RaftSnapshot { position, state: State::founding(&config.founding) };
-                shared.env.tasks.blocking(move || snapshot.write(&disk)).await
-            }
-            Stop::Dismissed => {
-                tracing::info!("no longer a voter");
-                Ok(())
-            }
-            Stop::Failed(error) => Err(error),
-        };
+        let result =
+            match run(&shared, opened.take(), std::mem::take(&mut dismissed), &mut failed_starts).await {
+                Stop::Found => {
+                    tracing::info!("founding the commit log");
+                    let position = Position { term: 1, index: FOUNDING_COMMIT };
+                    let snapshot = RaftSnapshot { position, state: State::founding(&config.founding) };
+                    shared.env.tasks.blocking(move || snapshot.write(&disk)).await
+                }
+                Stop::Dismissed => {
+                    tracing::info!("no longer a voter");
+                    Ok(())
+                }
+                Stop::Restart { without } => {
+                    dismissed = without;
+                    Ok(())
+                }
+                Stop::Failed(error) => Err(error),
+            };
         match result {
             Ok(()) => {}
             Err(error @ Error::UnknownFormat(_)) => return shared.env.halt(error),
@@ -117,7 +122,12 @@ async fn discard_log(shared: &Shared) {
     }
 }
 
-async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut usize) -> Stop {
+async fn run(
+    shared: &Arc<Shared>,
+    opened: Option<Opened>,
+    dismissed: Vec<NodeId>,
+    failed_starts: &mut usize,
+) -> Stop {
     let opened = match opened {
         Some(opened) => Ok(opened),
         None => open(shared, failed_starts).await,
@@ -128,6 +138,9 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut u
         Ok(voter) => voter,
         Err(error) => return Stop::Failed(error),
     };
+    // A waiver is for the restart that the operator saw, and not for a later one.
+    shared.waived.lock().clone_from(&dismissed);
+    voter.dismissed = dismissed;
     *shared.voter.lock() = Some(voter.handle());
     let helpers = [
         shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
@@ -191,16 +204,18 @@ fn serve(shared: &Arc<Shared>) {
     });
     let node = shared.clone();
     net.handle(move |_, _: Canvass| {
-        let commit = *node.known_commit.borrow();
-        std::future::ready(Ok(ReadPoint { commit, layout_version: node.layouts.current().version }))
+        let (commit, term) = (*node.known_commit.borrow(), node.known_term.load(Ordering::Relaxed));
+        std::future::ready(Ok(Seen { commit, term, layout_version: node.layouts.current().version }))
     });
+    let node = shared.clone();
+    net.handle(move |_, Waiver(voters)| std::future::ready(pass(&node, Input::Waiver(voters))));
     let node = shared.clone();
     net.handle(move |_, probe: Probe| answer_probe(node.clone(), probe));
     let node = shared.clone();
     net.handle(move |from, survey: Survey| {
         node.layouts.hear_of(survey.layout_version, from);
         let (reply, answer) = oneshot::channel();
-        let passed = pass(&node, Input::Survey { question: survey, reply });
+        let passed = pass(&node, Input::Survey { from, question: survey, reply });
         let stopped = node.unreachable("its voter has stopped");
         async move { passed.and(answer.await.map_err(|_| stopped)) }
     });
@@ -242,16 +257,12 @@ fn pass_to_raft(shared: &Shared, message: Message, can_write: Option<bool>) -> R
     pass(shared, Input::Raft { message: Box::new(message), can_write })
 }
 
-async fn answer_probe(shared: Arc<Shared>, probe: Probe) -> Result<ProbeReply> {
+async fn answer_probe(shared: Arc<Shared>, probe: Probe) -> Result<Result<ProbeReply, Surveying>> {
     if probe.awaits_lead {
         let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
     }
-    match shared.voter()?.view.borrow().clone() {
-        View { news, leads, is_fresh, has_surveyed: true, .. } => Ok(ProbeReply { news, leads, is_fresh }),
-        View { problem, .. } => Err(shared.unreachable(
-            problem.as_deref().unwrap_or("it has restarted, and waits to hear from enough other voters"),
-        )),
-    }
+    let View { news, leads, is_fresh, has_surveyed, problem, .. } = shared.voter()?.view.borrow().clone();
+    Ok(if has_surveyed { Ok(ProbeReply { news, leads, is_fresh }) } else { Err(Surveying { problem }) })
 }
 
 /// Counts a record from when it arrives until it is answered.

@@ -7,7 +7,7 @@ use hexad_model::{Commit, NodeId, ShardId};
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Outcome, ReadPoint, Record};
+use crate::record::{Outcome, Record};
 use crate::state::Key;
 use crate::storage::Position;
 
@@ -43,6 +43,8 @@ pub(crate) struct News {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub commit: Commit,
+    /// The term in which `commit` was proposed, or 0.
+    pub commit_term: u64,
     pub layout_version: Commit,
 }
 
@@ -65,7 +67,14 @@ pub(crate) struct ProbeReply {
 impl Message for Probe {
     const NAME: &'static str = "log.probe";
     const LANE: Lane = Lane::Control;
-    type Reply = ProbeReply;
+    type Reply = Result<ProbeReply, Surveying>;
+}
+
+/// The answer of a voter that has restarted, and does not yet know its term.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Surveying {
+    /// What it has found wrong, if it is not just waiting for answers.
+    pub problem: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -125,7 +134,33 @@ pub(crate) struct Canvass;
 impl Message for Canvass {
     const NAME: &'static str = "log.canvass";
     const LANE: Lane = Lane::Control;
-    type Reply = ReadPoint;
+    type Reply = Seen;
+}
+
+/// What a member knows to have been committed.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub commit: Commit,
+    /// The latest term in which it knows that something was committed.
+    pub term: u64,
+    pub layout_version: Commit,
+}
+
+impl Seen {
+    /// Whether a log that ends at `end` lacks a commit. It may be long enough, and yet be a deposed leader's.
+    pub fn is_beyond(self, end: Position) -> bool {
+        self.commit.max(self.layout_version) > end.index || self.term > end.term
+    }
+}
+
+/// Tells a voter that has restarted not to wait for these others.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Waiver(pub Vec<NodeId>);
+
+impl Message for Waiver {
+    const NAME: &'static str = "log.waiver";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
 }
 
 /// From a voter that has restarted.

@@ -9,6 +9,7 @@
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey`, `quorum` and `abstention` keep a voter whose disk may be old from harming a committed entry.
+//! - `waiver` lets an operator end a survey's wait for a missing voter.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
@@ -24,6 +25,7 @@ mod replication;
 mod scrub;
 mod survey;
 mod trimming;
+mod waiver;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +45,7 @@ use self::messages::{News, Survey, SurveyReply};
 use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
+pub use self::waiver::Assessment;
 use crate::client::Shared;
 use crate::state::{State, voters};
 use crate::storage::{
@@ -96,10 +99,13 @@ enum Input {
     Pin(NodeId, messages::Pin),
     Durable(NodeId, Vec<(ShardId, Commit)>),
     Survey {
+        from: NodeId,
         question: Survey,
         reply: oneshot::Sender<SurveyReply>,
     },
     Surveyed(Finding),
+    /// An operator says not to wait for these voters.
+    Waiver(Vec<NodeId>),
     /// The job that the writer was given last is done, or has failed and is being retried.
     Synced(Result<()>),
     HardStateDamaged,
@@ -112,6 +118,10 @@ enum Stop {
     /// No voter has a log, and this one is to begin it.
     Found,
     Dismissed,
+    /// It is to start again at once, and not to count these voters.
+    Restart {
+        without: Vec<NodeId>,
+    },
     Failed(Error),
 }
 
@@ -127,6 +137,8 @@ struct Voter {
     abstention: Abstention,
     leader: Option<Leader>,
     removal: Removal,
+    /// Voters that Raft does not count, on an operator's word, although the layout still lists them.
+    dismissed: Vec<NodeId>,
     syncs: Syncs,
     is_short_of_room: bool,
     /// Moves the Raft snapshot forward.
@@ -167,6 +179,7 @@ impl Voter {
         removal.note(&store.cached(applied + 1, Commit::MAX, usize::MAX).unwrap_or_default());
         Ok(Self {
             removal,
+            dismissed: Vec::new(),
             syncs: Syncs::start(&shared, store.clone(), inputs.clone()),
             memory: shared.env.memory.empty(Pool::Log),
             shared,
@@ -232,7 +245,12 @@ impl Voter {
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
-            Input::Survey { question, reply } => drop(reply.send(self.answer_survey(question))),
+            // A dismissed voter is back, so a majority of all the voters may form, and only that may commit.
+            Input::Survey { from, .. } if self.dismissed.contains(&from) => {
+                return Err(Stop::Restart { without: Vec::new() });
+            }
+            Input::Waiver(voters) => self.take_waiver(voters)?,
+            Input::Survey { question, reply, .. } => drop(reply.send(self.answer_survey(question))),
             Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),
             Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
@@ -299,6 +317,7 @@ impl Voter {
             term: self.raw.raft.term,
             leader: node_id(self.raw.raft.leader_id),
             commit: self.applied,
+            commit_term: self.raw.raft.raft_log.term(self.applied).unwrap_or(0),
             layout_version: self.state.as_ref().map_or(0, |state| state.layout.version),
         }
     }

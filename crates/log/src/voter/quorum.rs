@@ -29,17 +29,21 @@ pub(super) enum Basis {
     RunningVoters,
     /// Every majority includes more voters that have answered than may have an old disk.
     EnoughDisks,
+    /// It may not, but an operator has [accepted that](super::waiver).
+    Waiver,
 }
 
 impl Basis {
     /// Whether a missing voter may be the leader, and so must be kept from committing any more.
     pub fn needs_seal(self) -> bool {
-        matches!(self, Self::RunningVoters | Self::EnoughDisks)
+        matches!(self, Self::RunningVoters | Self::EnoughDisks | Self::Waiver)
     }
 }
 
 /// Judges the `replies` of the voters of `placement`. `None` if they are not enough.
-pub(super) fn basis(placement: &Placement, replies: &[SurveyReply]) -> Option<Basis> {
+///
+/// `is_waived` says that an operator has named every voter that is missing.
+pub(super) fn basis(placement: &Placement, replies: &[SurveyReply], is_waived: bool) -> Option<Basis> {
     let voters = voters_of(placement);
     let (missing, majority) = (voters.len().saturating_sub(replies.len()), majority(voters.len()));
     if missing == 0 {
@@ -49,7 +53,13 @@ pub(super) fn basis(placement: &Placement, replies: &[SurveyReply]) -> Option<Ba
         return Some(Basis::Leader);
     }
     // A seal would depose a leader that works. One without a majority soon steps down by itself.
-    if replies.len() < majority || replies.iter().any(|reply| reply.hears_leader) {
+    if replies.iter().any(|reply| reply.hears_leader) {
+        return None;
+    }
+    if is_waived {
+        return Some(Basis::Waiver);
+    }
+    if replies.len() < majority {
         return None;
     }
     // The count below is only about these voters. Around a change, entries are committed by a majority of others.

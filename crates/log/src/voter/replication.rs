@@ -147,6 +147,7 @@ impl Voter {
     /// Does all that Raft has to be done, short of waiting.
     pub(super) fn advance(&mut self) -> Result<()> {
         loop {
+            self.discount_dismissed()?;
             self.end_abstention_if_due();
             self.follow_role()?;
             if self.raw.has_ready() {

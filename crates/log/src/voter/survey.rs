@@ -17,6 +17,7 @@
 //! If more disks were lost than the log can survive, replicas may hold commits that no voter has. Going on
 //! would give those numbers to other commits, so without a leader all members are asked what they have seen.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +25,8 @@ use futures::future::join_all;
 use hexad_model::{Commit, NodeId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::messages::{Canvass, Survey, SurveyReply};
-use super::quorum::{Basis, basis};
+use super::messages::{Canvass, Seen, Survey, SurveyReply};
+use super::quorum::{Basis, basis, has_confirmed_leader};
 use super::{Handle, Input};
 use crate::client::Shared;
 use crate::state::FOUNDING_COMMIT;
@@ -93,7 +94,7 @@ impl Surveyor<'_> {
         self.incomplete_since = is_incomplete.then(|| self.incomplete_since.unwrap_or_else(Instant::now));
         let (first_basis, mut replies) = first_pass?;
         let is_allowed = |basis| match basis {
-            Basis::AllVoters => true,
+            Basis::AllVoters | Basis::Waiver => true,
             Basis::Leader => question.fence,
             Basis::RunningVoters => may_skip_term,
             Basis::EnoughDisks => may_trust_disks,
@@ -102,8 +103,8 @@ impl Surveyor<'_> {
             return None;
         }
 
-        let has_leader = super::quorum::has_confirmed_leader(&replies, voters.len());
-        let seen = if is_first && !has_leader { canvass(shared, &voters).await?.newest_commit } else { 0 };
+        let has_leader = has_confirmed_leader(&replies, voters.len());
+        let seen = if is_first && !has_leader { canvass(shared, &voters).await? } else { Seen::default() };
         let seal = *self.seal.get_or_insert(highest_term(&replies) + 1);
         let seal = if first_basis.needs_seal() { seal } else { 0 };
         let (second_basis, more) = pass(shared, &voters, Survey { seal, ..question }).await?;
@@ -113,22 +114,29 @@ impl Surveyor<'_> {
         replies.extend(more);
 
         let floor = replies.iter().map(|reply| reply.last).max().unwrap_or_default();
-        let committed = replies.iter().map(|reply| reply.lost_through).fold(seen, Commit::max);
+        let committed = replies.iter().map(|reply| reply.lost_through).fold(seen.commit, Commit::max);
         // The founding commit is the same everywhere, so if that is all that was lost it can be made again.
         let committed = committed.max(layout_version);
-        if floor.index < committed && committed > FOUNDING_COMMIT {
+        let is_overtaken = first_basis.needs_seal() && (floor.term < seen.term || floor.index == 0);
+        if is_overtaken || (floor.index < committed && committed > FOUNDING_COMMIT) {
+            let first = floor.index + 1;
             let problem = match first_basis {
-                Basis::AllVoters => "are lost or damaged on every voter; see `hexad recover`",
-                _ => "are on no voter that answers",
+                Basis::AllVoters => {
+                    format!(
+                        "the commits from {first} on are lost or damaged on every voter; see `hexad recover`"
+                    )
+                }
+                _ => "some node knows of commits that no voter which answers has".to_owned(),
             };
-            let problem = format!("the commits from {} on {problem}", floor.index + 1);
             tracing::error!("{problem}");
             return Some(Finding::Lost(problem));
         }
         if floor.index == 0 && voters.first() == Some(&shared.env.node) {
             // Empty voters are no proof that the cluster is new: a silent member may hold its data.
-            let Canvassed { newest_commit, have_all_answered } = canvass(shared, &voters).await?;
-            return (have_all_answered && newest_commit <= FOUNDING_COMMIT).then_some(Finding::NoLog);
+            let (seen, layout) = (ask_members(shared).await, shared.layouts.current());
+            let is_new = seen.len() == layout.placement.members().len()
+                && seen.values().all(|seen| seen.commit.max(seen.layout_version) <= FOUNDING_COMMIT);
+            return is_new.then_some(Finding::NoLog);
         }
         Some(Finding::Floor { floor, term: highest_term(&replies) })
     }
@@ -140,39 +148,53 @@ fn highest_term(replies: &[SurveyReply]) -> u64 {
 
 /// Asks every voter once. `None` if too few answer, or if the voters turn out to be others.
 async fn pass(shared: &Shared, voters: &[NodeId], question: Survey) -> Option<(Basis, Vec<SurveyReply>)> {
-    let ask = async |voter: NodeId| {
-        let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(voter, question)).await.ok()?.ok()?;
-        shared.layouts.hear_of(reply.layout_version, voter);
-        Some(reply)
-    };
-    let replies: Vec<_> =
-        join_all(voters.iter().map(|&voter| ask(voter))).await.into_iter().flatten().collect();
-    let basis = basis(&shared.layouts.current().placement, &replies)?;
+    let replies = ask_voters(shared, voters, question).await;
+    let is_waived =
+        voters.iter().all(|voter| replies.contains_key(voter) || shared.waived.lock().contains(voter));
+    let replies: Vec<_> = replies.into_values().collect();
+    let basis = basis(&shared.layouts.current().placement, &replies, is_waived)?;
     let rumoured = if voters.len() == 1 { shared.layouts.rumoured_version() } else { 0 };
     let newest = replies.iter().map(|reply| reply.layout_version).fold(rumoured, Commit::max);
     has_same_voters(shared, voters, newest).await.then_some((basis, replies))
 }
 
-struct Canvassed {
-    /// The newest that any member that answers has seen.
-    newest_commit: Commit,
-    have_all_answered: bool,
+/// The answers of those of `voters` that give one promptly.
+pub(super) async fn ask_voters(
+    shared: &Shared,
+    voters: &[NodeId],
+    question: Survey,
+) -> BTreeMap<NodeId, SurveyReply> {
+    let ask = async |voter: NodeId| {
+        let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(voter, question)).await.ok()?.ok()?;
+        shared.layouts.hear_of(reply.layout_version, voter);
+        Some((voter, reply))
+    };
+    join_all(voters.iter().map(|&voter| ask(voter))).await.into_iter().flatten().collect()
 }
 
-/// Asks every member which commits it has seen. `None` if the voters turn out to be others.
-async fn canvass(shared: &Shared, voters: &[NodeId]) -> Option<Canvassed> {
+/// What each member that answers promptly has seen.
+pub(super) async fn ask_members(shared: &Shared) -> BTreeMap<NodeId, Seen> {
     let ask = async |member: NodeId| {
         let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(member, Canvass)).await.ok()?.ok()?;
         shared.layouts.hear_of(reply.layout_version, member);
-        Some(reply)
+        Some((member, reply))
     };
     let layout = shared.layouts.current();
-    let replies = join_all(layout.placement.members().iter().map(|member| ask(member.id))).await;
-    let have_all_answered = replies.iter().all(Option::is_some);
-    let replies = || replies.iter().flatten();
-    let newest = replies().map(|reply| reply.layout_version).max().unwrap_or(0);
-    let newest_commit = replies().map(|reply| reply.commit).max().unwrap_or(0);
-    has_same_voters(shared, voters, newest).await.then_some(Canvassed { newest_commit, have_all_answered })
+    join_all(layout.placement.members().iter().map(|member| ask(member.id)))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// The most that any member has seen. `None` if the voters turn out to be others.
+async fn canvass(shared: &Shared, voters: &[NodeId]) -> Option<Seen> {
+    let most = ask_members(shared).await.into_values().fold(Seen::default(), |most, seen| Seen {
+        commit: most.commit.max(seen.commit),
+        term: most.term.max(seen.term),
+        layout_version: most.layout_version.max(seen.layout_version),
+    });
+    has_same_voters(shared, voters, most.layout_version).await.then_some(most)
 }
 
 /// Under a newer layout there may be other voters to ask.

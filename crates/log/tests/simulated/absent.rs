@@ -136,3 +136,29 @@ fn voters_whose_log_ends_in_a_change_of_voters_do_not_count_on_the_old_majority(
         assert_eq!(cluster.inserted(witness).await, [quad(1)]);
     });
 }
+
+/// More is lost here than six voters allow for, and none of those that run can tell.
+#[test]
+fn a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 6).await;
+        sleep(SECOND).await;
+        let images = [1, 3, 4].map(|node| (node, cluster.world.disk(node).image()));
+        [2, 5].into_iter().for_each(|node| cluster.world.isolate(node));
+        for number in 0..3 {
+            cluster.write(0, insert(number)).await;
+        }
+        (0..6).for_each(|node| cluster.world.crash(node));
+        cluster.world.heal();
+        images.iter().for_each(|(node, image)| cluster.world.disk(*node).restore(image));
+        restart_all_but(&mut cluster, &[0]).await;
+        cluster.settle().await;
+
+        let bytes = cluster.world.disk(0).used_bytes();
+        cluster.restart(0).await;
+        let reason = tokio::time::timeout(10 * SECOND, cluster.nodes[&0].0.halted()).await.unwrap();
+        assert!(reason.to_string().contains("Move this folder aside"), "{reason}");
+        assert!(cluster.world.disk(0).used_bytes() >= bytes);
+        cluster.write(1, insert(9)).await;
+    });
+}

@@ -48,6 +48,8 @@ pub(super) enum Presence {
         commit: Commit,
         /// `None` while it is starting.
         layout_version: Option<Commit>,
+        /// The digest of the resumptions that it has in force.
+        resumptions: u128,
     },
 }
 
@@ -188,6 +190,7 @@ impl Bootstrap {
             epoch: identity.epoch,
             commit: commit.max(layout_version.unwrap_or(0)),
             layout_version,
+            resumptions: self.env().net.resumptions(),
         }
     }
 

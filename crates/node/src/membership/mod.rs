@@ -8,12 +8,14 @@
 //! - `identity` is the file in each folder.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
 //! - `founding` is `hexad cluster init`.
+//! - `resumption` is `hexad cluster resume`, and the return of a node that it went on without.
 //! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
 //! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
 
 mod discovery;
 mod founding;
 mod identity;
+mod resumption;
 mod supervision;
 
 use std::future::ready;
@@ -29,6 +31,8 @@ use self::discovery::{AskFounding, AskPresence, Census};
 use self::founding::Found;
 pub(crate) use self::identity::FILE as IDENTITY_FILE;
 pub use self::identity::{Founding, Identity};
+pub use self::resumption::Resumed;
+use self::resumption::Resumption;
 use crate::{Node, NodeConfig};
 
 /// A node's process from its first moment, when it may not yet belong to any cluster.
@@ -48,6 +52,9 @@ struct Shared {
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
     expulsion: SetOnce<Error>,
+    /// As they are on the disk.
+    resumptions: Mutex<Vec<Resumption>>,
+    has_missed_resumption: OnceLock<()>,
 }
 
 impl Bootstrap {
@@ -65,6 +72,8 @@ impl Bootstrap {
             log: OnceLock::new(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
+            resumptions: Mutex::default(),
+            has_missed_resumption: OnceLock::new(),
         }))
     }
 
@@ -84,10 +93,13 @@ impl Bootstrap {
         if let Some(identity) = env.retry_io(move |disk| Identity::read_own(disk, &own)).await? {
             self.adopt(identity);
         }
+        self.load_resumptions().await?;
         // Not before the folder has been read: a node must never say that it is empty when it is not.
         self.answer_peers();
         let mut identity = self.join().await.clone();
-        let census = self.check_against_peers(&identity).await?;
+        let mut census = self.check_against_peers(&identity).await?;
+        let missed = self.missed_resumptions(identity.epoch, &mut census).await?;
+        self.catch_up_on(&missed, &mut identity).await?;
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
 
         let node = Node::open(env.clone(), config.clone(), identity).await?;

@@ -80,8 +80,9 @@ impl Bootstrap {
             let layout = node.log().layout();
             let lists_all = self.other_seeds().iter().all(|&seed| layout.placement.member(seed).is_some());
             if !lists_all || !node.log().status().is_in_touch {
-                let census = Census::of_sample(self).await;
+                let mut census = Census::of_sample(self).await;
                 self.check_belongs(node.identity(), &census).await?;
+                self.check_resumptions(node.identity().epoch, &mut census).await?;
                 census.tell_layouts(node);
             }
         }

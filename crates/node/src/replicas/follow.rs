@@ -20,6 +20,7 @@ type Applied = Result<(), (Commit, Error)>;
 /// Ends only if the feed cannot be applied, with the least commit that a copy must hold to get past that.
 pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
     let shard = replica.shard;
+    shared.log.note_committed_term(store.lineage().terms.term_at(store.applied()).unwrap_or(0));
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
     loop {
         replica.rest_until(|role| !is_done(role)).await;

@@ -13,6 +13,7 @@ mod membership;
 mod moves;
 mod recovery;
 mod repair;
+mod resume;
 mod traffic;
 mod unreadable;
 mod writes;

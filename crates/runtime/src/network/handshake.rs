@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hexad_model::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::sync::watch;
 
 use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
@@ -20,6 +21,7 @@ const HELLO_BYTES_MAX: usize = 4 << 10;
 struct Hello {
     cluster: String,
     epoch: Option<Epoch>,
+    resumptions: u128,
     from: NodeId,
     to: NodeId,
     /// Where the sender listens, for a receiver that has only an old address for it, or none.
@@ -76,10 +78,20 @@ pub(super) async fn answer(
     peer.map_err(|refusal| malformed(refusal.reason))
 }
 
+/// Completes when a connection must be closed because what its handshake agreed on no longer holds. `resumptions`
+/// was subscribed to before that handshake.
+pub(super) async fn outdated(resumptions: &mut watch::Receiver<u128>, is_discovery: bool) -> io::Result<()> {
+    if is_discovery || resumptions.changed().await.is_err() {
+        return std::future::pending().await;
+    }
+    Err(io::Error::other("the cluster has been resumed"))
+}
+
 pub(super) fn hello(network: &Shared, to: NodeId, lane: Lane) -> Vec<u8> {
     frame(&Hello {
         cluster: network.cluster.clone(),
         epoch: network.epoch.get().copied(),
+        resumptions: *network.resumptions.borrow(),
         from: network.node,
         to,
         address: network.addresses.candidates(network.node).into_iter().next(),
@@ -122,6 +134,12 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
         let reason =
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
         return Err(Refusal { reason, epoch });
+    }
+    if hello.resumptions != *network.resumptions.borrow() && !hello.is_discovery {
+        return refuse(format!(
+            "the cluster was resumed without node {} or node {}, which has yet to catch up on that",
+            hello.from, network.node
+        ));
     }
     Ok(Peer { id: hello.from, is_discovery: hello.is_discovery })
 }

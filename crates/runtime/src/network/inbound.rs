@@ -39,6 +39,7 @@ struct Inbound {
 }
 
 pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io::Result<Stream>>) {
+    let mut resumptions = network.resumptions.subscribe();
     let greeting = async {
         let Stream { reader, mut writer } = stream.await?;
         let mut reader = FrameReader::new(reader, &network.arriving);
@@ -62,6 +63,7 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
     });
     let outcome = tokio::select! {
         biased;
+        outcome = handshake::outdated(&mut resumptions, peer.is_discovery) => outcome,
         outcome = connection.outbox.drain_into(&mut writer) => outcome,
         outcome = connection.read_requests(&mut reader) => outcome,
         () = connection.watch() => Ok(()),

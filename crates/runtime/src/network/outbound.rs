@@ -184,6 +184,7 @@ struct Running {
 impl Running {
     async fn run(&mut self) {
         let (connection, network) = (&*self.connection, &*self.network);
+        let mut resumptions = network.resumptions.subscribe();
         let connect_to = async |address: Option<String>| {
             let dialling = network.dialer.dial(connection.peer, address.clone());
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
@@ -215,6 +216,7 @@ impl Running {
         self.reason = "this node is stopping".to_owned();
         let outcome = tokio::select! {
             biased;
+            outcome = handshake::outdated(&mut resumptions, connection.lane == Lane::Discovery) => outcome,
             outcome = connection.outbox.drain_into(&mut writer) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
             outcome = connection.watch() => outcome,

@@ -1,0 +1,85 @@
+//! Telling an operator why the log has no leader, and what would give it one.
+
+use std::collections::BTreeMap;
+
+use hexad_model::{NodeId, Placement};
+
+use crate::state::majority;
+
+pub(super) const NO_LEADER: &str = "the commit log has no leader that a majority confirms";
+
+/// Where a voter stood when it was last asked to confirm a snapshot.
+pub(super) enum Standing {
+    /// It did not answer, for this reason if one is known.
+    Missing(Option<String>),
+    /// It has restarted, and has not yet heard from enough others. It may have found that commits are lost.
+    Surveying {
+        problem: Option<String>,
+    },
+    InTerm(u64),
+}
+
+/// The body of a 503. `endpoint` is this node's URL, for the command that it may suggest.
+pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing>, endpoint: &str) -> String {
+    let mut facts = Vec::new();
+    let (mut missing, mut is_waiting, mut problem) = (Vec::new(), false, None);
+    for (&voter, standing) in voters {
+        facts.push(match standing {
+            Standing::Missing(reason) => {
+                missing.push(voter);
+                reason.clone().unwrap_or_else(|| format!("node {voter} does not answer"))
+            }
+            Standing::Surveying { problem: its_own } => {
+                (is_waiting, problem) = (true, problem.or(its_own.as_ref()));
+                format!("node {voter} has restarted")
+            }
+            Standing::InTerm(term) => format!("node {voter} is in term {term}"),
+        });
+    }
+    let mut text = format!("{NO_LEADER} ({})", facts.join("; "));
+
+    let is_lost = |shard: &&hexad_model::Shard| shard.serving().all(|node| missing.contains(&node));
+    if let Some(shard) = placement.shards().iter().find(is_lost) {
+        text += &format!(", and no replica of shard {} answers", shard.id);
+    }
+    if let Some(problem) = problem {
+        text += &format!(", and {problem}");
+    }
+    if missing.is_empty() {
+        return text;
+    }
+    let machines = name_machines(placement, &missing);
+    let is_half = missing.len() * 2 == voters.len();
+    if missing.len() >= majority(voters.len()) {
+        text += &format!(
+            ". It needs {} of its {} voters, and waits for {machines}. If too many are gone for good, stop the \
+             other nodes and run `hexad recover`",
+            majority(voters.len()),
+            voters.len()
+        );
+    } else if problem.is_some() {
+        text += &format!(". It waits for {machines}. Only `hexad recover` goes on without those commits");
+    } else if is_waiting || is_half {
+        text += &format!(
+            ". It waits for {machines}, where the only copy of an acknowledged write may be if another disk is \
+             old or empty. To go on without what is down, and accept that risk, run `hexad cluster resume --endpoint {endpoint} \
+             --without {}`",
+            id_list(&missing)
+        );
+    }
+    text
+}
+
+/// For example "node 3 (zone c, 10.0.3.1) and node 6 (zone c, 10.0.3.2)".
+pub(crate) fn name_machines(placement: &Placement, nodes: &[NodeId]) -> String {
+    let name = |&node: &NodeId| match placement.member(node) {
+        Some(member) => format!("node {node} (zone {}, {})", member.zone, member.host()),
+        None => format!("node {node}"),
+    };
+    nodes.iter().map(name).collect::<Vec<_>>().join(" and ")
+}
+
+/// As the command line takes them: "3,6".
+pub(crate) fn id_list(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,295 @@
+//! `hexad cluster resume`: going on without voters that the commit log waits for, and keeping them harmless.
+//!
+//! A node that is absent may hold commits that no other has, and their numbers are about to be used again. So the
+//! cluster records a *resumption*. Nodes connect only if they have the same resumptions in force, which shuts out
+//! every folder that missed one. Such a folder first sets aside whatever may be newer than the resumption's last
+//! commit, and then catches up like an empty one.
+//!
+//! It takes two phases. Every node that is present *prepares* the resumption, which only notes that its folder
+//! need not be set aside. Then it is *put in force*, and spreads from any node that has it. So a command that is cut
+//! short either has no effect, or affects only the nodes that were absent.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Commit, Epoch, Error, NodeId, RandomId, Result};
+use hexad_runtime::{Disk, Env, Lane, Message};
+use hexad_store::Cache;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::discovery::{Census, Presence};
+use super::{Bootstrap, Identity};
+use crate::Node;
+use crate::replicas::folders;
+
+const FILE: &str = "resumptions";
+/// Holds a numbered folder for each time that this node has set data aside. Only an operator removes them.
+const SET_ASIDE_FOLDER: &str = "set-aside";
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Resumption {
+    id: RandomId,
+    epoch: Epoch,
+    /// The history up to this commit is the same on both sides of the resumption.
+    last_commit: Commit,
+    is_in_force: bool,
+}
+
+/// Asks a node to record a resumption, in either phase.
+impl Message for Resumption {
+    const NAME: &'static str = "node.resumption";
+    const LANE: Lane = Lane::Discovery;
+    type Reply = ();
+}
+
+/// Asks a node which resumptions it has in force.
+#[derive(Serialize, Deserialize)]
+struct AskResumptions;
+
+impl Message for AskResumptions {
+    const NAME: &'static str = "node.resumptions";
+    const LANE: Lane = Lane::Discovery;
+    type Reply = Vec<Resumption>;
+}
+
+/// What [`Node::resume`] found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumed {
+    /// Every commit up to this one is kept. A later one is kept if any voter that answered has it.
+    pub last_commit: Commit,
+    /// The members that did not answer. Each sets aside whatever it holds of later commits, when it returns.
+    pub absent: Vec<NodeId>,
+}
+
+impl Node {
+    /// Has the commit log go on without voters that it is waiting for, and returns once it has a leader.
+    ///
+    /// An acknowledged write is dropped if its only remaining copies are on nodes that are absent. It fails with
+    /// [`Error::Conflict`], and changes nothing, if any node that answers knows of such a write. With
+    /// `is_dry_run` it only makes these checks.
+    pub async fn resume(&self, without: &[NodeId], is_dry_run: bool, deadline: Instant) -> Result<Resumed> {
+        let assessment = self.log().assess_waiver(without).await?;
+        let resumed = Resumed { last_commit: assessment.last_commit, absent: assessment.absent };
+        if is_dry_run {
+            return Ok(resumed);
+        }
+        let (id, epoch) = (RandomId(self.env().random.u128()), self.identity().epoch);
+        for is_in_force in [false, true] {
+            let resumption = Resumption { id, epoch, last_commit: resumed.last_commit, is_in_force };
+            let tell = async |&node: &NodeId| {
+                let told = timeout(ANSWER_TIMEOUT, self.env().net.call(node, resumption)).await;
+                let reason = match told {
+                    Ok(told) => told.err()?.to_string(),
+                    Err(_) => "it does not answer".to_owned(),
+                };
+                Some(format!("node {node} did not record the decision ({reason}); run the command again"))
+            };
+            if let Some(failure) =
+                join_all(assessment.present.iter().map(tell)).await.into_iter().flatten().next()
+            {
+                return Err(if is_in_force { Error::Timeout(failure) } else { Error::Unavailable(failure) });
+            }
+        }
+        tracing::warn!(
+            ?without,
+            commit = resumed.last_commit,
+            "going on without voters, as an operator asked"
+        );
+        self.log().waive(without, deadline).await?;
+        Ok(resumed)
+    }
+}
+
+impl Bootstrap {
+    /// Reads the folder's resumptions, and answers other nodes about them from now on.
+    pub(super) async fn load_resumptions(&self) -> Result<()> {
+        let env = self.env();
+        let mut recorded = env.retry_io(read).await?;
+        // A recovery begins a new epoch, and settles for itself which commits count.
+        let epoch = self.0.identity.get().map(|identity| identity.epoch);
+        recorded.retain(|resumption| Some(resumption.epoch) == epoch);
+        env.net.set_resumptions(digest(&recorded));
+        *self.0.resumptions.lock().await = recorded;
+
+        let this = self.clone();
+        env.net.handle(move |_, AskResumptions| {
+            let this = this.clone();
+            async move {
+                Ok(this.0.resumptions.lock().await.iter().copied().filter(|it| it.is_in_force).collect())
+            }
+        });
+        let this = self.clone();
+        env.net.handle(move |_, resumption: Resumption| {
+            let this = this.clone();
+            async move {
+                // A node that has restarted since it was assessed may have another disk by now.
+                let is_expected = match resumption.is_in_force {
+                    true => this.has_prepared(resumption).await,
+                    false => this.0.log.get().is_some_and(|log| log.known_commit() <= resumption.last_commit),
+                };
+                if !is_expected || this.0.identity.get().is_none_or(|own| own.epoch != resumption.epoch) {
+                    return Err(Error::Conflict("it has changed since it was checked".into()));
+                }
+                this.record(resumption).await
+            }
+        });
+        Ok(())
+    }
+
+    async fn has_prepared(&self, resumption: Resumption) -> bool {
+        self.0.resumptions.lock().await.iter().any(|own| own.id == resumption.id)
+    }
+
+    /// Saves `resumption`, and only then acts on it.
+    async fn record(&self, resumption: Resumption) -> Result<()> {
+        let mut recorded = self.0.resumptions.lock().await;
+        let mut next = recorded.clone();
+        next.retain(|own| own.id != resumption.id || own.is_in_force);
+        if next.iter().all(|own| own.id != resumption.id) {
+            next.push(resumption);
+        }
+        let (disk, saved) = (self.env().disk.clone(), next.clone());
+        self.env().tasks.blocking(move || write(&disk, &saved)).await?;
+        self.env().net.set_resumptions(digest(&next));
+        *recorded = next;
+        Ok(())
+    }
+
+    /// Puts in force the resumptions that this node had prepared and that the seeds have in force. Gives those that
+    /// it has missed altogether, and leaves in `census` only the seeds whose commits mean the same as its own will.
+    pub(super) async fn missed_resumptions(
+        &self,
+        epoch: Epoch,
+        census: &mut Census,
+    ) -> Result<Vec<Resumption>> {
+        let (net, mut missed) = (&self.env().net, Vec::new());
+        let digest_of = |presence: &Presence| match *presence {
+            Presence::Member { epoch: theirs, resumptions, .. } if theirs == epoch => Some(resumptions),
+            _ => None,
+        };
+        let mut asked = vec![0];
+        for (&seed, presence) in &census.answers {
+            let Some(theirs) =
+                digest_of(presence).filter(|it| *it != net.resumptions() && !asked.contains(it))
+            else {
+                continue;
+            };
+            let Ok(Ok(in_force)) = timeout(ANSWER_TIMEOUT, net.call(seed, AskResumptions)).await else {
+                continue;
+            };
+            asked.push(theirs);
+            for resumption in in_force.into_iter().filter(|it| it.epoch == epoch) {
+                if self.has_prepared(resumption).await {
+                    self.record(resumption).await?;
+                } else if !missed.contains(&resumption) {
+                    missed.push(resumption);
+                }
+            }
+        }
+        let own = net.resumptions() ^ digest(&missed);
+        census.answers.retain(|_, presence| digest_of(presence).is_none_or(|theirs| theirs == own));
+        Ok(missed)
+    }
+
+    /// Before the folder is opened: sets aside what may conflict with the `missed` resumptions, and records them.
+    pub(super) async fn catch_up_on(&self, missed: &[Resumption], identity: &mut Identity) -> Result<()> {
+        let Some(last_commit) = missed.iter().map(|it| it.last_commit).min() else { return Ok(()) };
+        let env = self.env().clone();
+        self.env().tasks.blocking(move || set_aside(&env, last_commit)).await?;
+        identity.known_commit = last_commit;
+        self.save(identity.clone()).await?;
+        for &resumption in missed {
+            self.record(resumption).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the node was [expelled](Bootstrap::expelled) only because it has missed a resumption. Starting it
+    /// again then brings it back.
+    pub fn must_start_again(&self) -> bool {
+        self.0.has_missed_resumption.get().is_some()
+    }
+
+    /// Fails if the running node has missed a resumption, since it cannot set aside files that are in use.
+    pub(super) async fn check_resumptions(&self, epoch: Epoch, census: &mut Census) -> Result<()> {
+        match self.missed_resumptions(epoch, census).await {
+            Ok(missed) if missed.is_empty() => Ok(()),
+            Ok(_) => {
+                self.0.has_missed_resumption.get_or_init(|| ());
+                Err(Error::Unavailable(
+                    "the cluster has gone on without this node, which must start again".into(),
+                ))
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot record that the cluster has been resumed");
+                census.answers.clear();
+                Ok(())
+            }
+        }
+    }
+}
+
+/// What two nodes compare when they connect. It is zero in a cluster that has never been resumed.
+fn digest(resumptions: &[Resumption]) -> u128 {
+    resumptions.iter().filter(|it| it.is_in_force).fold(0, |digest, it| digest ^ it.id.0)
+}
+
+/// Moves away the node's log, and every replica that is not known to end by `last_commit`. This blocks.
+///
+/// The log always goes: its last entries may be acknowledged writes although it never learned that they were
+/// committed, and a leader would overwrite them.
+fn set_aside(env: &Env, last_commit: Commit) -> Result<()> {
+    let (disk, cache) = (&env.disk, Cache::new(&env.memory));
+    let mut paths = Vec::new();
+    for folder in folders::list(disk)? {
+        if !folder.open(env, &cache).is_ok_and(|store| store.applied() <= last_commit) {
+            paths.push(folder.path());
+        }
+    }
+    for path in ["log", crate::load::FOLDER] {
+        paths.extend(disk.exists(path)?.then(|| path.to_owned()));
+    }
+    if paths.is_empty() {
+        return Ok(());
+    }
+    let number = disk.list(SET_ASIDE_FOLDER)?.iter().filter_map(|name| name.parse::<u32>().ok()).max();
+    let target = format!("{SET_ASIDE_FOLDER}/{}", number.unwrap_or(0) + 1);
+    disk.create_dir(format!("{target}/{}", folders::FOLDER))?;
+    disk.create_dir(folders::FOLDER)?;
+    // With its identity, what is set aside can be read as a node's folder.
+    Identity::read(disk)?.map_or(Ok(()), |identity| identity.write(&disk.within(&target)))?;
+    paths.iter().try_for_each(|path| disk.rename(path, format!("{target}/{path}")))?;
+    for folder in [&format!("{target}/{}", folders::FOLDER), &target, folders::FOLDER, ""] {
+        disk.sync_dir(folder)?;
+    }
+    tracing::warn!(
+        "the cluster went on from commit {last_commit} without this node. What it held beyond that is kept in \
+         {target}: {}",
+        paths.join(", ")
+    );
+    Ok(())
+}
+
+/// A damaged file counts as none. The node then sets aside more than it need have, and loses nothing.
+fn read(disk: &Disk) -> Result<Vec<Resumption>> {
+    let Some(bytes) = disk.read(FILE)? else { return Ok(Vec::new()) };
+    match bytes.split_last_chunk() {
+        Some((json, checksum)) if xxh3_64(json) == u64::from_le_bytes(*checksum) => {
+            serde_json::from_slice(json)
+                .map_err(|error| Error::UnknownFormat(format!("the file {FILE}: {error}")))
+        }
+        _ => {
+            tracing::error!("the file {FILE} fails its checksum; asking the other nodes instead");
+            Ok(Vec::new())
+        }
+    }
+}
+
+fn write(disk: &Disk, resumptions: &[Resumption]) -> Result<()> {
+    let mut bytes = serde_json::to_vec(resumptions).expect("it is plain data");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    disk.write_atomically(FILE, &bytes)
+}

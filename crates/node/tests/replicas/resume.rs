@@ -1,0 +1,227 @@
+//! Going on without a voter at an operator's word, and that voter's return.
+
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId, Result};
+use hexad_node::Resumed;
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn resume(cluster: &TestCluster, at: NodeId, without: &[NodeId]) -> Result<Resumed> {
+    cluster.node(at).resume(without, false, Instant::now() + 30 * SECOND).await
+}
+
+async fn insert(cluster: &TestCluster, at: NodeId, predicate: &str, count: usize) {
+    for number in 0..count {
+        cluster
+            .insert(at, &[[format!("<x:/s{number}"), format!("<x:/{predicate}"), "<x:/o".into()]])
+            .await
+            .unwrap();
+    }
+}
+
+/// Every running node must give these numbers of triples for the predicates `kept`, `lost` and `new`.
+async fn assert_everywhere(cluster: &TestCluster, expected: [usize; 3]) {
+    for node in cluster.running() {
+        for (predicate, count) in ["kept", "lost", "new"].into_iter().zip(expected) {
+            assert_eq!(count_rows(&node, &format!("?s <{predicate}> ?o")).await, count, "{predicate}");
+        }
+    }
+}
+
+fn set_aside(world: &World, node: NodeId) -> Vec<String> {
+    world.disk(node).files().into_iter().filter(|file| file.starts_with("set-aside/")).collect()
+}
+
+fn refusal(outcome: Result<Resumed>) -> String {
+    match outcome {
+        Err(Error::Conflict(reason)) => reason,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+/// Zones 1 and 2 acknowledge twenty writes while zone 3 is cut off. Then voter 2 returns on a disk from before
+/// them, while voter 1 stays cut off from the others but runs.
+async fn leave_writes_on_node_one(world: &World, nodes: u32) -> TestCluster {
+    let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(nodes)).await;
+    insert(&cluster, 1, "kept", 5).await;
+    sleep(3 * SECOND).await;
+    let image = world.disk(2).image();
+    (3..=nodes).step_by(3).for_each(|node| world.isolate(node));
+    sleep(3 * SECOND).await;
+    insert(&cluster, 1, "lost", 20).await;
+    sleep(3 * SECOND).await;
+    world.crash(2);
+    world.disk(2).restore(&image);
+    world.heal();
+    world.isolate(1);
+    cluster.restart(2).await.unwrap();
+    cluster
+}
+
+#[test]
+fn the_error_names_the_missing_machine_and_the_command_that_goes_on_without_it() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        assert!(refusal(resume(&cluster, 2, &[1]).await).contains("has a leader"));
+        sleep(3 * SECOND).await;
+        (1..=3).for_each(|node| world.crash(node));
+        cluster.restart(2).await.unwrap();
+        let error = cluster.node(2).log().read_commit().await.unwrap_err().to_string();
+        assert!(
+            error.contains("node 1 (zone zone1, node1) and node 3") && !error.contains("resume"),
+            "{error}"
+        );
+        assert!(refusal(resume(&cluster, 2, &[1, 3]).await).contains("too few"));
+
+        cluster.restart(3).await.unwrap();
+        let error = cluster.node(2).log().read_commit().await.unwrap_err().to_string();
+        assert!(error.contains("`hexad cluster resume --endpoint http://node2 --without 1`"), "{error}");
+        assert!(refusal(resume(&cluster, 2, &[3]).await).contains("node 3 answers"));
+        cluster.node(2).resume(&[1], true, Instant::now() + SECOND).await.unwrap();
+        assert!(cluster.node(2).log().read_commit().await.is_err(), "a dry run changes nothing");
+
+        assert_eq!(resume(&cluster, 2, &[1]).await.unwrap().absent, [1]);
+        insert(&cluster, 3, "new", 5).await;
+        assert_eq!(cluster.node(2).log().status().outage, None);
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 5]).await;
+    });
+}
+
+#[test]
+fn it_is_refused_if_a_replica_has_seen_writes_that_would_be_lost() {
+    for_each_seed(async |world| {
+        let cluster = leave_writes_on_node_one(world, 6).await;
+        assert!(refusal(resume(&cluster, 3, &[1]).await).contains("writes would be lost"));
+        assert!(cluster.node(3).log().read_commit().await.is_err());
+        world.heal();
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 20, 0]).await;
+        assert_eq!(set_aside(world, 1), [""; 0]);
+    });
+}
+
+/// It is ahead of the new history at first, and so would have answered for it without waiting.
+#[test]
+fn a_voter_that_alone_held_writes_sets_them_aside_and_answers_like_the_others() {
+    for is_running in [false, true] {
+        for_each_seed(async |world| {
+            let cluster = leave_writes_on_node_one(world, 3).await;
+            let absent = cluster.node(1);
+            let old_disk = world.disk(1).image();
+            resume(&cluster, 3, &[1]).await.unwrap();
+            insert(&cluster, 2, "new", 3).await;
+            if is_running {
+                world.heal();
+                cluster.wait_until("it stops", || absent.env().tasks.is_shut_down()).await;
+                assert_everywhere(&cluster, [5, 0, 3]).await;
+            }
+            // The second time, its disk has gone back to before it set anything aside.
+            for _ in 0..2 {
+                world.crash(1);
+                world.disk(1).restore(&old_disk);
+                world.heal();
+                cluster.restart(1).await.unwrap();
+                cluster.wait_ready().await;
+                assert_everywhere(&cluster, [5, 0, 3]).await;
+                let kept = set_aside(world, 1);
+                assert!(
+                    ["/log/voter/", "/shards/"].iter().all(|it| kept.iter().any(|file| file.contains(it)))
+                );
+            }
+
+            (1..=3).for_each(|node| world.crash(node));
+            for node in 1..=3 {
+                cluster.restart(node).await.unwrap();
+            }
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 0, 3]).await;
+            assert_eq!([2, 3].map(|node| set_aside(world, node).len()), [0, 0]);
+        });
+    }
+}
+
+#[test]
+fn a_command_that_is_cut_short_at_any_moment_can_be_given_again() {
+    for cut_after_ms in [0, 3, 6, 9, 12, 15, 20, 30, 100] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            insert(&cluster, 1, "kept", 5).await;
+            (1..=3).for_each(|node| world.crash(node));
+            for is_cut_short in [true, false] {
+                for node in [2, 3] {
+                    cluster.restart(node).await.unwrap();
+                }
+                sleep(3 * SECOND).await;
+                if is_cut_short {
+                    let _ =
+                        tokio::time::timeout(Duration::from_millis(cut_after_ms), resume(&cluster, 2, &[1]))
+                            .await;
+                    [2, 3].into_iter().for_each(|node| world.crash(node));
+                }
+            }
+            resume(&cluster, 3, &[1]).await.unwrap();
+            cluster.restart(1).await.unwrap();
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 0, 0]).await;
+            assert_eq!([2, 3].map(|node| set_aside(world, node).len()), [0, 0]);
+        });
+    }
+}
+
+/// The last write is on the three that are lost and on only one of the others, which is not the first to stand.
+#[test]
+fn half_of_the_voters_go_on_by_themselves_and_keep_what_any_of_them_holds() {
+    for (lost, laggards) in [([1, 2, 3], [4, 5]), ([1, 4, 5], [2, 3]), ([2, 3, 6], [1, 4])] {
+        for_each_seed(async |world| {
+            let cluster =
+                TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(6) }).await;
+            laggards.into_iter().for_each(|node| world.isolate(node));
+            sleep(3 * SECOND).await;
+            insert(&cluster, lost[0], "kept", 1).await;
+            lost.into_iter().for_each(|node| world.crash(node));
+            world.heal();
+            let error = cluster.node(laggards[0]).log().read_commit().await.unwrap_err().to_string();
+            assert!(error.contains(&format!("--without {},{},{}`", lost[0], lost[1], lost[2])), "{error}");
+
+            resume(&cluster, laggards[0], &lost).await.unwrap();
+            if lost != [1, 2, 3] {
+                insert(&cluster, laggards[0], "new", 1).await;
+            }
+            for node in lost {
+                cluster.restart(node).await.unwrap();
+            }
+            cluster.wait_until("all vote again", || cluster.layout().placement.voters().count() == 6).await;
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [1, 0, usize::from(lost != [1, 2, 3])]).await;
+        });
+    }
+}
+
+#[test]
+fn one_of_two_zones_goes_on_with_reads_and_takes_writes_again_when_the_other_returns() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 2).await;
+        insert(&cluster, 1, "kept", 5).await;
+        world.crash(1);
+        sleep(3 * SECOND).await;
+        resume(&cluster, 2, &[1]).await.unwrap();
+        assert_everywhere(&cluster, [5, 0, 0]).await;
+        assert!(
+            cluster.insert(2, &[["<x:/s", "<x:/lost", "<x:/o"]]).await.is_err(),
+            "one zone acknowledged it"
+        );
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        insert(&cluster, 1, "new", 1).await;
+        assert_everywhere(&cluster, [5, 0, 1]).await;
+    });
+}

@@ -1,0 +1,82 @@
+# A voter that stays away
+
+**Problem.** All 99 machines of a cluster were restarted, and one voter's did not come back. The other 98 answered 503
+until somebody acted. So did three voters of which one was gone and one was restarting. Both followed from the
+[rule for restarts](restarts.md): a voter cannot tell whether its disk is an old copy, so the missing one may hold the
+last copy of a write.
+
+## The arithmetic
+
+A write is on a quorum Q. It is hidden from a restart if every voter of Q is missing or has lost it. To start without
+any one voter while any one zone's disks are old, Q needs **two voters outside every zone**. To keep writing without a
+zone, the other two zones must hold a quorum, and so two voters each. The smallest such quorum that survives a zone
+is therefore two and two.
+
+| voters by zone | quorum | outside any zone | starts without one | survives | copies that a leader sends |
+| --- | --- | --- | --- | --- | --- |
+| 1, 1, 1 | 2 | 1 | no | a zone | 2 |
+| 2, 2, 1 | 3 | 1 | no | a zone, or any two | 4 |
+| 2, 2, 1 | any 4 | 2 | yes | one voter, and **not** a zone | 4 |
+| **2, 2, 2** | **4** | **2** | **yes** | **a zone, or any two** | **5** |
+| 3, 2, 2 | 4 | 1 | no | a zone, or any three | 6 |
+| 3, 3, 3 | 5 | 2 | yes | a zone and one more | 8 |
+
+Two in each zone needs no new commit rule. It is Raft's own majority, so the library stays as it is, and it fits the
+default cluster of six nodes. Nine would survive more, but would double what the leader sends, which bounds the write rate.
+
+The other options:
+
+- **Replicas as witnesses,** asked only at a restart. A replica hears of a commit after it is acknowledged, and syncs it
+  up to 30 s later. So a replica can prove that a write would be lost, but never that none would. They are used for just that.
+- **Witnesses that sync each commit's number before it is acknowledged.** They must then be two outside every zone, and
+  writes must wait for them. That is six voters again, of which three can only say that they cannot help.
+- **Any four, or one chosen voter of each zone.** That triple also has two outside every zone, and meets every four. It would let
+  six nodes lose one shard's three replicas and keep the log. It needs a fork of raft-rs, for one case.
+- **A mark that a voter stopped cleanly.** Last week's image has the mark too.
+- **Three nodes.** With one zone down a write is on two disks, and one may be old and the other away. No design helps.
+
+**The price.** With three voters, six nodes could lose the three that did not vote. Now any three stop the log. That cannot
+be avoided for a zone and one more machine: the three that are left are one zone and one voter, which is exactly a quorum that
+could hide a write. `voters_max = 3` gives the old behaviour back, and the tests that fail all of a shard's replicas use it.
+A dead voter with no heir now loses its vote after `dead_after`, so five are left, and those survive a zone again.
+
+**The limit.** No start without a voter can be safe against *every* other disk being old. The rule allows for a zone's
+disks or any two, counts the disks that are plainly empty or damaged, and asks every member what it has seen. What is left
+is in [the promises](../docs/promises.md#the-faults).
+
+## Three things that the count alone gets wrong
+
+**The missing voter may be the leader, and running.** It may hold acknowledgements that two restarted voters have forgotten,
+and need one more. So the voters that answer first move to a later term, as in Paxos's prepare phase. The term is chosen once for each
+start: a voter surveys again and again until it has caught up, and would otherwise depose every leader that the others elected.
+
+**A swap of voters passes through five,** where a write is on only three. So the count is used only if the newest log holds no
+change of voters that it has not applied, and a leader proposes nothing while such a change is on its way.
+
+**A long log is not a new one.** A deposed leader's may reach past every commit number that a replica has seen. Members therefore report the
+latest term in which they saw a commit, as well as the number.
+
+## `hexad cluster resume`
+
+Telling the voters to stop waiting takes a few lines. The work is in the node that returns, perhaps with commits whose numbers
+are in use again. Its voter would acknowledge entries without storing them, its replicas would answer for snapshots that they
+never applied, and its layout would look newer than everybody's. It may not even have restarted.
+
+| option | |
+| --- | --- |
+| compare terms wherever a commit number is used | Feeds, queries, layouts and copies each need a check, and one that is forgotten gives wrong answers. |
+| continue from a much higher commit number | Nothing is ever used twice. But a commit's number is its index in Raft's log, which has no gaps. |
+| a new epoch, as `hexad recover` makes | Every process must restart, and a command that reached only one node would later stop all the others. |
+| **a record that connections compare** | One check, in the handshake. A folder that lacks the record sets its newer data aside, and only then gets it. |
+
+My first version of the last had one phase, and a flaw: had the command reached one node that then died, the cluster might have gone on
+normally, and the record's return would have made *every* node set its data aside. Now all nodes that are present first prepare it.
+
+The simulation found one bug at once. The first call to a node that has restarted may only discover that the old connection is
+dead. A voter that was running was thus taken for absent, and shut out, and no majority was left. The members are now asked twice, and the
+command stops if a voter answers one question and not the other.
+
+I had meant to leave out the case in which only half of the voters run. The simulation would not have it: of three voters one lagged,
+lost its vote, and then one of the other two stayed away. With exactly half missing, neither half can commit alone, so one half can safely
+be told to stop counting the other. Each of its voters starts again, because a write may be on just one of them and only a survey finds it.
+With *more* than half missing the command refuses. Those might be a working majority behind a broken link, and that case is `hexad recover`'s.
