@@ -38,3 +38,42 @@ fn each_solution_draws_exactly_once() {
     let sample = cluster.select(1, "SELECT ?s { ?s ?p ?o FILTER(?p != <name>) } ORDER BY RAND() LIMIT 100");
     assert!(sample.iter().any(|row| *row != sample[0]), "{sample:?}");
 }
+
+/// Each pattern has 200 solutions that agree on all that the random part reads, and about half should bind `?k`.
+#[test]
+fn conditions_and_tests_draw_for_each_row() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true").start();
+    let triples: String = (0..200).map(|n| format!("<a> <p> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ <a> <name> 'a' . {triples} }}")).ok();
+    let bound_rows = |pattern: &str| -> u32 {
+        let query = format!("SELECT (COUNT(?k) AS ?rows) {{ {pattern} }}");
+        cluster.select(1, &query).concat().concat().parse().unwrap()
+    };
+
+    for _ in 0..10 {
+        for random_part in [
+            "OPTIONAL { BIND(1 AS ?k) FILTER(RAND() < 0.5) }",
+            "OPTIONAL { ?s <name> ?k FILTER(RAND() < 0.5) }",
+            "OPTIONAL { ?s <name> ?k FILTER EXISTS { FILTER(RAND() < 0.5) } }",
+            "BIND(1 AS ?k) FILTER EXISTS { FILTER(RAND() < 0.5) }",
+            "BIND(1 AS ?k) FILTER NOT EXISTS { ?s <name> ?n FILTER(STRUUID() < '8') }",
+            "BIND(IF(EXISTS { BIND(RAND() AS ?r) FILTER(?r < 0.5) }, 1, ?none) AS ?k)",
+            "BIND(1 AS ?k) FILTER EXISTS { FILTER NOT EXISTS { FILTER(RAND() < 0.5) } }",
+            "BIND(1 AS ?k) FILTER EXISTS { ?s <name> ?n MINUS { ?t <name> ?n FILTER(RAND() < 0.5) } }",
+            "BIND(1 AS ?k) FILTER EXISTS { { SELECT ?v { ?t <p> ?v } ORDER BY RAND() LIMIT 1 } FILTER(?v < 100) }",
+            "BIND(1 AS ?k) FILTER EXISTS { SELECT (COUNT(*) AS ?c) { FILTER(RAND() < 0.5) } HAVING(?c = 0) }",
+        ] {
+            let rows = bound_rows(&format!("?s <p> ?o {random_part}"));
+            // Eight standard deviations each way.
+            assert!((43..=157).contains(&rows), "{rows} rows: {random_part}");
+        }
+        // The inner group has one solution, which draws once however many rows it joins.
+        for random_part in [
+            "OPTIONAL { ?s <name> ?k FILTER(RAND() < 0.5) }",
+            "BIND(1 AS ?k) FILTER EXISTS { FILTER(RAND() < 0.5) }",
+        ] {
+            let rows = bound_rows(&format!("?s <p> ?o {{ ?s <name> ?n {random_part} }}"));
+            assert!(rows == 0 || rows == 200, "{rows} rows: {random_part}");
+        }
+    }
+}

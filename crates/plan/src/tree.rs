@@ -114,8 +114,10 @@ pub enum Kind {
         input: Box<Plan>,
         keys: Vec<Var>,
         aggregates: Vec<Aggregate>,
+        /// The [`Select::rank`]s of the ordered subqueries in `input`, which `GROUP_CONCAT` follows.
+        order: Vec<Var>,
     },
-    /// A subquery with `DISTINCT`, `LIMIT` or `OFFSET`.
+    /// A subquery with `DISTINCT`, `LIMIT` or `OFFSET`, or whose order is needed.
     Select(Box<Select>),
     /// `inner`, once for each named graph that fits `name`.
     EachGraph {
@@ -185,15 +187,33 @@ pub struct RemoteColumn {
 pub struct Formula {
     pub expr: Expr,
     pub tests: Vec<(Var, Plan)>,
+    /// Rows that agree on a test's variables share one evaluation of it, which is wrong if it calls a volatile
+    /// function such as `RAND()`. Each row then gets a value of its own in this variable, and the test reads it.
+    pub row_tag: Option<Var>,
+    /// For a volatile formula inside `EXISTS`: the `row_tag` of the row that is being tested.
+    pub outer_tag: Option<Var>,
 }
 
 impl Formula {
+    /// A formula without `EXISTS`.
+    pub fn of(expr: Expr) -> Self {
+        Self { expr, tests: Vec::new(), row_tag: None, outer_tag: None }
+    }
+
+    /// Whether equal rows may get different values, so that it must be evaluated exactly once for each.
+    pub fn is_volatile(&self) -> bool {
+        self.row_tag.is_some() || !self.expr.is_deterministic()
+    }
+
+    /// The variables of a row that it may read.
     pub fn mentions(&self) -> VarSet {
         let mut vars: VarSet = self.expr.columns().into_iter().collect();
         for (outcome, pattern) in &self.tests {
             vars = vars.union(&pattern.mentions);
             vars.remove(*outcome);
         }
+        self.row_tag.into_iter().for_each(|tag| vars.remove(tag));
+        vars.extend(self.outer_tag);
         vars
     }
 }
@@ -216,12 +236,24 @@ pub struct Select {
     pub distinct: bool,
     pub offset: u64,
     pub limit: Option<u64>,
+    /// A variable for each solution's position, where something outside the subquery needs its order.
+    pub rank: Option<Var>,
 }
 
 impl Select {
     /// Whether it has an `OFFSET` or a `LIMIT`.
     pub fn is_sliced(&self) -> bool {
         self.offset > 0 || self.limit.is_some()
+    }
+
+    /// Whether what becomes of a solution depends on how many come before it.
+    pub fn is_positional(&self) -> bool {
+        self.is_sliced() || self.rank.is_some()
+    }
+
+    /// The variables that its `ORDER BY` reads.
+    pub fn sorted_by(&self) -> VarSet {
+        self.order.iter().fold(VarSet::default(), |vars, key| vars.union(&key.formula.mentions()))
     }
 
     /// How many solutions there must be to fill its slice.
@@ -315,14 +347,16 @@ impl Plan {
                 let mentions = input.mentions.union(&formula.mentions()).with([*var]);
                 (input.vars.with([*var]), input.certain.clone(), mentions)
             }
-            Kind::Aggregate { input, keys, aggregates } => {
+            Kind::Aggregate { input, keys, aggregates, .. } => {
                 let keys: VarSet = keys.iter().copied().collect();
                 let vars = keys.with(aggregates.iter().map(|aggregate| aggregate.var));
-                (vars.clone(), keys.intersection(&input.certain), vars)
+                (vars.clone(), keys.intersection(&input.certain), vars.union(&input.mentions))
             }
             Kind::Select(select) => {
                 let vars = select.input.vars.intersection(&select.columns.iter().copied().collect());
-                (vars.clone(), vars.intersection(&select.input.certain), vars)
+                let certain = vars.intersection(&select.input.certain).with(select.rank);
+                let mentions = select.input.mentions.union(&select.sorted_by()).with(select.rank);
+                (vars.with(select.rank), certain, mentions)
             }
             Kind::EachGraph { name, inner } => {
                 (inner.vars.with(name.var()), inner.certain.with(name.var()), inner.mentions.with(name.var()))
@@ -379,8 +413,28 @@ impl Plan {
             Kind::Filter { input, formula } | Kind::Extend { input, formula, .. } => {
                 varies(formula) || input.may_vary()
             }
-            Kind::Select(select) => select.is_sliced() || select.input.may_vary(),
+            Kind::Select(select) => select.is_positional() || select.input.may_vary(),
             Kind::EachGraph { inner: input, .. } | Kind::Construct { input, .. } => input.may_vary(),
+        }
+    }
+
+    /// The input of an operator that treats each of its rows on its own.
+    pub fn row_input(&self) -> Option<&Self> {
+        match &self.kind {
+            Kind::Optional { left: input, .. }
+            | Kind::Minus { left: input, .. }
+            | Kind::Filter { input, .. }
+            | Kind::Extend { input, .. } => Some(input),
+            _ => None,
+        }
+    }
+
+    /// Whether its own operator, rather than one inside it, evaluates a volatile formula.
+    pub fn is_volatile(&self) -> bool {
+        match &self.kind {
+            Kind::Filter { formula, .. } | Kind::Extend { formula, .. } => formula.is_volatile(),
+            Kind::Optional { condition, .. } => condition.iter().any(Formula::is_volatile),
+            _ => false,
         }
     }
 

@@ -150,7 +150,7 @@ fn nothing_overflows_a_small_stack_or_runs_for_ever() {
     let attack = || {
         for [start, open, middle, close, end] in HOSTILE {
             // Sizes on both sides of every limit.
-            for count in [9, 15, 20, 31, 62, 126, 190, 500, 1000, 2000, 4000, 100_000] {
+            for count in [9, 15, 20, 31, 62, 126, 500, 1190, 2000, 4000, 100_000] {
                 let text = [*start, &open.repeat(count), middle, &close.repeat(count), end].concat();
                 println!("{start}{open}… {count} times");
                 let query = parse_query(&text, BASE).map(|query| (query.clone(), query.to_string()));
@@ -160,7 +160,7 @@ fn nothing_overflows_a_small_stack_or_runs_for_ever() {
             }
         }
     };
-    std::thread::Builder::new().stack_size(1 << 20).spawn(attack).unwrap().join().unwrap();
+    std::thread::Builder::new().stack_size(4 << 20).spawn(attack).unwrap().join().unwrap();
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn long_but_fair_requests_are_accepted() {
         repeat("ASK { {}", " UNION { ?s ?p 1 }", 1000, "}"),
         repeat("ASK { FILTER(?a IN (0", ", -1", 50_000, ")) }"),
         repeat("ASK { VALUES (?a ?b) {", " (<a> -1)", 50_000, "} }"),
-        repeat("ASK { ?s ?p ?o", " OPTIONAL { ?s ?p ?o }", 130, "}"),
+        repeat("ASK { ?s ?p ?o", " OPTIONAL { ?s ?p ?o }", 1000, "}"),
         repeat("DESCRIBE", " <a>", 50_000, ""),
         repeat("ASK { FILTER(", "REPLACE(", 100, &repeat("?a", ", 'a', 'b')", 100, ") }")),
         repeat("ASK { FILTER(", "!(", 100, &repeat("?a", ")", 100, ") }")),

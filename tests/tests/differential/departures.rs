@@ -52,6 +52,10 @@ pub enum Departure {
     MinusWithUnbound,
     /// §18.6: `EXISTS` substitutes the row's values everywhere, in nested groups too.
     OuterVariableInExists,
+    /// §18.6: the tested row's values go into both sides of `MINUS`, but do not by themselves make them overlap.
+    MinusInExists,
+    /// §18.6: not defined. We keep the solutions in which the two values agree.
+    AssignmentToOuterVariable,
 }
 
 /// A query, and the data that it runs on.
@@ -84,6 +88,17 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
         ),
         (Jena, DifferenceOfDates, "SELECT (?o - ?o AS ?none) { ?s :p ?o } ON :a :p '2020-02-29'^^xsd:date"),
         (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
+        (
+            Spareval,
+            MinusInExists,
+            "ASK { ?s :p ?o FILTER EXISTS { ?s :p ?o MINUS { ?a :p ?b } } } ON :a :p 1",
+        ),
+        (Spareval, AssignmentToOuterVariable, "ASK { ?s :p ?o FILTER EXISTS { BIND(2 AS ?o) } } ON :a :p 1"),
+        (
+            Jena,
+            MinusInExists,
+            "ASK { ?s :p ?o FILTER EXISTS { ?a :q ?b MINUS { ?a :q ?o } } } ON :a :p 1 ; :q 2",
+        ),
         (Jena, ZeroStepsFromAbsentValue, "SELECT * { :b :p* ?x . ?x :p* ?y } ON :a :p 1"),
         (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
         (Jena, TruthOfUnusualTerm, "SELECT (IF(?s, 1, 2) AS ?n) { ?s :p ?o } ON [] :p 1"),

@@ -24,8 +24,7 @@ pub struct Generator<'a> {
     random: StdRng,
     /// Every variable so far, in scope or not.
     used: Vec<String>,
-    /// Inside `EXISTS`, where the specification's substitution breaks down on `MINUS`, subqueries and `BIND`s
-    /// to outer variables, and engines differ.
+    /// Inside `EXISTS`, whose values another endpoint cannot see.
     is_in_exists: bool,
     /// Not in an update, whose earlier operations an endpoint cannot see.
     may_federate: bool,
@@ -57,6 +56,10 @@ impl<'a> Generator<'a> {
                 format!("CONSTRUCT {{ {} }} {dataset} {pattern}", self.template(true))
             }
             4 | 5 => self.table(),
+            6 | 7 => {
+                let (triple, exists) = (self.triple(&mut Vec::new()), self.exists(depth.min(1)));
+                format!("SELECT * {dataset} {{ {triple} BIND( {exists} AS ?found ) }}")
+            }
             3 if self.chance(30) => {
                 let pattern = self.group(depth, &mut Vec::new());
                 format!("DESCRIBE {} {} {dataset} {pattern}", self.variable_of(NODES), self.node())
@@ -205,13 +208,20 @@ impl<'a> Generator<'a> {
         }
         if self.chance(if is_ordered {
             60
-        } else if is_outermost {
+        } else if is_outermost || self.is_in_exists {
             15
         } else {
             3
         }) {
-            modifiers +=
-                &self.pick(&["LIMIT 1", "LIMIT 3", "LIMIT 10", "LIMIT 5 OFFSET 2", "OFFSET 3", "LIMIT 0"]);
+            modifiers += &self.pick(&[
+                "LIMIT 1",
+                "OFFSET 1",
+                "LIMIT 3",
+                "LIMIT 10",
+                "LIMIT 5 OFFSET 2",
+                "OFFSET 3",
+                "LIMIT 0",
+            ]);
         }
         if !is_grouped && projection == "*" && self.chance(8) {
             modifiers += &format!(" {}", self.values(&mut columns));
@@ -291,8 +301,8 @@ impl<'a> Generator<'a> {
                 add(scope, &alias);
                 format!("BIND( {exists} AS {alias} )")
             }
-            16 | 17 if !self.is_in_exists => format!("MINUS {}", self.group(inner, &mut Vec::new())),
-            18 | 19 if !self.is_in_exists => format!("{{ {} }}", self.select("", inner, scope)),
+            16 | 17 => format!("MINUS {}", self.group(inner, &mut Vec::new())),
+            18 | 19 => format!("{{ {} }}", self.select("", inner, scope)),
             15 if self.may_federate && !self.is_in_exists => {
                 format!("SERVICE {SELF} {}", self.group(inner, scope))
             }
@@ -322,7 +332,19 @@ impl<'a> Generator<'a> {
 
     fn exists(&mut self, depth: u32) -> String {
         let was_in_exists = std::mem::replace(&mut self.is_in_exists, true);
-        let pattern = self.group(depth, &mut Vec::new());
+        let pattern = match self.below(10) {
+            0..3 => format!("{{ {} }}", self.select("", depth, &mut Vec::new())),
+            // What follows a subquery shows which solutions it gave, and not only whether there were any.
+            3..5 => {
+                let mut scope = Vec::new();
+                let subquery = self.select("", depth, &mut scope);
+                format!("{{ {{ {subquery} }} {} }}", self.element(0, &mut scope))
+            }
+            5 => {
+                format!("{{ {} MINUS {} }}", self.triple(&mut Vec::new()), self.group(depth, &mut Vec::new()))
+            }
+            _ => self.group(depth, &mut Vec::new()),
+        };
         self.is_in_exists = was_in_exists;
         format!("EXISTS {pattern}")
     }
@@ -442,7 +464,7 @@ impl<'a> Generator<'a> {
     /// A variable for `AS`. Often one that patterns elsewhere use, so that computed terms meet stored ones.
     fn alias(&mut self, scope: &[String], taken: &[String]) -> String {
         let alias = self.pick(&["?x", "?y", "?s", "?u", "?d"]);
-        if self.is_in_exists || scope.contains(&alias) || taken.contains(&alias) {
+        if self.is_in_exists && self.chance(70) || scope.contains(&alias) || taken.contains(&alias) {
             return self.fresh();
         }
         add(&mut self.used, &alias);

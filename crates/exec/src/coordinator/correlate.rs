@@ -6,30 +6,37 @@
 //! `SERVICE` is here because it sends its keys out in the same way.
 
 use futures::future::BoxFuture;
-use hexad_model::{Result, Side};
+use hexad_model::{Inline, Result, Side};
 use hexad_plan::{Formula, Group, Kind, Plan, Service, Var, VarSet};
-use hexad_sparql::Expr;
+use hexad_sparql::{Arithmetic, Expr, Function};
 
 use super::{Coordinator, Flow, Want};
 use crate::operator::{Call, JoinKind, Match, Op, Operand};
 
 /// A larger star is worth planning.
 const LOCAL_TRIPLES_MAX: usize = 8;
+/// How many different row tags there are.
+const ROW_TAGS: i64 = 1 << 50;
 
 impl Coordinator<'_> {
     /// `read` is all that the pattern and the condition mention.
     pub(super) async fn optional(
         &mut self,
-        left: Flow,
+        mut left: Flow,
         right: &Plan,
         condition: Option<&Formula>,
-        read: &VarSet,
+        mut read: VarSet,
         want: &Want,
     ) -> Result<Flow> {
         if left.is_empty() {
             return Ok(left);
         }
-        let before = want.and(read);
+        if condition.is_some_and(Formula::is_volatile) {
+            let tag = self.fresh_var();
+            left = with_row_tag(left, tag);
+            read.insert(tag);
+        }
+        let (read, before) = (&read, want.and(&read));
         if let Some(star) =
             local_star(&left, right).filter(|_| condition.is_none_or(|formula| formula.tests.is_empty()))
         {
@@ -51,12 +58,12 @@ impl Coordinator<'_> {
 
     /// Binds the outcome of each `EXISTS` in the formula. `want` includes all that the formula mentions.
     pub(super) async fn run_tests(&mut self, mut flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
-        let want = want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).collect());
+        let want =
+            want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).chain(formula.row_tag).collect());
+        flow = formula.row_tag.into_iter().fold(flow, with_row_tag);
         for (outcome, pattern) in &formula.tests {
             self.yielder.step().await;
-            if flow.is_long() {
-                flow = self.share(flow, &want).await?;
-            }
+            flow = self.cut_if_long(flow, &want).await?;
             flow = self.exists(flow, pattern, *outcome, &want).await?;
         }
         Ok(flow)
@@ -86,14 +93,19 @@ impl Coordinator<'_> {
         keys: &'s VarSet,
     ) -> BoxFuture<'s, Result<Flow>> {
         Box::pin(async move {
+            if seed.is_empty() {
+                return Ok(seed);
+            }
             let outer = seed.vars.intersection(&pattern.mentions);
             let Some(var) = outer.difference(&seed.certain).iter().next() else {
                 let want = Want { outer: outer.clone(), ..Want::set_of(keys.union(&outer)) };
                 return Ok(self.join(seed, pattern, &want).await?.project(&Want::set_of(keys.clone())));
             };
             let [bound, unbound] = self.split_by_bound(seed, var, &Want::set_of(keys.union(&outer))).await?;
+            self.descend()?;
             let bound = self.substitute(bound, pattern, keys).await?;
             let unbound = self.substitute(unbound, pattern, keys).await?;
+            self.nesting -= 1;
             self.reunite([bound, unbound], &Want::set_of(keys.clone())).await
         })
     }
@@ -129,9 +141,20 @@ impl Coordinator<'_> {
         if rows.is_unit() { Ok(found) } else { self.join_on(rows, found, &keys, JoinKind::Inner, want).await }
     }
 
-    pub(super) async fn minus(&mut self, left: Flow, right: &Plan, want: &Want) -> Result<Flow> {
+    /// `left_scope` is what the left pattern itself binds.
+    ///
+    /// Inside `EXISTS`, a variable of the tested row that is in both patterns is one that they share, as it is in
+    /// Jena and Oxigraph. Replacing it by a constant, as SPARQL 1.1 says, would make `MINUS` remove nothing.
+    pub(super) async fn minus(
+        &mut self,
+        left: Flow,
+        left_scope: &VarSet,
+        right: &Plan,
+        want: &Want,
+    ) -> Result<Flow> {
         let shared = left.vars.intersection(&right.vars).difference(&want.outer);
-        if shared.is_empty() || left.is_empty() {
+        let shares_outer = left_scope.intersection(&right.vars).overlaps(&want.outer);
+        if shared.is_empty() && !shares_outer || left.is_empty() {
             return Ok(left);
         }
         // With a star, every row shares a bound variable, and then `MINUS` is `NOT EXISTS`.
@@ -146,7 +169,8 @@ impl Coordinator<'_> {
         let (left, seed) = self.with_keys(left, &keys, &want.and(&shared)).await?;
         let inner = Want { outer: want.outer.clone(), ..Want::set_of(keys.union(&shared)) };
         let removed = self.join(seed, right, &inner).await?.project(&inner);
-        self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap: sure.is_empty() }, want).await
+        let needs_overlap = sure.is_empty() && !shares_outer;
+        self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap }, want).await
     }
 
     /// Moves the rows to the star's centre, and gives the operators that try it there. `want` is what the rows
@@ -179,6 +203,18 @@ impl Coordinator<'_> {
         ops.extend(star.filters.iter().cloned().map(Op::Filter));
         Ok((flow, ops))
     }
+}
+
+/// Binds `tag` to a value of its own in each row, so that equal rows are no longer evaluated together.
+///
+/// The value is a random integer, which needs no dictionary and no agreement between shards. Two equal rows that
+/// draw the same one share their random numbers, which is an outcome that they could have had anyway.
+fn with_row_tag(rows: Flow, tag: Var) -> Flow {
+    let range = Expr::Inline(Inline::Integer(ROW_TAGS).id().expect("it is small enough to be inline"));
+    let scaled =
+        Expr::Arithmetic(Arithmetic::Multiply, Box::new([Expr::Call(Function::Rand, Vec::new()), range]));
+    let (expr, bound) = (Expr::Call(Function::Cast("integer".into()), vec![scaled]), VarSet::of(tag));
+    rows.binds(&bound, &bound).then(Op::Extend { var: tag, expr })
 }
 
 /// The pattern, if it is a star around a subject that every row knows.

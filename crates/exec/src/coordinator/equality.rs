@@ -39,10 +39,9 @@ impl Coordinator<'_> {
         filter: &Expr,
         want: &Want,
     ) -> Result<Flow> {
-        let is_new =
-            |var| plan.certain.contains(var) && !input.vars.contains(var) && !want.outer.contains(var);
-        let pair = equalities(filter).into_iter().find(|&[x, y]| input.certain.contains(x) && is_new(y));
-        let Some(pair) = pair.filter(|_| !plan.may_vary()) else { return self.join(input, plan, want).await };
+        let Some(pair) = equality_to_seek(&input, plan, filter, want) else {
+            return self.join(input, plan, want).await;
+        };
         let [sought, others] = self.seek(input, equals_only_itself(pair[0]), pair, plan, want).await?;
         let others = self.join(others, plan, want).await?;
         self.reunite([sought, others], want).await
@@ -63,6 +62,13 @@ impl Coordinator<'_> {
         let others = input.then(Op::Filter(Expr::Not(test.into())));
         Ok([self.join(passed, plan, want).await?, self.share(others, &before).await?])
     }
+}
+
+/// A variable of `input`, and one that `plan` adds, that must be equal for a row to pass `filter`.
+pub(super) fn equality_to_seek(input: &Flow, plan: &Plan, filter: &Expr, want: &Want) -> Option<[Var; 2]> {
+    let is_new = |var| plan.certain.contains(var) && !input.vars.contains(var) && !want.outer.contains(var);
+    let pair = equalities(filter).into_iter().find(|&[x, y]| input.certain.contains(x) && is_new(y));
+    pair.filter(|_| !plan.may_vary())
 }
 
 /// The pairs of variables that must be equal for a row to pass, each both ways round.

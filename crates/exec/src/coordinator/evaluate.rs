@@ -6,9 +6,8 @@
 
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use hexad_model::{Id, Result};
-use hexad_plan::{Formula, Kind, Plan, Slot, Var, VarSet};
-use hexad_sparql::Expr;
+use hexad_model::{Error, Id, Result};
+use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
@@ -20,6 +19,9 @@ use crate::rows::Batch;
 /// of the rows and operators that come from the query's text. Beyond either limit they are run and made one.
 const BRANCHES_MAX: f64 = 64.0;
 const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
+
+/// How deep evaluation may recurse, so that it fits in a thread's stack.
+const NESTING_MAX: usize = 300;
 
 /// The union of any number of flows, with a bounded number of branches.
 struct Merger {
@@ -61,58 +63,68 @@ impl Coordinator<'_> {
     ) -> BoxFuture<'s, Result<Flow>> {
         Box::pin(async move {
             self.yielder.step().await;
-            if input.is_empty() {
-                return Ok(input);
-            }
-            if input.is_unit()
-                || matches!(
-                    plan.kind,
-                    Kind::Group(_) | Kind::Union(_) | Kind::Values { .. } | Kind::Service(_)
-                )
-            {
-                return self.evaluate(input, plan, want).await;
-            }
-            if let Some(keyed) = plan.keyed()
-                && input.certain.contains(keyed.key)
-                && !input.vars.contains(keyed.var)
-                && want.outer.is_empty()
-                && !plan.may_vary()
-            {
-                return self.seek_keyed(input, plan, keyed, want).await;
-            }
-            let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
-            let keys = input.certain.intersection(&plan.certain);
-            // With no key that every row binds, the rows that do bind one are joined apart from the rest.
-            let partial_key = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty());
-            if let Some(var) = partial_key.filter(|_| !plan.may_vary()) {
-                let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
-                let bound = self.join(bound, plan, want).await?;
-                let unbound = self.join(unbound, plan, want).await?;
-                return self.reunite([bound, unbound], want).await;
-            }
-
-            // These look at many rows at once, so they can take a set of keys, but not rows. A slice cannot even that.
-            let (keys, outer) = match &plan.kind {
-                Kind::Select(select) if select.is_sliced() => Default::default(),
-                Kind::Construct { .. } => Default::default(),
-                Kind::Select(_) | Kind::Aggregate { .. } => (keys, VarSet::default()),
-                _ if shared.is_subset(&keys.union(&want.outer)) && !draws_at_random(plan) => {
-                    return self.evaluate(input, plan, want).await;
-                }
-                _ => (keys.union(&shared.intersection(&want.outer)), want.outer.clone()),
-            };
-            let (input, seed) = self.with_keys(input, &keys, &before).await?;
-            let inner = Want { outer, ..want.and(&shared) };
-            let solutions =
-                if input.is_empty() { Flow::empty() } else { self.evaluate(seed, plan, &inner).await? };
-            let Some(var) = partial_key else { return self.join_flows(input, solutions, want).await };
-            // Evaluated again, the plan could give other solutions.
-            let solutions = self.share(solutions, &inner).await?;
-            let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
-            let bound = self.join_flows(bound, solutions.clone(), want).await?;
-            let unbound = self.join_flows(unbound, solutions, want).await?;
-            self.reunite([bound, unbound], want).await
+            self.descend()?;
+            let flow = self.join_nested(input, plan, want).await?;
+            self.nesting -= 1;
+            Ok(flow)
         })
+    }
+
+    /// Counts one more level of recursion. How deep it goes depends on the data as well as on the plan.
+    pub(super) fn descend(&mut self) -> Result<()> {
+        self.nesting += 1;
+        if self.nesting > NESTING_MAX {
+            let why = format!("evaluating it takes more than {NESTING_MAX} nested steps");
+            return Err(Error::Invalid(format!("the request is too complex: {why}")));
+        }
+        Ok(())
+    }
+
+    async fn join_nested(&mut self, input: Flow, plan: &Plan, want: &Want) -> Result<Flow> {
+        if input.is_empty() {
+            return Ok(input);
+        }
+        if let Some(keyed) = plan.keyed()
+            && input.certain.contains(keyed.key)
+            && !input.vars.contains(keyed.var)
+            && want.outer.is_empty()
+            && !plan.may_vary()
+        {
+            return self.seek_keyed(input, plan, keyed, want).await;
+        }
+        if accepts_rows(plan, &input, want) {
+            return self.evaluate(input, plan, want).await;
+        }
+        let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
+        let keys = input.certain.intersection(&plan.certain);
+        // With no key that every row binds, the rows that do bind one are joined apart from the rest.
+        let partial_key = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty());
+        if let Some(var) = partial_key.filter(|_| !plan.may_vary()) {
+            let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
+            let bound = self.join(bound, plan, want).await?;
+            let unbound = self.join(unbound, plan, want).await?;
+            return self.reunite([bound, unbound], want).await;
+        }
+
+        // Inside `EXISTS`, the tested row's values are constants of the pattern, so they always go in.
+        let outer = shared.intersection(&want.outer);
+        let keys = match &plan.kind {
+            // Leaving out the solutions that will not join would change the positions of the others.
+            Kind::Select(select) if select.is_positional() => outer.clone(),
+            Kind::Construct { .. } => VarSet::default(),
+            _ => keys.union(&outer),
+        };
+        let (input, seed) = self.with_keys(input, &keys, &before).await?;
+        let inner = Want { outer, ..want.and(&shared) };
+        let solutions =
+            if input.is_empty() { Flow::empty() } else { self.evaluate(seed, plan, &inner).await? };
+        let Some(var) = partial_key else { return self.join_flows(input, solutions, want).await };
+        // Evaluated again, the plan could give other solutions.
+        let solutions = self.share(solutions, &inner).await?;
+        let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
+        let bound = self.join_flows(bound, solutions.clone(), want).await?;
+        let unbound = self.join_flows(unbound, solutions, want).await?;
+        self.reunite([bound, unbound], want).await
     }
 
     /// The union of two halves of a split. Each half may have been split again, so without a bound the branches
@@ -151,36 +163,16 @@ impl Coordinator<'_> {
                 }
                 Ok(all.finish())
             }),
-            Kind::Optional { left, right, condition } => Box::pin(async move {
-                let read =
-                    right.mentions.union(&condition.as_ref().map(Formula::mentions).unwrap_or_default());
-                let left = self.join(input, left, &want.and(&read)).await?;
-                self.optional(left, right, condition.as_ref(), &read, want).await
-            }),
-            Kind::Minus { left, right } => Box::pin(async move {
-                let left = self.join(input, left, &want.and(&right.mentions)).await?;
-                self.minus(left, right, want).await
-            }),
-            Kind::Filter { input: inner, formula } => Box::pin(async move {
-                let flow =
-                    self.join_before_filter(input, inner, &formula.expr, &want.feeding(formula)).await?;
-                self.filter(flow, formula, want).await
-            }),
-            Kind::Extend { input: inner, var, formula } => Box::pin(async move {
-                let before = want.feeding(formula).and(&VarSet::of(*var));
-                let flow = self.join(input, inner, &before).await?;
-                if let Expr::Column(from) = formula.expr {
-                    return Ok(flow.assign(*var, Operand::Var(from)));
-                }
-                let flow = self.run_tests(flow, formula, &before).await?;
-                let bound = VarSet::of(*var);
-                let flow = flow.binds(&bound, &bound.intersection(&plan.certain));
-                Ok(flow.then(Op::Extend { var: *var, expr: formula.expr.clone() }))
-            }),
-            Kind::Aggregate { input: inner, keys, aggregates } => {
-                Box::pin(self.aggregate(input, inner, keys, aggregates))
+            Kind::Optional { .. } | Kind::Minus { .. } | Kind::Filter { .. } | Kind::Extend { .. } => {
+                Box::pin(self.chain(input, plan, want))
             }
-            Kind::Select(select) => Box::pin(self.subquery(input, select)),
+            Kind::Aggregate { input: inner, keys, aggregates, order } => {
+                let outer = want.outer.intersection(&plan.mentions);
+                Box::pin(self.aggregate(input, inner, keys, aggregates, order, outer))
+            }
+            Kind::Select(select) => {
+                Box::pin(self.subquery(input, select, want.outer.intersection(&plan.mentions)))
+            }
             Kind::EachGraph { name, inner } => Box::pin(self.each_graph(input, *name, inner, want)),
             Kind::Construct { input: inner, template } => Box::pin(async move {
                 let read = template.triples.iter().flatten().filter_map(|slot| slot.var()).collect();
@@ -193,13 +185,6 @@ impl Coordinator<'_> {
                 Ok(Flow { rows: flow.rows * template.triples.len() as f64, ..flow }.narrowed(&plan.vars))
             }),
         }
-    }
-
-    pub(super) async fn filter(&mut self, flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
-        Ok(self
-            .run_tests(flow, formula, &want.feeding(formula))
-            .await?
-            .then(Op::Filter(formula.expr.clone())))
     }
 
     fn values(&self, vars: &[Var], rows: &[Vec<Option<usize>>]) -> Flow {
@@ -249,14 +234,18 @@ impl Coordinator<'_> {
     }
 }
 
-/// Such a plan draws once for each of its own solutions, and so must not see the rows that they will join.
-fn draws_at_random(plan: &Plan) -> bool {
-    matches!(&plan.kind, Kind::Filter { formula, .. } | Kind::Extend { formula, .. } if !formula.expr.is_deterministic())
-}
-
-impl Want {
-    /// What an operator that evaluates `formula` needs of its input.
-    fn feeding(&self, formula: &Formula) -> Self {
-        Self { counted: self.counted || !formula.expr.is_deterministic(), ..self.and(&formula.mentions()) }
+/// Whether passing `rows` into the plan gives the same as joining them with its solutions.
+pub(super) fn accepts_rows(plan: &Plan, rows: &Flow, want: &Want) -> bool {
+    match plan.kind {
+        _ if rows.is_unit() => true,
+        Kind::Group(_) | Kind::Union(_) | Kind::Values { .. } | Kind::Service(_) => true,
+        // These look at many rows at once, so they can take a set of keys, but not rows.
+        Kind::Select(_) | Kind::Aggregate { .. } | Kind::Construct { .. } => false,
+        // A volatile plan is evaluated once for each of its own solutions, not for each row that they join.
+        _ if plan.is_volatile() => false,
+        _ => {
+            let constants = rows.certain.intersection(&plan.certain).union(&want.outer);
+            rows.vars.intersection(&plan.mentions).is_subset(&constants)
+        }
     }
 }

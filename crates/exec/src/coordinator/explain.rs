@@ -175,6 +175,8 @@ impl Coordinator<'_> {
             Op::Call(_) => "call a service".into(),
             Op::Sort => "sort".into(),
             Op::Slice { .. } => "slice".into(),
+            Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),
+            Op::Number(_) => "number the rows".into(),
             Op::Truncate(rows) => format!("stop after {rows} rows"),
             Op::Unseen { .. } => "keep what is newly reached".into(),
             Op::Instantiate { .. } => "fill in the template".into(),

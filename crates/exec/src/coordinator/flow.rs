@@ -238,7 +238,7 @@ impl Flow {
         }
         self.may_repeat = false;
         let (keys, fold) = (self.vars.to_vec(), if counted { Fold::Weights } else { Fold::Nothing });
-        self.then(Op::Reduce(Reduce { keys, fold, complete: false }))
+        self.then(Op::Reduce(Reduce { keys, fold, complete: false, finishes: false }))
     }
 
     /// Makes the rows as few and as narrow as `want` allows, before they are stored or shipped.

@@ -246,9 +246,7 @@ impl Coordinator<'_> {
             }
         };
         let before = progress.want(want);
-        if flow.is_long() {
-            flow = self.share(flow, &before).await?;
-        }
+        flow = self.cut_if_long(flow, &before).await?;
         let triple = match progress.take(part) {
             Part::Triple(triple) => triple,
             Part::Member(member) => {

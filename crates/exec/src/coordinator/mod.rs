@@ -10,6 +10,7 @@
 //! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
 
 mod answer;
+mod chain;
 mod closure;
 mod correlate;
 mod ending;
@@ -214,6 +215,8 @@ struct Coordinator<'a> {
     gate: Mutex<Option<BoxFuture<'a, Result<()>>>>,
     trace: Trace,
     yielder: Yielder,
+    /// How deep evaluation has recursed.
+    nesting: usize,
 }
 
 impl<'a> Coordinator<'a> {
@@ -246,6 +249,7 @@ impl<'a> Coordinator<'a> {
             gate: Mutex::new(Some(attempt.gate)),
             trace: Trace::default(),
             yielder: Yielder::default(),
+            nesting: 0,
         }
     }
 

@@ -26,6 +26,11 @@ impl Coordinator<'_> {
         Ok(flow)
     }
 
+    /// Runs a pipeline that has grown too long, so that the next operator starts a new one.
+    pub(super) async fn cut_if_long(&mut self, flow: Flow, want: &Want) -> Result<Flow> {
+        if flow.is_long() { self.share(flow, want).await } else { Ok(flow) }
+    }
+
     /// The rows that bind `var`, and those that do not.
     pub(super) async fn split_by_bound(&mut self, flow: Flow, var: Var, want: &Want) -> Result<[Flow; 2]> {
         let flow = self.share(flow, want).await?;
@@ -131,7 +136,8 @@ impl Coordinator<'_> {
 
     /// Folds rows that agree on `keys`: first in each task, and then where they meet.
     pub(super) async fn reduce(&mut self, flow: Flow, keys: &VarSet, fold: Fold) -> Result<Flow> {
-        let op = |fold, complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete });
+        let op =
+            |fold, complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete, finishes: complete });
         let flow = if flow.branches.len() == 1 && (flow.is_grouped_by(keys) || self.shards() == 1) {
             flow
         } else {

@@ -247,12 +247,13 @@ impl Coordinator<'_> {
                 let all = self.estimate(&select.input).await?;
                 Atom { rows: all.rows.min(select.limit.unwrap_or(u64::MAX) as f64), ..all }
             }
-            Kind::Optional { left: input, .. }
-            | Kind::Minus { left: input, .. }
-            | Kind::Filter { input, .. }
-            | Kind::Extend { input, .. }
-            | Kind::EachGraph { inner: input, .. }
-            | Kind::Construct { input, .. } => self.estimate(input).await?,
+            Kind::Optional { .. } | Kind::Minus { .. } | Kind::Filter { .. } | Kind::Extend { .. } => {
+                let chain = std::iter::successors(Some(plan), |plan| plan.row_input());
+                self.estimate(chain.last().unwrap_or(plan)).await?
+            }
+            Kind::EachGraph { inner: input, .. } | Kind::Construct { input, .. } => {
+                self.estimate(input).await?
+            }
         })
     }
 }

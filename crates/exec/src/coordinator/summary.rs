@@ -1,8 +1,12 @@
 //! Grouping, `DISTINCT`, `ORDER BY` and `LIMIT`. Each does what it can on the shards before rows meet.
+//!
+//! Inside `EXISTS`, a subquery is evaluated for each tested row, with that row's values for the variables that it
+//! projects. All rows go through it together, so those variables, `outer`, partition every operator here: they are
+//! further keys of a grouping and of `DISTINCT`, and a `LIMIT` counts within each combination of them.
 
 use hexad_model::Result;
 use hexad_plan::{Aggregate, Plan, Select, Var, VarSet};
-use hexad_sparql::{Accumulator, Expr};
+use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
 use super::flow::Start;
 use super::{Coordinator, Flow, Location, Want};
@@ -18,14 +22,23 @@ const FIRST_CAP_ROWS: f64 = 4_096.0;
 const CAP_GROWTH: u64 = 64;
 
 impl Coordinator<'_> {
+    /// `order` holds the ranks that `GROUP_CONCAT` follows.
     pub(super) async fn aggregate(
         &mut self,
-        seed: Flow,
+        mut seed: Flow,
         input: &Plan,
         keys: &[Var],
         aggregates: &[Aggregate],
+        order: &[Var],
+        outer: VarSet,
     ) -> Result<Flow> {
-        let keys: VarSet = keys.iter().copied().collect();
+        // Without `GROUP BY` there is a group even if nothing matches, and so one for each tested row.
+        let mut tested_rows = None;
+        if keys.is_empty() && !outer.is_empty() {
+            seed = self.share(seed, &Want::set_of(outer.clone())).await?;
+            tested_rows = Some(seed.clone());
+        }
+        let keys = outer.with(keys.iter().copied());
         let read = aggregates.iter().flat_map(|aggregate| {
             aggregate
                 .distinct
@@ -35,7 +48,7 @@ impl Coordinator<'_> {
                 .chain(aggregate.argument.iter().flat_map(Expr::columns))
         });
         let counted = aggregates.iter().any(|aggregate| aggregate.distinct.is_none());
-        let want = Want { vars: keys.with(read), counted, ..Want::default() };
+        let want = Want { vars: keys.with(read.chain(order.iter().copied())), counted, cap: None, outer };
         let flow = self.join(seed, input, &want).await?;
 
         let fold = |is_fed: &dyn Fn(&Aggregate) -> bool| {
@@ -51,18 +64,19 @@ impl Coordinator<'_> {
             };
             Fold::Aggregates(aggregates.iter().map(function).collect())
         };
-        let op = |fold, complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete });
+        let op =
+            |fold, complete, finishes| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete, finishes });
         let mut feeds: Vec<Option<&Vec<Var>>> =
             aggregates.iter().map(|aggregate| aggregate.distinct.as_ref()).collect();
         feeds.sort_unstable();
         feeds.dedup();
-        let mut groups = if feeds.iter().all(Option::is_none) {
+        let mut groups = if feeds.iter().all(Option::is_none) && order.is_empty() && tested_rows.is_none() {
             self.reduce(flow, &keys, fold(&|_| true)).await?
         } else {
             // The rows as they are, and each set of distinct arguments, feed their own functions.
             let rows = if feeds.len() > 1 { self.share(flow, &want).await? } else { flow };
             // Each feed has a copy of every function, though of the arguments only its own.
-            let (mut partials, mut grant) = (Vec::new(), self.context.grant());
+            let mut grant = self.context.grant();
             let function_bytes = |aggregate: &Aggregate| {
                 size_of::<Function>() + Accumulator::new(&aggregate.kind).heap_bytes()
             };
@@ -70,35 +84,71 @@ impl Coordinator<'_> {
                 feeds.len() * aggregates.iter().map(function_bytes).sum::<usize>(),
                 "planning DISTINCT aggregates",
             )?;
+            let mut partials =
+                Vec::from_iter(tested_rows.map(|rows| rows.then(op(fold(&|_| false), false, false))));
             for (feed, rows) in feeds.iter().zip(std::iter::repeat_n(rows, feeds.len())) {
-                let rows = match feed {
-                    Some(vars) => self.distinct(rows, &keys.with(vars.iter().copied())).await?,
+                let is_fed = |aggregate: &Aggregate| aggregate.distinct.as_ref() == *feed;
+                let concatenates =
+                    |aggregate: &Aggregate| matches!(aggregate.kind, AggregateKind::GroupConcat { .. });
+                let is_ordered =
+                    !order.is_empty() && aggregates.iter().any(|it| is_fed(it) && concatenates(it));
+                let distinct = feed.map(|vars| keys.with(vars.iter().copied()));
+                let rows = match &distinct {
+                    _ if is_ordered => self.sorted_in_groups(rows, &keys, distinct.as_ref(), order).await?,
+                    Some(vars) => self.distinct(rows, vars).await?,
                     None => rows,
                 };
-                partials.push(
-                    rows.then(op(fold(&|aggregate| aggregate.distinct.as_ref() == *feed), false))
-                        .narrowed(&keys),
-                );
+                // An ordered group leaves as one partial result, because several could arrive in any order.
+                partials.push(rows.then(op(fold(&is_fed), is_ordered, false)).narrowed(&keys));
             }
-            self.gather(Flow::union(partials), &keys).await?.then(op(fold(&|_| true), true))
+            self.gather(Flow::union(partials), &keys).await?.then(op(fold(&|_| true), true, true))
         };
         if keys.is_empty() && groups.is_empty() {
             let nothing = Start::Given(vec![(self.near_shard, Source::Rows(Batch::default()))]);
-            groups = Flow::new(nothing, VarSet::default(), Location::Shard(self.near_shard), 1.0)
-                .then(op(fold(&|_| true), true));
+            groups = Flow::new(nothing, VarSet::default(), Location::Shard(self.near_shard), 1.0).then(op(
+                fold(&|_| true),
+                true,
+                true,
+            ));
         }
         let rows = if keys.is_empty() { 1.0 } else { groups.rows };
         let results = aggregates.iter().map(|aggregate| aggregate.var).collect();
         Ok(Flow { rows, may_repeat: false, ..groups.binds(&results, &VarSet::default()) })
     }
 
-    pub(super) async fn subquery(&mut self, seed: Flow, select: &Select) -> Result<Flow> {
-        if !select.is_sliced() {
-            return self.solutions(seed, select, None).await;
+    /// Brings each group's rows into one task, sorted by `order`. Of rows that agree on `distinct`, the first stays.
+    async fn sorted_in_groups(
+        &mut self,
+        rows: Flow,
+        keys: &VarSet,
+        distinct: Option<&VarSet>,
+        order: &[Var],
+    ) -> Result<Flow> {
+        let ranks = order.iter().map(|&rank| (Expr::Column(rank), false)).collect();
+        let mut rows = rows.then(Op::SortKeys { partition: Vec::new(), keys: ranks, top: None });
+        if let Some(vars) = distinct {
+            rows = self.reduce(rows, vars, Fold::LeastNote).await?;
         }
-        let flow = self.select_at(select, self.receivers(1.0)[0]).await?;
-        let rows = flow.rows.min(select.limit.unwrap_or(u64::MAX) as f64);
-        Ok(final_ops(select).into_iter().fold(Flow { rows, ..flow }, Flow::then))
+        // The slice keeps every row, and drops the sort keys.
+        Ok(self.gather(rows, keys).await?.then(Op::Sort).then(Op::Slice { offset: 0, limit: None }))
+    }
+
+    pub(super) async fn subquery(&mut self, seed: Flow, select: &Select, outer: VarSet) -> Result<Flow> {
+        if !select.is_positional() {
+            return self.solutions(seed, select, None, &outer).await;
+        }
+        let flow = if outer.is_empty() {
+            let flow = self.select_at(select, self.receivers(1.0)[0]).await?;
+            let rows = flow.rows.min(select.limit.unwrap_or(u64::MAX) as f64);
+            final_ops(select).into_iter().fold(Flow { rows, ..flow }, Flow::then)
+        } else {
+            let solutions = self.solutions(seed, select, None, &outer).await?;
+            let slice =
+                Op::SliceEach { partition: outer.to_vec(), offset: select.offset, limit: select.limit };
+            self.gather(solutions, &outer).await?.then(Op::Sort).then(slice)
+        };
+        let Some(rank) = select.rank else { return Ok(flow) };
+        Ok(flow.binds(&VarSet::of(rank), &VarSet::of(rank)).then(Op::Number(rank)))
     }
 
     /// Sends the solutions to one place, where [`final_ops`] are still to be applied.
@@ -110,7 +160,7 @@ impl Coordinator<'_> {
         let enclosing = self.truncated;
         loop {
             self.truncated = false;
-            let flow = self.solutions(Flow::unit(), select, cap).await?;
+            let flow = self.solutions(Flow::unit(), select, cap, &VarSet::default()).await?;
             let flow = self.run(flow, Route::To(vec![place])).await?;
             if !self.truncated || needed.is_some_and(|needed| flow.rows >= needed as f64) {
                 self.truncated = enclosing;
@@ -122,18 +172,20 @@ impl Coordinator<'_> {
     }
 
     /// The solutions, projected and distinct, with their sort keys, and no more from each task than can matter.
-    async fn solutions(&mut self, seed: Flow, select: &Select, cap: Option<u64>) -> Result<Flow> {
-        let columns: VarSet = select.columns.iter().copied().collect();
-        let sorted_by =
-            select.order.iter().fold(VarSet::default(), |vars, key| vars.union(&key.formula.mentions()));
-        let mut want = Want {
-            vars: columns.union(&sorted_by),
-            counted: !select.distinct,
-            cap,
-            outer: VarSet::default(),
-        };
+    async fn solutions(
+        &mut self,
+        seed: Flow,
+        select: &Select,
+        cap: Option<u64>,
+        outer: &VarSet,
+    ) -> Result<Flow> {
+        let (columns, sorted_by) = (outer.with(select.columns.iter().copied()), select.sorted_by());
+        let mut want =
+            Want { vars: columns.union(&sorted_by), counted: !select.distinct, cap, outer: outer.clone() };
         let mut flow = self.join(seed, &select.input, &want).await?;
-        let needed = select.rows_needed();
+        // Each partition has a slice of its own, so no task can tell that it has enough.
+        let is_partitioned = select.is_positional() && !outer.is_empty();
+        let needed = select.rows_needed().filter(|_| !is_partitioned);
 
         let distinct_first = select.distinct && sorted_by.is_subset(&columns);
         if distinct_first {
@@ -142,7 +194,7 @@ impl Coordinator<'_> {
                 .await?;
         }
         let projected = Want { vars: columns.clone(), ..want.clone() };
-        if select.order.is_empty() {
+        if select.order.is_empty() && !is_partitioned {
             let flow = flow.project(&projected);
             return Ok(needed
                 .into_iter()
@@ -158,7 +210,7 @@ impl Coordinator<'_> {
         let top = needed
             .filter(|needed| *needed <= self.tuned(TOP_ROWS_MAX) as u64 && !distinct_last)
             .map(|needed| needed as usize);
-        let flow = flow.then(Op::SortKeys { keys, top }).project(&projected);
+        let flow = flow.then(Op::SortKeys { partition: outer.to_vec(), keys, top }).project(&projected);
         if distinct_last { self.reduce(flow, &columns, Fold::LeastNote).await } else { Ok(flow) }
     }
 }

@@ -74,7 +74,9 @@ pub(crate) enum Op {
     /// A join with another endpoint's solutions.
     Call(Call),
     /// Gives each row its sort key as a note. With `top`, keeps only that many rows of the least keys.
+    /// The key begins with the ids of `partition`, so that sorting brings rows that agree on them together.
     SortKeys {
+        partition: Vec<Var>,
         keys: Vec<(Expr, bool)>,
         top: Option<usize>,
     },
@@ -84,6 +86,14 @@ pub(crate) enum Op {
         offset: u64,
         limit: Option<u64>,
     },
+    /// A slice of each run of rows that agree on `partition`.
+    SliceEach {
+        partition: Vec<Var>,
+        offset: u64,
+        limit: Option<u64>,
+    },
+    /// Binds the variable to each row's position in the task.
+    Number(Var),
     /// Stops after about this many rows, and reports that it did.
     Truncate(u64),
     /// Lets through the rows that this shard has not met before, in this task or an earlier one.
@@ -113,7 +123,11 @@ impl Op {
         match self {
             Self::Match(pattern) => pattern.places.iter().any(|place| matches!(place, Place::Bound(_))),
             Self::Join(join) => !join.keys.is_empty(),
-            Self::Nested { .. } | Self::Filter(_) | Self::KeepIf { .. } | Self::Call(_) => true,
+            Self::Nested { .. }
+            | Self::Filter(_)
+            | Self::KeepIf { .. }
+            | Self::Call(_)
+            | Self::SliceEach { .. } => true,
             _ => false,
         }
     }
@@ -158,10 +172,12 @@ pub(crate) fn pipeline<'a>(
         Op::KeepIf { var, bound } => map(input, |batch| reshape::keep_if(batch, *var, *bound)),
         Op::Project { vars, counted } => map(input, |batch| reshape::project(batch, vars, *counted)),
         Op::Reduce(reduce) => reduce::reduce(context, reduce, input, 0),
-        Op::SortKeys { keys, top } => sort::with_keys(context, keys, *top, input),
+        Op::SortKeys { partition, keys, top } => sort::with_keys(context, partition, keys, *top, input),
         Op::Call(call) => service::call(context, call, input),
         Op::Sort => sort::sort(context, input),
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit, input),
+        Op::SliceEach { partition, offset, limit } => reshape::slice_each(partition, *offset, *limit, input),
+        Op::Number(var) => reshape::number(*var, input),
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),
         Op::Unseen { set, vars } => reshape::unseen(context, *set, vars, input),
         Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),

@@ -39,7 +39,10 @@ const NOTES_BYTES_MAX: usize = 1 << 20;
 pub(crate) struct Reduce {
     pub keys: Vec<Var>,
     pub fold: Fold,
+    /// Whether all rows of a key are in this task, and must leave it as one.
     pub complete: bool,
+    /// Whether aggregates give their values, rather than partial results for another reduction to merge.
+    pub finishes: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -128,7 +131,7 @@ pub(super) fn reduce<'a>(
         for range in groups.ranges(context) {
             match &mut parts {
                 Some(parts) => parts.push(groups.partial(range))?,
-                None if spec.complete => yield groups.finished(context, range).await?,
+                None if spec.finishes => yield groups.finished(context, range).await?,
                 None => yield groups.partial(range),
             }
         }

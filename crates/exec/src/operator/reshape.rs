@@ -2,10 +2,10 @@
 
 use async_stream::try_stream;
 use futures::{StreamExt, TryStreamExt};
-use hexad_model::{Id, TermKind};
+use hexad_model::{Id, Inline, TermKind};
 use hexad_plan::Var;
 
-use super::{Operand, Rows};
+use super::{Operand, Rows, map};
 use crate::protocol::RelationId;
 use crate::rows::{Batch, Table};
 use crate::worker::Context;
@@ -57,6 +57,42 @@ pub(super) fn slice(mut offset: u64, limit: Option<u64>, mut input: Rows<'_>) ->
             batch.weights = weights.iter().any(|weight| *weight > 1).then(|| weights.clone());
             yield batch.filter(|row| weights[row] > 0);
         }
+    })
+}
+
+/// `OFFSET` and `LIMIT`, begun afresh whenever the values of `partition` change.
+pub(super) fn slice_each<'a>(
+    partition: &'a [Var],
+    offset: u64,
+    limit: Option<u64>,
+    input: Rows<'a>,
+) -> Rows<'a> {
+    let (mut current, mut to_skip, mut to_keep) = (Vec::new(), 0, 0);
+    map(input, move |batch| {
+        let (columns, mut weights) = (batch.columns_of(partition), Vec::with_capacity(batch.len));
+        for row in 0..batch.len {
+            let values = columns.iter().map(|ids| ids[row]);
+            if !values.clone().eq(current.iter().copied()) {
+                (current, to_skip, to_keep) = (values.collect(), offset, limit.unwrap_or(u64::MAX));
+            }
+            let skipped = to_skip.min(batch.weight(row));
+            let kept = to_keep.min(batch.weight(row) - skipped);
+            (to_skip, to_keep) = (to_skip - skipped, to_keep - kept);
+            weights.push(kept);
+        }
+        let has_repeats = weights.iter().any(|weight| *weight > 1);
+        Batch { notes: None, weights: has_repeats.then(|| weights.clone()), ..batch }
+            .filter(|row| weights[row] > 0)
+    })
+}
+
+/// A row that occurs several times gets one number.
+pub(super) fn number(var: Var, input: Rows<'_>) -> Rows<'_> {
+    let mut positions =
+        (0..).map(|position| Inline::Integer(position).id().expect("no task has so many rows"));
+    map(input, move |batch| {
+        let ids = positions.by_ref().take(batch.len).collect();
+        batch.bind([(var, ids)])
     })
 }
 

@@ -33,6 +33,7 @@ struct Key {
 
 pub(super) fn with_keys<'a>(
     context: &'a Context,
+    partition: &'a [Var],
     keys: &'a [(Expr, bool)],
     top: Option<usize>,
     input: Rows<'a>,
@@ -47,6 +48,7 @@ pub(super) fn with_keys<'a>(
         let (mut best, mut grant) = (Batch::default(), context.grant());
         while let Some(batch) = input.try_next().await? {
             for mut rows in batch.chunks(KEYED_ROWS_MAX) {
+                rows.notes = (!partition.is_empty()).then(|| ids_as_keys(&rows, partition));
                 for key in &mut keys {
                     // Each key copies the notes of those before it.
                     let copied_bytes = rows.notes.as_ref().map_or(0, |notes| notes.bytes.len());
@@ -69,6 +71,15 @@ pub(super) fn with_keys<'a>(
         }
         yield best;
     })
+}
+
+fn ids_as_keys(rows: &Batch, vars: &[Var]) -> Notes {
+    let (columns, mut notes) = (rows.columns_of(vars), Notes::default());
+    for row in 0..rows.len {
+        notes.bytes.extend(columns.iter().flat_map(|ids| ids[row].0.to_be_bytes()));
+        notes.end_note();
+    }
+    notes
 }
 
 impl Key {

@@ -103,8 +103,7 @@ pub fn equals_only_itself(var: Var) -> Expr {
 fn with_key(side: Plan, var: Var, key: Var) -> Plan {
     let is_own_key = equals_only_itself(var);
     let shared_key = Expr::Inline(Inline::Integer(0).id().expect("zero is inline"));
-    let formula =
-        Formula { expr: Expr::If(Box::new([is_own_key, Expr::Column(var), shared_key])), tests: Vec::new() };
+    let formula = Formula::of(Expr::If(Box::new([is_own_key, Expr::Column(var), shared_key])));
     let mut keyed = Plan::new(Kind::Extend { input: Box::new(side), var: key, formula });
     // Unlike other expressions, this one cannot fail.
     keyed.certain.insert(key);

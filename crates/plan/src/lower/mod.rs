@@ -28,7 +28,7 @@ use crate::{Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey,
 const VARIABLES_MAX: usize = 2_048;
 /// The parser bounds the depth of a query, but here each condition, computed argument of an aggregate, and
 /// blank node of a template adds a level.
-const DEPTH_MAX: usize = 256;
+const DEPTH_MAX: usize = hexad_sparql::DEPTH_MAX + 64;
 
 /// A query of this length, with every term written in full, is lowered in a few milliseconds at worst.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
@@ -67,6 +67,8 @@ fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool
         constants: Vec::new(),
         constant_numbers: FxHashMap::default(),
         graph: Graph::Default,
+        tested_row: None,
+        ranks: None,
     };
     let (Query::Select { dataset, pattern, base_iri }
     | Query::Ask { dataset, pattern, base_iri }
@@ -110,6 +112,17 @@ struct Lowering {
     constant_numbers: FxHashMap<Term, usize>,
     /// The active graph.
     graph: Graph,
+    /// Set inside `EXISTS`.
+    tested_row: Option<TestedRow>,
+    /// Set below a `GROUP_CONCAT`: the [`Select::rank`]s of the ordered subqueries so far.
+    ranks: Option<Vec<Var>>,
+}
+
+/// The row that the innermost `EXISTS` is evaluated for.
+#[derive(Clone, Copy)]
+struct TestedRow {
+    /// Its [`Formula::row_tag`], which is made when the first volatile formula is met.
+    tag: Option<Var>,
 }
 
 fn shallow(plan: Plan) -> Result<Plan> {
@@ -122,12 +135,12 @@ fn shallow(plan: Plan) -> Result<Plan> {
 }
 
 fn plain_select(input: Plan, columns: Vec<Var>) -> Select {
-    Select { input, order: Vec::new(), columns, distinct: false, offset: 0, limit: None }
+    Select { input, order: Vec::new(), columns, distinct: false, offset: 0, limit: None, rank: None }
 }
 
-/// Renaming has already hidden what a subquery does not project, and its order matters only to a slice.
+/// Renaming has already hidden what a subquery does not project, and its order matters only to a slice or a rank.
 fn subquery(mut select: Select) -> Plan {
-    if !select.is_sliced() {
+    if !select.is_positional() {
         if !select.distinct {
             return select.input;
         }
@@ -201,9 +214,16 @@ impl Lowering {
 
     fn formula(&mut self, expression: &Expression) -> Result<Formula> {
         self.check_size()?;
-        let mut scope = FormulaScope { lowering: self, tests: Vec::new() };
+        let mut scope = FormulaScope { lowering: self, tests: Vec::new(), row_tag: None };
         let expr = Expr::compile(expression, &mut scope)?;
-        Ok(Formula { expr, tests: scope.tests })
+        let mut formula = Formula { expr, tests: scope.tests, row_tag: scope.row_tag, outer_tag: None };
+        if formula.is_volatile()
+            && let Some(TestedRow { tag }) = self.tested_row
+        {
+            formula.outer_tag = Some(tag.unwrap_or_else(|| self.fresh()));
+            self.tested_row = Some(TestedRow { tag: formula.outer_tag });
+        }
+        Ok(formula)
     }
 
     /// Peels off the [solution modifiers](https://www.w3.org/TR/sparql11-query/#solutionModifiers).
@@ -233,9 +253,16 @@ impl Lowering {
                 order.push(SortKey { formula: self.formula(expression)?, descending });
             }
         }
+        let earlier_ranks = self.ranks.as_mut().map(std::mem::take);
         let input = self.pattern(pattern)?;
         self.scope = outer;
-        Ok(Select { input, order, columns, distinct, offset, limit })
+        // The order of its own subqueries breaks ties, and is the whole order if it has no `ORDER BY`.
+        let inner_ranks = std::mem::replace(&mut self.ranks, earlier_ranks).unwrap_or_default();
+        let by_rank = |rank| SortKey { formula: Formula::of(Expr::Column(rank)), descending: false };
+        order.extend(inner_ranks.into_iter().map(by_rank));
+        let rank = (self.ranks.is_some() && !order.is_empty()).then(|| self.fresh());
+        self.ranks.iter_mut().for_each(|ranks| ranks.extend(rank));
+        Ok(Select { input, order, columns, distinct, offset, limit, rank })
     }
 
     fn construct(&mut self, mut input: Plan, triples: &[TriplePattern]) -> Result<Select> {
@@ -283,6 +310,7 @@ fn in_scope(pattern: &GraphPattern) -> Vec<Variable> {
 struct FormulaScope<'a> {
     lowering: &'a mut Lowering,
     tests: Vec<(Var, Plan)>,
+    row_tag: Option<Var>,
 }
 
 impl Scope for FormulaScope<'_> {
@@ -292,7 +320,11 @@ impl Scope for FormulaScope<'_> {
 
     fn exists(&mut self, pattern: &GraphPattern) -> Result<usize> {
         let outcome = self.lowering.fresh();
+        let enclosing = self.lowering.tested_row.replace(TestedRow { tag: self.row_tag });
+        let ranks = self.lowering.ranks.take();
         self.tests.push((outcome, self.lowering.pattern(pattern)?));
+        self.lowering.ranks = ranks;
+        self.row_tag = std::mem::replace(&mut self.lowering.tested_row, enclosing).and_then(|row| row.tag);
         Ok(outcome)
     }
 }

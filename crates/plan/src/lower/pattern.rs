@@ -1,9 +1,11 @@
 //! Lowers [graph patterns](https://www.w3.org/TR/sparql11-query/#GraphPattern).
 
+use std::mem::replace;
+
 use hexad_model::Result;
 use hexad_sparql::{AggregateKind, Expr, Function, Scope};
 use oxrdf::Variable;
-use spargebra::algebra::{AggregateExpression, Expression, GraphPattern};
+use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern};
 use spargebra::term::{GroundTerm, NamedNodePattern};
 
 use super::{Lowering, in_scope, path, rewrite, shallow, subquery};
@@ -83,7 +85,7 @@ impl Lowering {
                 }
             });
             if !had_solution && let Some(var) = solution {
-                let formula = Formula { expr: Expr::Call(Function::StrUuid, Vec::new()), tests: Vec::new() };
+                let formula = Formula::of(Expr::Call(Function::StrUuid, Vec::new()));
                 plan = Plan::new(Kind::Extend { input: Box::new(plan), var, formula });
             }
             plan = shallow(Plan::new(Kind::Extend { input: Box::new(plan), var, formula }))?;
@@ -129,7 +131,7 @@ impl Lowering {
             NamedNodePattern::Variable(variable) if !graph_is_a_column(inner, variable) => Graph::Current,
             _ => Graph::Named(slot),
         };
-        let outer = std::mem::replace(&mut self.graph, graph);
+        let outer = replace(&mut self.graph, graph);
         let inner = self.pattern(inner)?;
         self.graph = outer;
         if graph != Graph::Current && inner.needs_data(graph) {
@@ -144,11 +146,23 @@ impl Lowering {
         keys: &[Variable],
         functions: &[(Variable, AggregateExpression)],
     ) -> Result<Plan> {
+        let results: Vec<Var> = functions.iter().map(|(variable, _)| self.variable(variable)).collect();
+        // Only the keys are the same variables on both sides of the grouping, so `(SUM(?a) AS ?a)` has two.
+        let key_scope = keys.iter().map(|key| (key.clone(), self.variable(key))).collect();
+        let outer_scope = replace(&mut self.scope, key_scope);
+        let concatenates = functions.iter().any(|(_, function)| {
+            matches!(
+                function,
+                AggregateExpression::FunctionCall { name: AggregateFunction::GroupConcat { .. }, .. }
+            )
+        });
+        let outer_ranks = replace(&mut self.ranks, concatenates.then(Vec::new));
         let mut input = self.pattern(inner)?;
+        let order = replace(&mut self.ranks, outer_ranks).unwrap_or_default();
+
         let mut aggregates = Vec::new();
-        for (variable, function) in functions {
+        for (var, (_, function)) in results.into_iter().zip(functions) {
             self.check_size()?;
-            let var = self.variable(variable);
             aggregates.push(match function {
                 AggregateExpression::CountSolutions { distinct } => {
                     let all =
@@ -167,10 +181,11 @@ impl Lowering {
                 }
             });
         }
+        self.scope = outer_scope;
         let mut keys: Vec<Var> = keys.iter().map(|key| self.variable(key)).collect();
         keys.sort_unstable();
         keys.dedup();
-        Ok(Plan::new(Kind::Aggregate { input: Box::new(input), keys, aggregates }))
+        Ok(Plan::new(Kind::Aggregate { input: Box::new(input), keys, aggregates, order }))
     }
 
     /// An aggregate evaluates its argument itself where it can, so that the values need no ids. Otherwise they

@@ -91,11 +91,13 @@ pub(super) fn filter(input: Plan, formula: Formula) -> Plan {
 /// them the rest become one.
 fn stack_filter(input: Plan, formula: Formula) -> Plan {
     Plan::new(match input.kind {
-        Kind::Filter { input: inner, formula: mut earlier } if input.depth > SEPARATE_FILTERS_MAX => {
+        Kind::Filter { input: inner, formula: mut earlier }
+            if input.depth > SEPARATE_FILTERS_MAX && !formula.is_volatile() =>
+        {
             earlier.tests.extend(formula.tests);
             Kind::Filter {
                 input: inner,
-                formula: Formula { expr: earlier.expr.and(formula.expr), tests: earlier.tests },
+                formula: Formula { expr: earlier.expr.and(formula.expr), ..earlier },
             }
         }
         _ => Kind::Filter { input: Box::new(input), formula },
@@ -118,17 +120,15 @@ fn group_of(plan: &mut Plan) -> &mut Group {
 /// For an operator that treats each row of one input on its own: that input, and all else that it looks at.
 fn main_input(plan: &Plan) -> Option<(&Plan, VarSet)> {
     match &plan.kind {
+        // A join that went first would change how many times it is evaluated.
+        _ if plan.is_volatile() => None,
         Kind::Optional { left, right, condition } => {
             let read = condition.as_ref().map(Formula::mentions).unwrap_or_default();
             Some((left, right.mentions.union(&read)))
         }
         Kind::Minus { left, right } => Some((left, right.mentions.clone())),
-        Kind::Filter { input, formula } if formula.expr.is_deterministic() => {
-            Some((input, formula.mentions()))
-        }
-        Kind::Extend { input, var, formula } if formula.expr.is_deterministic() => {
-            Some((input, formula.mentions().with([*var])))
-        }
+        Kind::Filter { input, formula } => Some((input, formula.mentions())),
+        Kind::Extend { input, var, formula } => Some((input, formula.mentions().with([*var]))),
         _ => None,
     }
 }

@@ -11,7 +11,7 @@ use hexad_model::{Error, Result};
 use super::Parser;
 
 /// The greatest depth of a parsed request, counting patterns, paths and expressions together.
-pub const DEPTH_MAX: usize = 200;
+pub const DEPTH_MAX: usize = 1_200;
 /// How many brackets, of any kind, may be open at once.
 const BRACKETS_MAX: usize = 128;
 /// The most operators that the planner treats one by one, in a query or one operation of an update. Triple

@@ -67,7 +67,13 @@ impl Reference<'_> {
             E::Bound(variable) => boolean(Some(value(&variable.clone().into())?.is_some())),
             E::Exists(pattern) => {
                 let outer = &merge(place.outer, row);
-                boolean(Some(!self.pattern(pattern, Place { outer, ..place })?.is_empty()))
+                let place = Place { outer, ..place };
+                // How many solutions a slice has is settled even where it is open which they are.
+                let count = match **pattern {
+                    GraphPattern::Slice { .. } => self.select(pattern, place)?.len(),
+                    _ => self.pattern(pattern, place)?.len(),
+                };
+                boolean(Some(count > 0))
             }
             E::Not(a) => boolean(truth(a)?.map(|truth| !truth)),
             E::Or(a, b) => boolean(or(truth(a)?, truth(b)?)),

@@ -145,13 +145,23 @@ impl<'a> Reference<'a> {
             P::Minus { left, right } => {
                 let mut variables = BTreeSet::new();
                 left.on_in_scope_variable(|variable| variables.extend([variable.as_str()]));
+                // A substituted variable is still one that the two sides share, as in both libraries.
+                let mut shares_outer = false;
+                right.on_in_scope_variable(|variable| {
+                    shares_outer |=
+                        variables.contains(variable.as_str()) && place.outer.contains_key(variable.as_str());
+                });
+                if !place.outer.is_empty() {
+                    self.note(Departure::MinusInExists);
+                }
                 let (left, right) = (self.pattern(left, place)?, self.pattern(right, place)?);
                 if left.iter().any(|row| variables.iter().any(|name| !row.contains_key(*name))) {
                     self.note(Departure::MinusWithUnbound);
                 }
                 self.spend(left.len() * right.len())?;
-                let removes =
-                    |a: &Solution, b: &Solution| compatible(a, b) && a.keys().any(|key| b.contains_key(key));
+                let removes = |a: &Solution, b: &Solution| {
+                    compatible(a, b) && (shares_outer || a.keys().any(|key| b.contains_key(key)))
+                };
                 rows.extend(left.into_iter().filter(|row| !right.iter().any(|other| removes(row, other))));
             }
             P::Filter { expr, inner } => {
@@ -164,8 +174,17 @@ impl<'a> Reference<'a> {
             P::Extend { inner, variable, expression } => {
                 for mut row in self.pattern(inner, place)? {
                     let value = self.value(expression, &row, place)?;
-                    row.extend(value.map(|value| (variable.as_str().to_owned(), value)));
-                    rows.push(row);
+                    // A variable that `EXISTS` has substituted cannot be set, only compared.
+                    match place.outer.get(variable.as_str()) {
+                        Some(outer) => {
+                            self.note(Departure::AssignmentToOuterVariable);
+                            rows.extend(value.is_none_or(|value| value == *outer).then_some(row));
+                        }
+                        None => {
+                            row.extend(value.map(|value| (variable.as_str().to_owned(), value)));
+                            rows.push(row);
+                        }
+                    }
                 }
             }
             P::Values { variables, bindings } => {
@@ -186,6 +205,7 @@ impl<'a> Reference<'a> {
                 }
             }
             P::Group { inner, variables, aggregates } => {
+                let place = Place { outer: &modifiers::project(place.outer, variables), ..place };
                 rows = self.group(self.pattern(inner, place)?, variables, aggregates, place)?;
             }
             P::Project { .. }

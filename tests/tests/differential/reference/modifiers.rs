@@ -130,6 +130,8 @@ impl Reference<'_> {
             unreachable!("{pattern} is not projected")
         };
         pattern = inner;
+        // Inside `EXISTS`, the variables that a subquery does not project are its own.
+        let place = Place { outer: &project(place.outer, variables), ..place };
         if let GraphPattern::OrderBy { inner, expression } = pattern {
             (pattern, order) = (inner, expression);
         }
@@ -268,7 +270,7 @@ fn extreme(values: &[Term], wanted: Ordering) -> Result<Option<Term>> {
     }
 }
 
-fn project(row: &Solution, variables: &[Variable]) -> Solution {
+pub(super) fn project(row: &Solution, variables: &[Variable]) -> Solution {
     variables
         .iter()
         .filter_map(|name| Some((name.as_str().to_owned(), row.get(name.as_str())?.clone())))

@@ -1,0 +1,130 @@
+//! Grouping and long queries, where the differential tests cannot judge: their reference parses with spargebra,
+//! which refuses these queries or reads them differently, and it leaves the order of `GROUP_CONCAT` open.
+
+use hexad_tests::Cluster;
+
+#[test]
+fn keys_and_aliases_are_visible_where_users_expect_them() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, "INSERT DATA { <a> <p> 1, 2, 3 . <b> <p> 4 }").ok();
+
+    let shadowing = "SELECT ?l (COUNT(DISTINCT ?l) AS ?c) { VALUES ?l { 'a' 'A' 'B' } } \
+                     GROUP BY (LCASE(?l) AS ?l) ORDER BY ?l";
+    assert_eq!(cluster.select(1, shadowing), [["\"a\"", "2"], ["\"b\"", "1"]]);
+    for (query, answer) in [
+        ("SELECT (COUNT(*) AS ?n) { ?s <p> ?o } GROUP BY ?s HAVING(?n > 1)", "3"),
+        ("SELECT (SUM(?o) AS ?o) { ?s <p> ?o } GROUP BY ?s HAVING(?o > 4 && MIN(?o) = 1)", "6"),
+        ("SELECT (COUNT(*) AS ?n) (?n * 2 AS ?m) { ?s <p> ?o } GROUP BY ?s HAVING(?m = 2)", "1 2"),
+        ("SELECT (SUM(?o) AS ?n) { ?s <p> ?o } GROUP BY ?s HAVING EXISTS { <b> <p> ?n }", "4"),
+        ("SELECT (?o + 1 AS ?n) { ?s <p> ?o } HAVING(?n > 4)", "5"),
+        // The subquery projects its result, and not the `?o` that it reads.
+        ("SELECT ?o { ?s <p> ?o FILTER EXISTS { SELECT (MAX(?o) AS ?o) { ?t <p> ?o } } }", "4"),
+    ] {
+        assert_eq!(cluster.select(1, query).concat().join(" "), answer, "{query}");
+    }
+
+    let groups = |least: u32| format!("{{ ?s <p> ?o }} GROUP BY ?s HAVING(COUNT(*) >= {least})");
+    for (least, answer) in [(3, true), (4, false)] {
+        let request = cluster.query_request(1, &format!("ASK {}", groups(least)));
+        let reply = request.header("Accept", "application/sparql-results+json").send().ok();
+        assert_eq!(reply.json()["boolean"], answer);
+    }
+    assert_eq!(triple_count(&cluster, &format!("CONSTRUCT {{ ?s a <Large> }} {}", groups(2))), 1);
+    assert_eq!(triple_count(&cluster, &format!("DESCRIBE ?s {}", groups(2))), 3);
+    assert_eq!(triple_count(&cluster, &format!("DESCRIBE <b> ?s {}", groups(9))), 1);
+}
+
+fn triple_count(cluster: &Cluster, query: &str) -> usize {
+    let request = cluster.query_request(1, query).header("Accept", "application/n-triples");
+    request.send().ok().text().lines().count()
+}
+
+#[test]
+fn group_concat_follows_the_order_of_a_subquery() {
+    // Operators have room for a few rows only, so sorting and grouping spill.
+    let builder = Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true");
+    let cluster = builder.set("operator_bytes_max", "256").set("batch_rows_max", "4").start();
+    let item = |n: u32| format!("<i{n}> <in> {} ; <at> {n} ; <digit> {} . ", n % 3, n % 7);
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", (0..60).map(item).collect::<String>())).ok();
+    let join = |numbers: &mut dyn Iterator<Item = u32>| {
+        format!("\"{}\"", numbers.map(|n| n.to_string()).collect::<Vec<_>>().join(" "))
+    };
+    let descending = |group: u32| (0..60).rev().filter(move |n| n % 3 == group);
+
+    for _ in 0..5 {
+        for input in [
+            "SELECT ?g ?n ?d { ?i <in> ?g ; <at> ?n ; <digit> ?d } ORDER BY DESC(?n)",
+            "SELECT DISTINCT * { ?i <in> ?g ; <at> ?n ; <digit> ?d } ORDER BY (-?n) LIMIT 100",
+            "{ SELECT ?i { ?i <at> ?k } ORDER BY DESC(?k) } ?i <in> ?g ; <at> ?n OPTIONAL { ?i <digit> ?d }",
+            "SELECT DISTINCT ?g ?n ?d { SELECT * { ?i <in> ?g ; <at> ?n ; <digit> ?d } ORDER BY DESC(?n) }",
+        ] {
+            let query = format!(
+                "SELECT (GROUP_CONCAT(?n) AS ?all) (GROUP_CONCAT(DISTINCT ?d) AS ?digits) (COUNT(DISTINCT ?n) AS ?c) \
+                 {{ {input} }} GROUP BY ?g ORDER BY ?g"
+            );
+            // The first seven of a group have all seven digits.
+            let row =
+                |g| [join(&mut descending(g)), join(&mut descending(g).take(7).map(|n| n % 7)), "20".into()];
+            assert_eq!(cluster.select(1, &query), [0, 1, 2].map(row), "{input}");
+        }
+        let whole = "SELECT (GROUP_CONCAT(?n) AS ?all) { SELECT ?n { ?i <at> ?n } ORDER BY ?n OFFSET 5 }";
+        assert_eq!(cluster.select(1, whole), [[join(&mut (5..60))]]);
+    }
+}
+
+#[test]
+fn long_generated_queries_are_answered() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=3").memory("256MiB").start();
+    let triples: String = (0..20).map(|n| format!("<n{n}> <p> <n{}> ; <v> {n} . ", (n + 1) % 20)).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    // In a piece, `#` counts up and `@` is one more.
+    let repeat = |piece: &str, count: usize| -> String {
+        (0..count)
+            .map(|n| piece.replace('#', &n.to_string()).replace('@', &(n + 1).to_string()) + " ")
+            .collect()
+    };
+
+    assert_eq!(triple_count(&cluster, &format!("DESCRIBE {}", repeat("<n#>", 5_000))), 40);
+    for (query, last) in [
+        (format!("SELECT {} {{ <n1> <v> ?v }}", repeat("(?v + # AS ?a#)", 1_000)), "1000"),
+        (format!("SELECT {} {{ ?s <v> ?v }}", repeat("(MAX(?v + #) AS ?a#)", 1_000)), "1018"),
+        (format!("SELECT * {{ <n1> <v> ?v0 {} }}", repeat("BIND(?v# + 1 AS ?v@)", 1_000)), "1001"),
+        (format!("SELECT * {{ ?s <v> 7 {} }}", repeat("OPTIONAL { ?s <v> ?v# }", 1_000)), "7"),
+        (format!("SELECT ?v {{ ?a0 <v> 3 {} ?a0 <v> ?v }}", repeat("OPTIONAL { ?a# <p> ?a@ }", 1_000)), "3"),
+        (format!("SELECT ?v {{ ?s <v> ?v {} }}", repeat("MINUS { ?s <v> @ }", 1_000)), "0"),
+        (format!("SELECT (?v {} AS ?sum) {{ <n1> <v> ?v }}", repeat("+ ?v", 1_000)), "1001"),
+        (
+            format!("SELECT ({} 'x0' {} AS ?x) {{}}", repeat("REPLACE(", 100), repeat(", 'x#', 'x@')", 100)),
+            "\"x100\"",
+        ),
+    ] {
+        let rows = cluster.select(1, &query);
+        assert_eq!((rows.len(), rows[0].last().unwrap().as_str()), (1, last), "{}", &query[..60]);
+    }
+    // As deep as the parser allows, in ways that no loop can walk. They may be refused, but cost no node its life.
+    let nested = |open: &str, count| {
+        format!(
+            "{} {}",
+            repeat(open, count),
+            "}".repeat(count * (open.matches('{').count() - open.matches('}').count()))
+        )
+    };
+    for pattern in [
+        nested("?a# <p> ?a@ OPTIONAL {", 126),
+        nested("?a# <p> ?a@ FILTER EXISTS {", 126),
+        nested("?a# <p> ?a@ { SELECT DISTINCT ?a@ {", 63),
+        nested("?a# <p> ?a@ { ?a# <v> 1 } UNION {", 126),
+        repeat("OPTIONAL { ?s <w> ?x# } ?s <v> ?x# .", 590),
+        format!("?s <v> ?v {{ ?s <p> ?o {} }}", repeat("BIND(RAND() AS ?r#)", 1_190)),
+        format!("?s <v> ?v {} ?s <p> ?o FILTER(?v > 1)", repeat("OPTIONAL { ?s <v> ?v# }", 1_190)),
+    ] {
+        for explain in ["plan", "analyze"] {
+            let request = cluster.query_request(1, &format!("ASK {{ {pattern} }}"));
+            let reply = request.parameter("explain", explain).parameter("timeout", "5").send();
+            assert!([200, 400, 422, 504].contains(&reply.status), "{}: {}", &pattern[..60], reply.text());
+        }
+    }
+    let optionals = repeat("OPTIONAL { ?s <v> ?v# }", 1_000);
+    cluster.update(1, &format!("INSERT {{ ?s <w> ?v999 }} WHERE {{ ?s <p> ?o {optionals} }}")).ok();
+    assert_eq!(cluster.select(1, "SELECT (SUM(?w) AS ?sum) { ?s <w> ?w }"), [["190"]]);
+}
