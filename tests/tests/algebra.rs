@@ -113,8 +113,10 @@ fn long_generated_queries_are_answered() {
         nested("?a# <p> ?a@ OPTIONAL {", 126),
         nested("?a# <p> ?a@ FILTER EXISTS {", 126),
         nested("?a# <p> ?a@ { SELECT DISTINCT ?a@ {", 63),
-        nested("?a# <p> ?a@ { ?a# <v> 1 } UNION {", 126),
+        nested("?a# <p> ?a@ { ?a# <v> 1 } UNION {", 79),
+        repeat("OPTIONAL { ?s <w> ?x# } ?s <v> ?x# .", 79),
         repeat("OPTIONAL { ?s <w> ?x# } ?s <v> ?x# .", 590),
+        nested("SELECT (COUNT(*) AS ?c#) {", 126),
         format!("?s <v> ?v {{ ?s <p> ?o {} }}", repeat("BIND(RAND() AS ?r#)", 1_190)),
         format!("?s <v> ?v {} ?s <p> ?o FILTER(?v > 1)", repeat("OPTIONAL { ?s <v> ?v# }", 1_190)),
     ] {

@@ -57,20 +57,20 @@ impl<'a> Describer<'a> {
     }
 
     fn select(&self, select: &'a Select) -> Value {
-        json!({
-            "operator": "select",
-            "columns": self.vars(select.columns.iter().copied()),
-            "distinct": select.distinct,
-            "order": select.order.iter().map(|key| self.formula(&key.formula)).collect::<Value>(),
-            "offset": select.offset,
-            "limit": select.limit,
-            "inputs": [self.plan(&select.input)],
-        })
+        object([
+            ("operator", "select".into()),
+            ("columns", self.vars(select.columns.iter().copied())),
+            ("distinct", select.distinct.into()),
+            ("order", select.order.iter().map(|key| self.formula(&key.formula)).collect()),
+            ("offset", select.offset.into()),
+            ("limit", select.limit.into()),
+            ("inputs", vec![self.plan(&select.input)].into()),
+        ])
     }
 
     fn formula(&self, formula: &'a Formula) -> Value {
-        let tests: Value = formula.tests.iter().map(|(_, pattern)| self.plan(pattern)).collect();
-        json!({ "reads": self.vars(formula.mentions().iter()), "exists": tests })
+        let tests = formula.tests.iter().map(|(_, pattern)| self.plan(pattern)).collect();
+        object([("reads", self.vars(formula.mentions().iter())), ("exists", tests)])
     }
 
     fn plan(&self, plan: &'a Plan) -> Value {
@@ -106,7 +106,19 @@ impl<'a> Describer<'a> {
             }
             Kind::Construct { input, .. } => ("construct", Value::Null, vec![input]),
         };
-        let inputs: Value = inputs.into_iter().map(|input| self.plan(input)).collect();
-        json!({ "operator": operator, "binds": self.vars(plan.vars.iter()), "detail": detail, "inputs": inputs })
+        // Listing its inputs' variables again would make the size of a long chain's description quadratic.
+        let binds = inputs.iter().fold(plan.vars.clone(), |vars, input| vars.difference(&input.vars));
+        let inputs = inputs.into_iter().map(|input| self.plan(input)).collect();
+        object([
+            ("operator", operator.into()),
+            ("binds", self.vars(binds.iter())),
+            ("detail", detail),
+            ("inputs", inputs),
+        ])
     }
+}
+
+/// Unlike `json!`, this moves its values. Copying them at each level of a plan would take quadratic time.
+fn object<const N: usize>(fields: [(&str, Value); N]) -> Value {
+    fields.into_iter().collect()
 }

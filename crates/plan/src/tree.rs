@@ -79,6 +79,9 @@ pub struct Plan {
     pub mentions: VarSet,
     /// The longest chain of plans inside it, which is how deep a walk over it recurses.
     pub depth: usize,
+    /// The same, if a run of operators that have a [`Plan::row_input`] counts as one. The engine walks such a run
+    /// in a loop.
+    pub nesting: usize,
 }
 
 #[derive(Debug)]
@@ -276,26 +279,28 @@ pub struct Template {
 }
 
 impl Kind {
-    fn inner_depth(&self) -> usize {
-        let deepest = |plans: &[Plan]| plans.iter().map(|plan| plan.depth).max().unwrap_or(0);
-        let tests = |formula: &Formula| formula.tests.iter().map(|(_, plan)| plan.depth).max().unwrap_or(0);
+    /// The greatest `measure` of the plans directly inside it.
+    fn deepest_inside(&self, measure: impl Fn(&Plan) -> usize) -> usize {
+        let deepest = |plans: &[Plan]| plans.iter().map(&measure).max().unwrap_or(0);
+        let tests =
+            |formula: &Formula| formula.tests.iter().map(|(_, plan)| measure(plan)).max().unwrap_or(0);
         match self {
             Self::Values { .. } | Self::Service(_) => 0,
             Self::Group(Group { members: plans, .. }) | Self::Union(plans) => deepest(plans),
-            Self::Closure(closure) => closure.step.depth,
+            Self::Closure(closure) => measure(&closure.step),
             Self::Optional { left, right, condition } => {
-                left.depth.max(right.depth).max(condition.as_ref().map_or(0, tests))
+                measure(left).max(measure(right)).max(condition.as_ref().map_or(0, tests))
             }
-            Self::Minus { left, right } => left.depth.max(right.depth),
+            Self::Minus { left, right } => measure(left).max(measure(right)),
             Self::Filter { input, formula } | Self::Extend { input, formula, .. } => {
-                input.depth.max(tests(formula))
+                measure(input).max(tests(formula))
             }
             Self::Select(select) => {
-                select.order.iter().map(|key| tests(&key.formula)).fold(select.input.depth, usize::max)
+                select.order.iter().map(|key| tests(&key.formula)).fold(measure(&select.input), usize::max)
             }
             Self::Aggregate { input, .. }
             | Self::EachGraph { inner: input, .. }
-            | Self::Construct { input, .. } => input.depth,
+            | Self::Construct { input, .. } => measure(input),
         }
     }
 }
@@ -369,7 +374,20 @@ impl Plan {
             }
             Kind::Construct { template, .. } => all(template.output.into_iter().collect()),
         };
-        Self { depth: 1 + kind.inner_depth(), kind, vars, certain, mentions }
+        let mut plan = Self {
+            depth: 1 + kind.deepest_inside(|inner| inner.depth),
+            nesting: 0,
+            kind,
+            vars,
+            certain,
+            mentions,
+        };
+        let continues_run = |inner: &Self| {
+            inner.row_input().is_some() && plan.row_input().is_some_and(|input| std::ptr::eq(input, inner))
+        };
+        plan.nesting =
+            1 + plan.kind.deepest_inside(|inner| inner.nesting - usize::from(continues_run(inner)));
+        plan
     }
 
     /// The variables for which it matters whether they stand for a constant: in no steps, a path leads from any

@@ -21,7 +21,7 @@ const BRANCHES_MAX: f64 = 64.0;
 const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
 
 /// How deep evaluation may recurse, so that it fits in a thread's stack.
-const NESTING_MAX: usize = 300;
+const NESTING_MAX: usize = 200;
 
 /// The union of any number of flows, with a bounded number of branches.
 struct Merger {

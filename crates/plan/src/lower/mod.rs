@@ -29,6 +29,8 @@ const VARIABLES_MAX: usize = 2_048;
 /// The parser bounds the depth of a query, but here each condition, computed argument of an aggregate, and
 /// blank node of a template adds a level.
 const DEPTH_MAX: usize = hexad_sparql::DEPTH_MAX + 64;
+/// The engine takes up to 40 KiB of stack for each level of nesting, ten times what a level of depth takes.
+const NESTING_MAX: usize = 160;
 
 /// A query of this length, with every term written in full, is lowered in a few milliseconds at worst.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
@@ -129,6 +131,11 @@ fn shallow(plan: Plan) -> Result<Plan> {
     if plan.depth > DEPTH_MAX {
         return Err(Error::Invalid(format!(
             "the request is too complex: it takes more than {DEPTH_MAX} steps in a row"
+        )));
+    }
+    if plan.nesting > NESTING_MAX {
+        return Err(Error::Invalid(format!(
+            "the request is too complex: its patterns depend on each other more than {NESTING_MAX} deep"
         )));
     }
     Ok(plan)

@@ -37,6 +37,7 @@ fn include_summary(plan: &mut Plan, other: &Plan) {
     plan.vars = plan.vars.union(&other.vars);
     plan.mentions = plan.mentions.union(&other.mentions);
     plan.depth = plan.depth.max(other.depth);
+    plan.nesting = plan.nesting.max(other.nesting);
 }
 
 pub(super) fn join(mut left: Plan, right: Plan) -> Plan {
