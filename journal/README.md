@@ -23,7 +23,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine
 - [Join order](join-order.md), against a forward pipeline and full semijoin reduction
 - [Where a query's time goes](query-profile.md), [waiting for memory](waiting-for-memory.md), and [writing answers](result-writers.md)
-- [Guarding the parser](parser.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md)
+- [The parser](parser.md), [subqueries inside `EXISTS`](exists.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md)
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)

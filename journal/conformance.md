@@ -36,8 +36,8 @@ much in `MINUS` when a variable is unbound, and does not substitute into a neste
 Jena was chosen over rdflib as the engine with a parser of its own, since Debian has it and it can take the whole
 generator. rdflib was not tried. Debian's package does not start as it comes; `Jena.java` says why.
 
-Not generated: `MINUS`, subqueries and `BIND` to an outer variable inside `EXISTS`, where the specification's
-substitution is known to break down; and `RAND`, `UUID`, `NOW` and `BNODE`.
+Not generated: `RAND`, `UUID`, `NOW` and `BNODE`. `MINUS`, subqueries and `BIND` to an outer variable inside `EXISTS` were left
+out at first, which [hid wrong answers](exists.md).
 
 ## Small graphs never meet large plans
 

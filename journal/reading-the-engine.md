@@ -95,7 +95,7 @@ The earlier lesson was to reserve by what is produced. These add that *a bounded
 which its graphs seldom give. Their thresholds are now scrambled with the plans. It also writes equality joins, `EXISTS` in `HAVING` and `ORDER BY`, and
 trailing `VALUES`. In 30,000 queries that found no bug of ours, and two places where Jena departs from the specification. Once, with the libraries
 left out, we also let it put `MINUS` and subqueries inside `EXISTS`. One answer in 4,000 differed: the reference substitutes a variable that a
-subquery does not project, and hexad does not. The specification is known to be unclear there, so that stays out of the suite.
+subquery does not project, and hexad does not. The specification is known to be unclear there, so that stayed out of the suite, [which was a mistake](exists.md).
 
 Looked at and left: `VarSet` and `ShardSet` are bit sets by hand, but one needs no allocation and the other is a wire format. A task's copy of its expression
 is not reserved; it is at most the size of the query. `GRAPH ?g` around more than plain patterns visits every graph, even if `?g` is bound.

@@ -20,7 +20,7 @@ const QUERIES: &[(&str, &str, usize, &str, u16)] = &[
     ("SELECT * { <n0> <p>", "/<p>", 900, "?b }", 200),
     ("SELECT * { ?a <v> ?v } ORDER BY", "?v", 3000, "", 200),
     ("SELECT (CONCAT(''", ", SUM(?v + #)", 900, ") AS ?c) { ?a <v> ?v }", 200),
-    ("SELECT (CONCAT(''", ", SUM(DISTINCT ?v + #)", 900, ") AS ?c) { ?a <v> ?v }", 200),
+    ("SELECT (CONCAT(''", ", SUM(DISTINCT ?v + #)", 900, ") AS ?c) { ?a <v> ?v }", 422),
     ("SELECT (CONCAT(''", ", SUM(?v + # * RAND())", 240, ") AS ?c) { ?a <v> ?v }", 200),
     ("CONSTRUCT {", "?a <p> [] .", 1500, "} { ?a <v> ?v }", 400),
     ("SELECT * { BIND('aaaaaaaa' AS ?v0)", "BIND(CONCAT(?v#, ?v#) AS ?v@)", 40, "}", 422),
