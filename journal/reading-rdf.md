@@ -75,3 +75,5 @@ JSON-LD is written in the same way. The library's writer was exact, but it remem
 `tests/tests/round_trip` sends awkward terms by every way in, and reads them by every way out. I had first made `a.` valid by adding a
 suffix. The test then found that `a.._`, though valid, is refused by the TSV parser of `sparesults`. So labels from documents are now
 reduced to ASCII letters, digits, `_` and `-`.
+
+After that, 12,000 new seeds found no fault in hexad, and one in the test: it expected `rdf:li` in RDF/XML to be stored as written, where the syntax makes it `rdf:_1`.

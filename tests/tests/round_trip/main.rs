@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sparesults::{QueryResultsFormat, QueryResultsParser, SliceQueryResultsParserOutput};
 
-use self::terms::{Term, bracketed, quoted, xml_escaped};
+use self::terms::{RDF, Term, bracketed, quoted, xml_escaped};
 
 const SEEDS: &str = "0..300";
 const RDF_XML: &str = "application/rdf+xml";
@@ -105,8 +105,17 @@ impl Case {
         is_accepted(&cluster.update_request(1, &update).send())
     }
 
+    /// The predicate that the request means. In RDF/XML, the first `rdf:li` is a way to write `rdf:_1`.
+    fn meant_predicate(&self) -> String {
+        let is_document = matches!(self.way, WayIn::GraphStore | WayIn::LoadOperation | WayIn::BulkLoad);
+        match self.predicate.strip_prefix(RDF) {
+            Some("li") if is_document && self.syntax.0 == RDF_XML => format!("{RDF}_1"),
+            _ => self.predicate.clone(),
+        }
+    }
+
     fn statement(&self) -> Statement {
-        (Term::Iri(self.predicate.clone()), self.object.clone().normalized())
+        (Term::Iri(self.meant_predicate()), self.object.clone().normalized())
     }
 
     /// Whether the text has a character that XML 1.0 cannot hold.
@@ -179,7 +188,7 @@ fn check_result_formats(cluster: &Cluster, case: &Case) {
     // CSV holds only the text of each term.
     let csv = select(cluster, &case.graph, "text/csv").ok();
     let row = csv::Reader::from_reader(&csv.body[..]).into_records().next().unwrap().unwrap();
-    assert_eq!(row[0], case.predicate);
+    assert_eq!(row[0], case.meant_predicate());
     match &case.object {
         Term::Blank(_) => assert!(row[1].starts_with("_:")),
         Term::Iri(text) | Term::Simple(text) | Term::Tagged(text, _) | Term::Typed(text, _) => {
