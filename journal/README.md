@@ -30,6 +30,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 
 **The cluster**
+- [A cluster is founded once](founding.md): its id, its epochs, and finding its members
 - [Placement, health and hubs](placement-and-hubs.md)
 - [Catch-up and repair](catch-up-and-repair.md), and [moving and splitting shards](moving-shards.md)
 - [The transport](transport.md) and what its queues may hold, [the allocator](allocator.md), [starting a thousand nodes](launcher.md)

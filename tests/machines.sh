@@ -64,6 +64,8 @@ export HEXAD_TOKEN
 printf 'cluster = "genes"\nmemory = "256MiB"\ncertificates = "certificates"\n[http]\n%s\n' "$(tail -1 setting)" >cluster.toml
 add_machine 1 a; add_machine 2 b; add_machine 3 c
 up 1 2 3
+on 0 cluster init
+up 1 2 3
 writer=$(on 0 token create curator --role write)
 on 0 generate --triples 100000 >expected.nt
 on 0 load --quiet expected.nt
@@ -102,7 +104,6 @@ for machine in 1 4; do
   on "$machine" recover --dir "machine-$machine/data" --report >"$machine.json"
 done
 for machine in 1 4; do on "$machine" recover --dir "machine-$machine/data" 1.json 4.json; done
-sed -i 's/^cluster = .*/cluster = "genes-r1"/' cluster.toml
 up 1 4
 check 4 "recovering from one zone"
 up 2 5

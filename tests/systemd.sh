@@ -75,6 +75,7 @@ for machine in 1 2 3; do
   on $machine sh -c "echo HEXAD_ID=$machine > /etc/hexad/environment"
   on $machine systemctl enable --quiet --now hexad
 done
+eventually "$hexad" cluster init
 check deploying
 
 on 1 systemctl restart hexad
