@@ -45,9 +45,14 @@ way to any stranger would let one wrong disk that started first keep all the rig
 
 **Addresses.** Letting the file win breaks the move of one machine, since the others' files are stale. Letting the log win breaks the
 move of all. So a node tries both, and the address in the peer's last handshake, beginning with whichever worked last. That is
-safe because the handshake names the node that is meant. HTTP has no such check, so when a member registers a URL, any other member
-that had it loses it. Accepting a new address had a side effect that the old refusal had hidden: a second process could take the
+safe because the handshake names the node that is meant. Loads and backups reach nodes by HTTP, so their calls now name the
+epoch and the node too. (At first a member lost its URL when another registered it. That left a window, and did nothing about a stranger at
+an old URL.) Accepting a new address had a side effect that the old refusal had hidden: a second process could take the
 number of a node that still ran. It now dials its old address first.
+
+**A stale file.** The founder's file need not list the machines that joined later, so an emptied founder may have nowhere to look. But
+the members keep calling on it. It now asks them back, and the coordinator founds nothing in its first four seconds. We tried 0.3 s, a few heartbeats,
+and the simulation showed the mistake: if the emptied node was the leader, nobody calls until there has been an election.
 
 **Zones that leave.** The last node of a zone could not be retired, because nobody could take its replicas. Now they are dropped, if three zones
 remain or the operator says so. A split goes on without a silent replica if three others answer.

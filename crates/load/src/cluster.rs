@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hexad_model::{Commit, Error, Layout, NodeId, Result, Shard, ShardId};
-use hexad_node::load::{Call, GetLayout};
+use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result, Shard, ShardId};
+use hexad_node::load::{ADDRESSEE_HEADER, Call, GetEpoch, GetLayout, addressee};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -36,6 +36,8 @@ pub(crate) struct Cluster {
     pub connection: Connection,
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
+    /// The endpoint's. Only nodes of this epoch are listened to.
+    epoch: Epoch,
     layout: Mutex<Arc<Layout>>,
     failed_at: Mutex<FxHashMap<NodeId, Instant>>,
 }
@@ -43,12 +45,15 @@ pub(crate) struct Cluster {
 impl Cluster {
     pub async fn connect(mut connection: Connection) -> Result<Self> {
         connection.endpoint.truncate(connection.endpoint.trim_end_matches('/').len());
+        let Connection { http, endpoint } = &connection;
+        let epoch = post::<GetEpoch>(http, endpoint, None, encode(&GetEpoch)?).await?;
         let request = encode(&GetLayout { at_least: 0 })?;
-        let layout = post::<GetLayout>(&connection.http, &connection.endpoint, request).await?;
+        let layout = post::<GetLayout>(http, endpoint, Some(addressee(epoch, None)), request).await?;
         Ok(Self {
             connection,
             runtime: tokio::runtime::Handle::current(),
             stop: Arc::default(),
+            epoch,
             layout: Mutex::new(Arc::new(layout)),
             failed_at: Mutex::default(),
         })
@@ -130,7 +135,13 @@ impl Cluster {
     }
 
     async fn post_to<C: Call>(&self, node: NodeId, request: Bytes) -> Result<C::Reply> {
-        self.watch(node, post::<C>(&self.connection.http, &self.url_of(node)?, request)).await
+        let (url, addressee) = (self.url_of(node)?, self.addressee(node));
+        self.watch(node, post::<C>(&self.connection.http, &url, Some(addressee), request)).await
+    }
+
+    /// The value of [`ADDRESSEE_HEADER`] in a request to `node`.
+    pub fn addressee(&self, node: NodeId) -> String {
+        addressee(self.epoch, Some(node).filter(|&node| node != ENDPOINT))
     }
 
     /// Suspects `node` if a request to it is slow to fail. One that fails at once costs nothing to try again.
@@ -160,8 +171,17 @@ fn encode(call: &impl Call) -> Result<Bytes> {
     postcard::to_stdvec(call).map(Bytes::from).map_err(|error| Error::Internal(error.to_string()))
 }
 
-async fn post<C: Call>(http: &reqwest::Client, base: &str, request: Bytes) -> Result<C::Reply> {
-    let reply = send(base, http.post(format!("{base}{}", C::PATH)).timeout(C::TIMEOUT).body(request)).await?;
+async fn post<C: Call>(
+    http: &reqwest::Client,
+    base: &str,
+    addressee: Option<String>,
+    body: Bytes,
+) -> Result<C::Reply> {
+    let mut request = http.post(format!("{base}{}", C::PATH)).timeout(C::TIMEOUT).body(body);
+    if let Some(addressee) = addressee {
+        request = request.header(ADDRESSEE_HEADER, addressee);
+    }
+    let reply = send(base, request).await?;
     let strange = |_| Error::Invalid(format!("{base} does not answer like a node of this version of hexad"));
     postcard::from_bytes(&reply).map_err(strange)
 }

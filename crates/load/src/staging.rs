@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use hexad_log::Staged;
 use hexad_model::{Error, NodeId, Result, ShardId};
-use hexad_node::load::ListStaged;
+use hexad_node::load::{ADDRESSEE_HEADER, ListStaged};
 use parking_lot::Mutex;
 
 use crate::cluster::{self, Cluster, PATIENCE, RETRY_PAUSE};
@@ -108,6 +108,7 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
         });
     let url = format!("{base}/load/files/{}/{}/{}/{}", session.load, shard.start, shard.end, file.name);
     let request = session.cluster.connection.http.put(url).header("content-length", file.bytes.len());
+    let request = request.header(ADDRESSEE_HEADER, session.cluster.addressee(node));
     let watchdog = async {
         while Instant::now() < *due.lock() {
             tokio::time::sleep(RETRY_PAUSE).await;

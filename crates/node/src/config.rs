@@ -62,6 +62,10 @@ pub struct Settings {
     /// How often the leader reviews the placement, and each node its hubs.
     #[serde(with = "humantime_serde")]
     pub review_interval: Duration,
+    /// How long a node must have run before it founds a cluster, so that an existing one can make itself known.
+    /// It covers an election and a `review_interval`.
+    #[serde(with = "humantime_serde")]
+    pub founding_delay: Duration,
 }
 
 impl Default for Settings {
@@ -82,6 +86,7 @@ impl Default for Settings {
             log_retained_bytes: 512 << 20,
             load_timeout: Duration::from_secs(20),
             review_interval: Duration::from_secs(2),
+            founding_delay: Duration::from_secs(4),
         }
     }
 }

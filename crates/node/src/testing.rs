@@ -19,9 +19,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef};
+use hexad_runtime::Env;
 use hexad_runtime::sim::World;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     AnswerSink, Bootstrap, Explain, Node, NodeConfig, NodeState, QueryRequest, Settings, WriteRequest,
@@ -51,6 +53,7 @@ impl TestConfig {
             flush_interval: Duration::from_secs(1),
             log_retained_bytes: 16 << 10,
             review_interval: Duration::from_millis(500),
+            founding_delay: Duration::ZERO,
             ..Settings::default()
         };
         Self { nodes, zones: nodes.min(3), shards: None, memory_bytes: 256 << 20, settings }
@@ -103,6 +106,8 @@ pub struct TestCluster {
     pub world: World,
     pub config: TestConfig,
     nodes: Arc<Mutex<BTreeMap<NodeId, Arc<Node>>>>,
+    /// The processes from [`TestCluster::launch`] whose nodes have not started.
+    launched: Arc<Mutex<BTreeMap<NodeId, Env>>>,
 }
 
 impl TestCluster {
@@ -112,7 +117,7 @@ impl TestCluster {
 
     /// Founds a cluster, and returns once every node is ready.
     pub async fn start_with(world: &World, config: TestConfig) -> Self {
-        let cluster = Self { world: world.clone(), config, nodes: Arc::default() };
+        let cluster = Self { world: world.clone(), config, nodes: Arc::default(), launched: Arc::default() };
         let nodes: Vec<Bootstrap> = (1..=cluster.config.nodes).map(|id| cluster.boot(id)).collect();
         let starts = try_join_all(nodes.iter().map(|node| cluster.start_node(node)));
         let (started, ()) = futures::join!(starts, nodes[0].found_when_possible());
@@ -122,9 +127,25 @@ impl TestCluster {
     }
 
     /// Starts a node on whatever its disk holds, after killing it if it runs. A new id joins the cluster.
-    /// On an empty disk, this waits until some member can be reached.
+    /// On an empty disk, this waits until some member can be reached, and panics if none ever can.
     pub async fn restart(&self, id: NodeId) -> Result<Arc<Node>> {
-        self.start_node(&self.boot(id)).await
+        let started = timeout(PATIENCE, self.start_node(&self.boot(id))).await;
+        started.unwrap_or_else(|_| panic!("gave up waiting until node {id} finds its cluster"))
+    }
+
+    /// As [`TestCluster::restart`], but if the node has to wait for others, it goes on waiting in the background.
+    pub async fn launch(&self, id: NodeId) -> Result<()> {
+        let bootstrap = self.boot(id);
+        let (cluster, process) = (self.clone(), bootstrap.clone());
+        let (sender, started) = oneshot::channel();
+        let start = async move { drop(sender.send(cluster.start_node(&process).await)) };
+        self.launched.lock().insert(id, bootstrap.env().clone());
+        bootstrap.env().tasks.spawn(start).detach();
+        tokio::select! {
+            biased;
+            started = started => started.expect("nothing kills it meanwhile").map(drop),
+            _ = bootstrap.obstacle() => Ok(()),
+        }
     }
 
     /// Starts a process on the node's machine, with a configuration that lists every node so far.
@@ -138,6 +159,7 @@ impl TestCluster {
     pub async fn start_node(&self, bootstrap: &Bootstrap) -> Result<Arc<Node>> {
         let id = bootstrap.env().node;
         let node = bootstrap.start().await.inspect_err(|_| self.world.kill(id))?;
+        self.launched.lock().remove(&id);
         self.nodes.lock().insert(id, node.clone());
         Ok(node)
     }
@@ -168,7 +190,11 @@ impl TestCluster {
             let is_voter = self.layout().placement.member(status.id).is_some_and(|member| member.voter);
             status.state == NodeState::Ready && status.voter == is_voter
         };
-        self.wait_until("every running node is ready", || self.running().iter().all(is_ready)).await;
+        let have_started = || self.launched.lock().values().all(|env| env.tasks.is_shut_down());
+        self.wait_until("every running node is ready", || {
+            have_started() && self.running().iter().all(is_ready)
+        })
+        .await;
     }
 
     /// Panics with every node's status if `holds` never does.

@@ -201,3 +201,27 @@ fn a_node_in_a_mistyped_zone_blocks_no_split_and_can_be_retired_alive_or_dead() 
     wait_until("it knows", || machines.log(5).contains("has been retired"));
     assert_eq!((members(&machines), machines.count(2)), (3, 20));
 }
+
+#[test]
+fn a_dump_does_not_take_a_stranger_at_a_dead_members_address_for_that_member() {
+    let machines = Machines::founded();
+    machines.stop(&[3]);
+    // The stranger is a cluster of one node, which has made more commits than ours.
+    let stranger = machines.path("stranger");
+    let file = machines.path("stranger.toml");
+    let port = machines.url(1).rsplit(':').next().unwrap().to_owned();
+    let machine =
+        format!("zone = 'a'\nhost = '127.1.0.9'\nhttp_host = '127.0.0.3'\nport = {port}\npeer_port = {port}");
+    fs::write(&file, format!("cluster = 'other'\nmemory = '256MiB'\n[[machines]]\n{machine}")).unwrap();
+    let mut up = hexad();
+    up.args(["cluster", "up", &format!("--owner={}", std::process::id()), "--config"]).arg(file);
+    said(up.arg("--dir").arg(&stranger).output().unwrap()).unwrap();
+    write_some(&machines, 3, 100..140);
+
+    write_some(&machines, 1, 0..20);
+    // Each call goes to a replica that is drawn at random.
+    let dump = |_| said(hexad().args(["dump", "--quiet", "--endpoint", &machines.url(1)]).output().unwrap());
+    let dumps: Vec<_> = (0..10).map(dump).collect();
+    said(hexad().args(["cluster", "down", "--dir"]).arg(&stranger).output().unwrap()).unwrap();
+    dumps.into_iter().for_each(|dump| assert_eq!(dump.unwrap().lines().count(), 20));
+}

@@ -165,7 +165,11 @@ fn settle(args: &Args, folder: &Folder) -> Result<Config> {
             let (zones, port) = (args.zones.unwrap_or(DEFAULT_ZONES), args.port.unwrap_or(DEFAULT_PORT));
             let machine = |index| Machine::local(index, zone_name(index % zones), port);
             let machines = (0..args.nodes.unwrap_or(DEFAULT_NODES)).map(machine).collect();
-            Config { cluster: format!("local-{:08x}", rand::random::<u32>()), machines, ..Config::default() }
+            let cluster = format!("local-{:08x}", rand::random::<u32>());
+            let mut config = Config { cluster, machines, ..Config::default() };
+            // The name has just been drawn, so no cluster of that name can exist.
+            config.set("founding_delay=0s")?;
+            config
         }
     };
     args.overrides.apply(&mut config)?;

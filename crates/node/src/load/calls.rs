@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, Outcome, Record};
-use hexad_model::{Commit, Error, Id, Layout, Order, Quad, Result, ShardId, TermList};
+use hexad_model::{Commit, Epoch, Error, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
 use hexad_store::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,28 @@ impl Call for GetLayout {
         }
         Ok(Layout::clone(&node.log().layout()))
     }
+}
+
+/// The cluster and epoch that the node belongs to.
+#[derive(Serialize, Deserialize)]
+pub struct GetEpoch;
+
+impl Call for GetEpoch {
+    const PATH: &'static str = "/load/epoch";
+    type Reply = Epoch;
+
+    async fn answer(self, node: &Node) -> Result<Epoch> {
+        Ok(node.identity().epoch)
+    }
+}
+
+/// The header in which a client names the node that a call is meant for. The URL alone does not: after hosts have
+/// moved, another node may answer there, even one of another cluster.
+pub const ADDRESSEE_HEADER: &str = "hexad-addressee";
+
+/// The value of [`ADDRESSEE_HEADER`] for one node of `epoch`, or for any.
+pub fn addressee(epoch: Epoch, node: Option<NodeId>) -> String {
+    node.map_or_else(|| epoch.to_string(), |node| format!("node {node} of {epoch}"))
 }
 
 /// A commit whose snapshot holds every write that was acknowledged before the call.

@@ -8,7 +8,10 @@ mod calls;
 mod janitor;
 mod staging;
 
-pub use calls::{Call, CountQuads, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf};
+pub use calls::{
+    ADDRESSEE_HEADER, Call, CountQuads, GetEpoch, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit,
+    TermsOf, addressee,
+};
 pub(crate) use janitor::{expire_abandoned, remove_ended};
 pub use staging::Upload;
 pub(crate) use staging::{FOLDER, adopt, intact_files};

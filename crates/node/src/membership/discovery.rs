@@ -1,7 +1,7 @@
 //! Asking the nodes that the configuration lists, its *seeds*, which cluster they belong to.
 //!
 //! The configuration only says where to look. Its seeds may be down, empty, retired or strangers, and it need not
-//! list every member.
+//! list every member. So a node that is not listed, but calls on this one, counts as a seed too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -209,8 +209,10 @@ impl Bootstrap {
         }
     }
 
+    /// The nodes to ask: those that the configuration lists, and any that have called on this one.
     pub(super) fn other_seeds(&self) -> Vec<NodeId> {
-        self.0.config.seeds.iter().map(|seed| seed.id).filter(|&id| id != self.env().node).collect()
+        let listed = self.0.config.seeds.iter().map(|seed| seed.id);
+        listed.chain(self.env().net.unlisted_peers()).filter(|&id| id != self.env().node).collect()
     }
 
     /// The more seeds there are to ask, the less often each node asks.

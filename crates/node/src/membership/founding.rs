@@ -10,7 +10,7 @@ use std::time::Duration;
 use hexad_model::{Epoch, Error, NodeId, RandomId, Result};
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::discovery::{Census, Presence};
 use super::{Bootstrap, Founding, Identity};
@@ -81,6 +81,8 @@ impl Bootstrap {
         if let Some(identity) = self.0.identity.get() {
             return Err(already_founded(me, identity.epoch));
         }
+        // A stale file may list none of the members of a living cluster. They keep calling on this node, though.
+        sleep_until(self.0.started + config.settings.founding_delay).await;
         let mut census = Census::of_all(self).await;
         if let Some((node, epoch)) = census.members().next() {
             return Err(already_founded(node, epoch));

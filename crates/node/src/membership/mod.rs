@@ -25,7 +25,7 @@ use hexad_log::Log;
 use hexad_model::{Error, Result};
 use hexad_runtime::Env;
 use tokio::sync::{Mutex, SetOnce, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::discovery::{AskFounding, AskPresence, Census};
 use self::founding::Found;
@@ -42,6 +42,7 @@ pub struct Bootstrap(Arc<Shared>);
 struct Shared {
     env: Env,
     config: NodeConfig,
+    started: Instant,
     /// Set once it is on the disk.
     identity: SetOnce<Identity>,
     /// Held while the empty folder is being given an identity, whether by founding or by joining.
@@ -67,6 +68,7 @@ impl Bootstrap {
         Self(Arc::new(Shared {
             env,
             config,
+            started: Instant::now(),
             identity: SetOnce::new(),
             claiming: Mutex::default(),
             log: OnceLock::new(),

@@ -97,11 +97,6 @@ fn add(draft: &mut Draft, new: &Member) -> Result<(), String> {
         ));
     }
     let voter = old.is_some_and(|old| old.voter);
-    // Peers notice when another node answers at an address, but HTTP clients do not. So the member that had
-    // this URL has none until it says where it is now.
-    for other in draft.members.values_mut().filter(|other| other.http == new.http) {
-        other.http.clear();
-    }
     draft.members.insert(new.id, Member { voter, ..new.clone() });
     Ok(())
 }

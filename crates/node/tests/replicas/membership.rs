@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hexad_model::{Error, NodeId};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
-use hexad_node::{Bootstrap, NodeConfig, PlacementOrder, recovery};
+use hexad_node::{Bootstrap, NodeConfig, PlacementOrder, Settings, recovery};
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -167,5 +167,50 @@ fn machines_whose_files_name_different_coordinators_found_nothing() {
             matches!((&one, &other), (Err(Error::Invalid(_)), Err(Error::Invalid(_)))),
             "{one:?} {other:?}"
         );
+    });
+}
+
+#[test]
+fn an_emptied_founder_whose_file_lists_nobody_else_is_found_by_the_members() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        for id in 2..=3 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        write(&cluster, 1, "kept").await.unwrap();
+        world.crash(1);
+        world.disk(1).wipe();
+
+        let config = NodeConfig { settings: Settings::default(), ..cluster.config.node(1) };
+        let founder = Bootstrap::new(world.start(1), config);
+        let both = async { futures::join!(cluster.start_node(&founder), founder.found_when_possible()) };
+        let (node, ()) = timeout(LONG, both).await.expect("it starts");
+        let node = node.unwrap();
+        assert_eq!(node.identity().epoch, cluster.node(2).identity().epoch);
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&node, "?s <p> ?o").await, 1);
+    });
+}
+
+#[test]
+fn a_cluster_that_was_founded_by_mistake_stops_when_the_members_call() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        for id in 2..=3 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        (1..=3).for_each(|id| world.crash(id));
+        world.disk(1).wipe();
+
+        let founder = Bootstrap::new(world.start(1), cluster.config.node(1));
+        let (started, ()) = futures::join!(founder.start(), founder.found_when_possible());
+        started.unwrap();
+        for id in 2..=3 {
+            cluster.restart(id).await.unwrap();
+        }
+        let reason = timeout(LONG, founder.expelled()).await.expect("it stops");
+        assert!(reason.to_string().contains("most nodes"), "{reason}");
     });
 }

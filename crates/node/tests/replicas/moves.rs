@@ -346,7 +346,7 @@ impl Chaos {
             2 => self.try_order(PlacementOrder::Drain(node)),
             3 if self.nodes < 12 => {
                 self.nodes += 1;
-                cluster.restart(self.nodes).await.unwrap();
+                cluster.launch(self.nodes).await.unwrap();
             }
             4 => world.crash(node),
             5 => world.pause(node),
@@ -359,7 +359,7 @@ impl Chaos {
                     Some((_, image)) if action == 9 => world.disk(node).restore(image),
                     _ => world.disk(node).wipe(),
                 }
-                cluster.restart(node).await.unwrap();
+                cluster.launch(node).await.unwrap();
             }
             11 => {
                 world.heal();
@@ -367,7 +367,7 @@ impl Chaos {
             }
             _ => {
                 world.crash(node);
-                cluster.restart(node).await.unwrap();
+                cluster.launch(node).await.unwrap();
             }
         }
     }
@@ -385,7 +385,7 @@ impl Chaos {
         for node in 1..=self.nodes {
             world.resume(node);
             if !world.is_running(node) {
-                self.cluster.restart(node).await.unwrap();
+                self.cluster.launch(node).await.unwrap();
             }
         }
         self.cluster.wait_ready().await;

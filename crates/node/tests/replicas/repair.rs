@@ -201,7 +201,8 @@ fn a_false_alarm_on_the_only_copy_passes() {
 #[test]
 fn full_or_failing_disks_refuse_writes_serve_reads_and_recover() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start(world, 6).await;
+        // The disks that fail hold no vote, so commits go on until their replicas have something to fail at.
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
         let traffic = Traffic::start(&cluster);
         for is_full in [true, false] {
             let set_broken = |is_broken: bool| {

@@ -20,12 +20,32 @@ pub(super) enum Source {
 
 const SOURCES: usize = Source::Handshake as usize + 1;
 
+/// One node's addresses, by source.
+type Addresses = [Option<String>; SOURCES];
+
+fn is_listed(addresses: &Addresses) -> bool {
+    addresses[Source::Configuration as usize].is_some() || addresses[Source::Membership as usize].is_some()
+}
+
 #[derive(Default)]
-pub(super) struct AddressBook(RwLock<FxHashMap<NodeId, [Option<String>; SOURCES]>>);
+pub(super) struct AddressBook(RwLock<FxHashMap<NodeId, Addresses>>);
 
 impl AddressBook {
     pub fn set(&self, node: NodeId, source: Source, address: &str) {
         self.0.write().entry(node).or_default()[source as usize] = Some(address.to_owned());
+    }
+
+    /// The nodes that are known only because they connected to this one.
+    pub fn unlisted(&self) -> Vec<NodeId> {
+        let book = self.0.read();
+        let mut nodes: Vec<NodeId> = book.keys().copied().filter(|node| !is_listed(&book[node])).collect();
+        nodes.sort_unstable();
+        nodes
+    }
+
+    /// Whether the configuration or the membership has an address for `node`.
+    pub fn is_listed(&self, node: NodeId) -> bool {
+        self.0.read().get(&node).is_some_and(is_listed)
     }
 
     /// The distinct addresses of `node`, the most promising first.

@@ -125,11 +125,19 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
         return refuse("this node has dialled itself".into());
     }
     let epoch = network.epoch.get().copied();
-    if hello.epoch == epoch {
-        if let Some(address) = hello.address.as_ref().filter(|_| hello.from != network.node) {
-            network.addresses.set(hello.from, Source::Handshake, address);
-        }
-    } else if !hello.is_discovery {
+    // A member that calls on a node of no cluster, or of another, may be the only sign of the cluster that this
+    // node should belong to. Callers from other epochs of its own cluster are not followed up: see `greet`.
+    let cluster_id = |epoch: Option<Epoch>| epoch.map(|epoch| epoch.cluster_id);
+    let is_lead = hello.epoch.is_some()
+        && cluster_id(hello.epoch) != cluster_id(epoch)
+        && !network.addresses.is_listed(hello.from);
+    if let Some(address) = &hello.address
+        && hello.from != network.node
+        && (hello.epoch == epoch || is_lead)
+    {
+        network.addresses.set(hello.from, Source::Handshake, address);
+    }
+    if hello.epoch != epoch && !hello.is_discovery {
         let name = |epoch: Option<Epoch>| epoch.map_or("no cluster yet".to_owned(), |it| it.to_string());
         let reason =
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));

@@ -250,6 +250,11 @@ impl Network {
         self.0.addresses.candidates(node).into_iter().next()
     }
 
+    /// The peers that have connected to this node, and that neither its configuration nor its membership lists.
+    pub fn unlisted_peers(&self) -> Vec<NodeId> {
+        self.0.addresses.unlisted()
+    }
+
     /// The cluster's name.
     pub fn cluster(&self) -> &str {
         &self.0.cluster

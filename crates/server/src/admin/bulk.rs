@@ -5,12 +5,13 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{post, put};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
 use hexad_node::load::{
-    Call, CountQuads, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload,
+    ADDRESSEE_HEADER, Call, CountQuads, GetEpoch, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit,
+    TermsOf, Upload, addressee,
 };
 use hexad_runtime::Pool;
 use http_body::Body as _;
@@ -25,6 +26,7 @@ const BYTES_PER_CALL_BYTE: usize = 3;
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route(LoadRecord::PATH, post(answer::<LoadRecord>))
+        .route(GetEpoch::PATH, post(answer::<GetEpoch>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
@@ -35,7 +37,24 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/load/files/{load}/{start}/{end}/{name}", put(receive_file))
 }
 
-async fn answer<C: Call>(State(server): State<Arc<Server>>, body: Body) -> Result<Vec<u8>, Problem> {
+/// Refuses a call that was meant for another node, as if that node were down.
+fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
+    let (epoch, node) = (server.node.identity().epoch, server.node.env().node);
+    let own = addressee(epoch, Some(node));
+    match headers.get(ADDRESSEE_HEADER) {
+        Some(meant) if *meant != own && *meant != addressee(epoch, None) => {
+            Err(Error::Unavailable(format!("this is {own}, and the call was for {meant:?}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+async fn answer<C: Call>(
+    State(server): State<Arc<Server>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    check_addressee(&server, &headers)?;
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {
         let needed_bytes = size_bytes.saturating_mul(BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
@@ -55,8 +74,10 @@ async fn answer<C: Call>(State(server): State<Arc<Server>>, body: Body) -> Resul
 async fn receive_file(
     State(server): State<Arc<Server>>,
     Path((load, start, end, name)): Path<(LoadId, Bucket, Bucket, String)>,
+    headers: HeaderMap,
     mut body: Body,
 ) -> Result<StatusCode, Problem> {
+    check_addressee(&server, &headers)?;
     let size_bytes = declared_bytes(&body)?;
     let mut upload = Upload::begin(&server.node, load, ShardId { start, end }, &name, size_bytes).await?;
     let too_slow = |_| Error::Timeout("the file came too slowly".into());
