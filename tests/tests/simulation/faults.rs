@@ -17,6 +17,7 @@ use hexad_runtime::sim::DiskImage;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
+use crate::unreadable::Unreadable;
 
 #[derive(Debug, Clone, Copy)]
 enum Fault {
@@ -82,6 +83,7 @@ pub struct Faults<'a> {
     kinds: Vec<Fault>,
     damage: RefCell<Option<Damage>>,
     images: RefCell<BTreeMap<NodeId, Vec<DiskImage>>>,
+    unreadable: Unreadable<'a>,
 }
 
 impl<'a> Faults<'a> {
@@ -89,14 +91,25 @@ impl<'a> Faults<'a> {
         let mut kinds = FAULTS.to_vec();
         cluster.random.shuffle(&mut kinds);
         kinds.truncate(2 + cluster.random.below(9) as usize);
-        Self { cluster, kinds, damage: RefCell::default(), images: RefCell::default() }
+        Self {
+            cluster,
+            kinds,
+            damage: RefCell::default(),
+            images: RefCell::default(),
+            unreadable: Unreadable::new(cluster),
+        }
+    }
+
+    /// One more striker, whose faults lose no data.
+    pub async fn keep_making_files_unreadable(&self, until: Instant) {
+        self.unreadable.keep_striking(until, || self.victims()).await;
     }
 
     pub async fn keep_striking(&self, until: Instant) {
         while Instant::now() < until {
             self.wait(2000).await;
-            let (id, world) = (self.cluster.any_id(), &self.cluster.world);
-            self.images.borrow_mut().entry(id).or_default().push(world.disk(id).image());
+            let id = self.cluster.any_id();
+            self.images.borrow_mut().entry(id).or_default().push(self.unreadable.image(id));
             self.damage.borrow_mut().take_if(|damage| !damage.is_hidden && self.cluster.is_whole());
 
             let (fault, victims) =
@@ -219,7 +232,7 @@ impl<'a> Faults<'a> {
     async fn old_disk_beside_laggard(&self) -> Option<()> {
         let (world, [a, b, c]) = (&self.cluster.world, self.three_voters()?);
         world.isolate(c);
-        let image = world.disk(b).image();
+        let image = self.unreadable.image(b);
         sleep(Duration::from_secs(2)).await;
         let may_roll_back = self.may_lose_data(&[b], false);
         if may_roll_back.is_some() {

@@ -15,10 +15,12 @@ mod check;
 mod clients;
 mod cluster;
 mod cold_starts;
+mod disaster;
 mod faults;
 mod history;
 mod requests;
 mod scenario;
+mod unreadable;
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -45,6 +47,22 @@ fn the_promises_hold_under_faults() {
 fn a_cluster_starts_cold_without_one_voter() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| cold_starts::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn the_promises_hold_when_files_cannot_be_read() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn a_recovery_from_one_zone_gives_whole_writes_or_refuses() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| disaster::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }
@@ -99,7 +117,7 @@ fn a_seed_replays_exactly() {
 }
 
 fn run(seed: u64) -> Result<History, String> {
-    catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed).await))
+    catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, false).await))
         .map_err(|_| "it panicked".into())
 }
 

@@ -41,14 +41,34 @@ read_before_catching_up() {
         'self.0.store_at(shard, 0).await?; let at = at.min(store.applied());'
 }
 
+# An I/O error counts as damage, and a voter forgets that it has set committed entries aside.
+failed_read_cuts_the_log() {
+    replace crates/runtime/src/disk.rs '_ => Error::Disk(format!("cannot read' '_ => Error::Corrupt(format!("cannot read'
+    replace crates/log/src/storage/open.rs 'let last = scan.tail.last;' \
+        'let last = scan.tail.last; scan.known_committed = 0;'
+}
+
+unknown_format_cuts_the_log() {
+    replace crates/log/src/storage/scan.rs 'read_frame(&bytes, offset).map_err(in_file)?' \
+        'read_frame(&bytes, offset).unwrap_or(None)'
+    replace crates/log/src/storage/open.rs 'let last = scan.tail.last;' \
+        'let last = scan.tail.last; scan.known_committed = 0;'
+}
+
+# A recovery does not learn from the stores which of a deposed leader's entries were never committed.
+replay_a_deposed_leader() {
+    replace crates/node/src/recovery/history.rs 'if agreed < shared_end {' 'if false {'
+}
+
 bugs=("$@")
-[[ $# -gt 0 ]] || bugs=(acknowledge_before_sync no_attempt_check vote_on_restart read_before_catching_up)
+[[ $# -gt 0 ]] || bugs=(acknowledge_before_sync no_attempt_check vote_on_restart read_before_catching_up
+    failed_read_cuts_the_log unknown_format_cuts_the_log replay_a_deposed_leader)
 for bug in "${bugs[@]}"; do
     rm -rf "$copy" && mkdir -p "$copy"
     (cd "$root" && git ls-files -z | xargs -0 cp --parents -t "$copy")
     cd "$copy"
     "$bug"
-    test=(cargo test --quiet --target-dir "$root/target/planted-build" -p hexad-tests --test simulation promises)
+    test=(cargo test --quiet --target-dir "$root/target/planted-build" -p hexad-tests --test simulation)
     "${test[@]}" --no-run 2>build.log || { cat build.log; exit 2; }
     if HEXAD_SEEDS=${HEXAD_SEEDS:-0..200} "${test[@]}" >test.log 2>&1; then
         echo "$bug: NOT CAUGHT"

@@ -29,15 +29,20 @@ pub fn clock(writer: &mut Writer<'_>) -> std::fmt::Result {
     write!(writer, "{:8.3}", BEGAN.get().map_or(0.0, |began| began.elapsed().as_secs_f64()))
 }
 
-pub async fn run(world: World, seed: u64) -> History {
+pub fn start_clock() {
     BEGAN.set(Some(Instant::now()));
+}
+
+/// With `has_unreadable_files`, reads fail and formats are unknown too, on top of the other faults.
+pub async fn run(world: World, seed: u64, has_unreadable_files: bool) -> History {
+    start_clock();
     let cluster = Cluster::found(world, seed);
-    let failure = storm_and_recover(&cluster).await.err();
+    let failure = storm_and_recover(&cluster, has_unreadable_files).await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     History { failure: panic.or(failure), ..cluster.history.take() }
 }
 
-async fn storm_and_recover(cluster: &Cluster) -> Result<(), String> {
+async fn storm_and_recover(cluster: &Cluster, has_unreadable_files: bool) -> Result<(), String> {
     // Some storms break over a cluster that is still being founded.
     if cluster.random.chance(0.9) {
         eventually(cluster, "come up", async || cluster.is_whole()).await?;
@@ -46,6 +51,7 @@ async fn storm_and_recover(cluster: &Cluster) -> Result<(), String> {
     let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
     futures::join!(
         join_all((0..=cluster.random.below(3)).map(|_| faults.keep_striking(until))),
+        join_all(has_unreadable_files.then(|| faults.keep_making_files_unreadable(until))),
         join_all((0..WRITERS).map(|_| clients::keep_writing(cluster, until))),
         join_all((0..READERS).map(|_| clients::keep_reading(cluster, until))),
     );

@@ -1,0 +1,245 @@
+//! A run that ends with the loss of every zone but one, and `hexad recover`.
+//!
+//! A recovery may drop the last writes and use their commit numbers again, so there is no serial order to compare
+//! with. Instead each write inserts triples of its own all over the shards, and must be there whole or not at all.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Commit, NodeId, Result};
+use hexad_node::recovery::{Plan, Report, inspect};
+use hexad_node::{Node, ReplicaState, UpdateRequest};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+
+use crate::clients;
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+use crate::history::History;
+use crate::requests::BASE;
+use crate::scenario::{self, eventually};
+
+const STORM: Duration = Duration::from_secs(8);
+const TIMEOUT: Duration = Duration::from_secs(5);
+const PARTS: usize = 6;
+
+/// Reports on the folders of nodes, which are stopped for it. Empty folders are left out.
+pub fn reports(world: &World, ids: &[NodeId]) -> Result<Vec<Report>> {
+    let report = |&id: &NodeId| {
+        let report = inspect(&world.start(id));
+        world.kill(id);
+        report.transpose()
+    };
+    ids.iter().filter_map(report).collect()
+}
+
+/// Applies a plan to the folders of nodes as `hexad recover` does, which checks all before it changes any. With
+/// `cut_short`, a node loses power after that many writes.
+pub fn apply(world: &World, plan: &Plan, ids: &[NodeId], cut_short: Option<(NodeId, u64)>) -> Result<()> {
+    let current = reports(world, ids)?;
+    current.iter().try_for_each(|report| plan.check(report))?;
+    current.iter().try_for_each(|report| {
+        let id = report.identity.node;
+        let env = world.start(id);
+        if let Some((_, writes)) = cut_short.filter(|&(victim, _)| victim == id) {
+            world.disk(id).stop_process_after(writes);
+        }
+        let applied = plan.apply(&env, report);
+        world.crash(id);
+        applied.map(drop)
+    })
+}
+
+pub async fn run(world: World, seed: u64) -> History {
+    scenario::start_clock();
+    let cluster = Cluster::found(world, seed);
+    let failure = Disaster { cluster: &cluster, writes: RefCell::default() }.run().await.err();
+    let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
+    History { failure: panic.or(failure), tally: cluster.history.take().tally, ..History::default() }
+}
+
+struct Disaster<'a> {
+    cluster: &'a Cluster,
+    /// The commit of each write, if it was acknowledged.
+    writes: RefCell<Vec<Option<Commit>>>,
+}
+
+impl Disaster<'_> {
+    async fn run(&self) -> Result<(), String> {
+        let cluster @ Cluster { world, random, .. } = self.cluster;
+        let mut must_keep = self.storm_and_settle().await?;
+        let leader = cluster.leader().unwrap_or_else(|| cluster.any_id());
+        let survivors = cluster.zone_of(if random.chance(0.7) { leader } else { cluster.any_id() });
+        let copy_bytes_per_second = cluster.running()[0].settings().copy_bytes_per_second;
+        let is_deposed = random.chance(0.6);
+        self.write_until_the_end(leader, is_deposed).await;
+        cluster.ids().into_iter().for_each(|id| world.crash(id));
+        world.heal();
+
+        let is_damaged = random.chance(0.4);
+        if is_damaged {
+            let disk = world.disk(*random.choose(&survivors).expect("a zone has nodes"));
+            random.choose(&disk.files()).map(|file| disk.corrupt(file));
+        }
+        let contents = || Vec::from_iter(survivors.iter().map(|&id| world.disk(id).contents()));
+        let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| Plan::new(&it)));
+        if contents() != before {
+            return Err("a report changed the folder".into());
+        }
+        let Ok(mut plan) =
+            planned.inspect_err(|error| tracing::info!(%error, is_damaged, is_deposed, "refused"))
+        else {
+            cluster.count(
+                if is_damaged { "recoveries refused after damage" } else { "recoveries refused otherwise" },
+                1,
+            );
+            return Ok(());
+        };
+        let cut_short = random.choose(&survivors).map(|&id| (id, random.below(200)));
+        if apply(world, &plan, &survivors, cut_short).is_err() {
+            cluster.count("recoveries cut short", 1);
+            let again = reports(world, &survivors).and_then(|it| Plan::new(&it));
+            plan = again.map_err(|error| format!("a recovery that was cut short cannot go on: {error}"))?;
+            apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
+        }
+        tracing::info!(?survivors, plan.commit, plan.newest_seen, ?plan.doubts, "recovered");
+        cluster.count(
+            if plan.keeps_everything() { "recoveries of everything" } else { "recoveries rolled back" },
+            1,
+        );
+        // A deposed leader's last entries may stand in for commits of which no survivor has heard.
+        if !is_deposed {
+            must_keep = must_keep.max(plan.commit);
+        }
+
+        cluster.ids().into_iter().filter(|id| !survivors.contains(id)).for_each(|id| world.disk(id).wipe());
+        cluster.ids().into_iter().for_each(|id| cluster.start(id));
+        // Some seeds copy only a few kilobytes a second, and two zones need all of the data.
+        let bytes: u64 = survivors.iter().map(|&id| world.disk(id).used_bytes()).sum();
+        let copied_by = Instant::now() + Duration::from_secs(2 * bytes / copy_bytes_per_second);
+        while !cluster.is_whole() && Instant::now() < copied_by {
+            sleep(Duration::from_millis(100)).await;
+        }
+        eventually(cluster, "become whole after the recovery", async || cluster.is_whole()).await?;
+        let kept = self.whole_writes().await?;
+        let writes = self.writes.borrow().clone();
+        let is_lost =
+            |&number: &usize| writes[number].is_some_and(|it| it <= must_keep) && !kept.contains(&number);
+        if let Some(number) = (0..writes.len()).find(is_lost) {
+            return Err(format!("the recovery lost write {number}, of commit {:?}", writes[number]));
+        }
+
+        // The dropped writes may have left terms in some dictionaries, which must not get a second id.
+        for number in (0..writes.len()).rev().filter(|number| !kept.contains(number)) {
+            eventually(cluster, "take a write", async || self.send(number, cluster.any_id()).await.is_some())
+                .await?;
+        }
+        match self.whole_writes().await?.len() {
+            count if count == writes.len() => Ok(()),
+            count => Err(format!("{count} of {} writes are there after all were sent again", writes.len())),
+        }
+    }
+
+    /// Gives the cluster a history of moves, splits and elections. Returns a commit that every replica has synced.
+    async fn storm_and_settle(&self) -> Result<Commit, String> {
+        let cluster = self.cluster;
+        eventually(cluster, "come up", async || cluster.is_whole()).await?;
+        let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
+        futures::join!(faults.keep_striking(until), self.keep_writing(until));
+        cluster.ids().into_iter().for_each(|id| cluster.start(id));
+        let last = self.writes.borrow().iter().flatten().copied().max().unwrap_or(0);
+        let has_synced = |node: &Arc<Node>| {
+            node.status().replicas.iter().all(|it| it.state == ReplicaState::Retired || it.durable >= last)
+        };
+        eventually(cluster, "sync", async || cluster.is_whole() && cluster.running().iter().all(has_synced))
+            .await?;
+        Ok(last)
+    }
+
+    /// Writes for a while. If the leader is deposed, it is cut off with entries that no other voter has.
+    async fn write_until_the_end(&self, leader: NodeId, is_deposed: bool) {
+        let Cluster { world, random, .. } = self.cluster;
+        let end = Instant::now() + random.duration(Duration::from_secs(1), Duration::from_secs(8));
+        let depose = async {
+            sleep(Duration::from_millis(500)).await;
+            let cut_off = async {
+                sleep(random.duration(Duration::ZERO, Duration::from_millis(20))).await;
+                world.isolate(leader);
+            };
+            if is_deposed {
+                futures::join!(cut_off, join_all((0..8).map(|_| self.write(leader))));
+            }
+        };
+        let writers = join_all((0..4).map(|_| self.keep_writing(end)));
+        let _ = tokio::time::timeout_at(end, async { futures::join!(depose, writers) }).await;
+    }
+
+    async fn keep_writing(&self, until: Instant) {
+        while Instant::now() < until {
+            self.write(self.cluster.any_id()).await;
+            sleep(self.cluster.random.duration(Duration::ZERO, Duration::from_millis(400))).await;
+        }
+    }
+
+    async fn write(&self, id: NodeId) {
+        let number = self.writes.borrow().len();
+        self.writes.borrow_mut().push(None);
+        let commit = self.send(number, id).await;
+        self.writes.borrow_mut()[number] = commit;
+    }
+
+    async fn send(&self, number: usize, id: NodeId) -> Option<Commit> {
+        let part = |part| format!("<s{number}/{part}> <p> <o{number}/{part}> ; <kind> <Common> . ");
+        let text = format!("INSERT DATA {{ {} }}", (0..PARTS).map(part).collect::<String>());
+        let update = async move |node: Arc<Node>| {
+            node.update(UpdateRequest {
+                id: 0,
+                update: hexad_sparql::parse_update(&text, Some(BASE))?,
+                key: None,
+                precondition: None,
+                client: "writer".into(),
+                deadline: Instant::now() + TIMEOUT,
+            })
+            .await
+        };
+        self.cluster.on(id, TIMEOUT * 2, update).await.ok()
+    }
+
+    /// The numbers of the writes that are there. Each must be whole, from its subjects' side and from its objects'.
+    async fn whole_writes(&self) -> Result<BTreeSet<usize>, String> {
+        let count = self.writes.borrow().len();
+        let parts = |number| (0..PARTS).map(move |part| format!("{number}/{part}"));
+        let objects: String = (0..count).flat_map(parts).map(|part| format!("<o{part}> ")).collect();
+        let queries = [
+            "SELECT ?s ?o { ?s <p> ?o }".to_owned(),
+            "SELECT ?s ?o { ?s <kind> <Common> OPTIONAL { ?s <p> ?o } }".to_owned(),
+            format!("SELECT ?s ?o {{ VALUES ?o {{ {objects} }} ?s ?p ?o }}"),
+        ];
+        let row = |part: String| format!("<{BASE}s{part}> <{BASE}o{part}> ");
+        let owners: BTreeMap<String, usize> =
+            (0..count).flat_map(|number| parts(number).map(move |part| (row(part), number))).collect();
+        let mut found = None;
+        for text in queries {
+            let cluster = self.cluster;
+            eventually(cluster, "answer", async || clients::read(cluster, &text, cluster.any_id()).await)
+                .await?;
+            let read = cluster.history.borrow_mut().reads.pop().expect("it was recorded");
+            let (_, mut rows) = read.exchange.outcome.expect("it succeeded");
+            let numbers: &BTreeSet<usize> =
+                found.get_or_insert_with(|| rows.iter().filter_map(|row| owners.get(row).copied()).collect());
+            let mut expected: Vec<String> = numbers.iter().copied().flat_map(parts).map(row).collect();
+            rows.sort();
+            expected.sort();
+            if rows != expected {
+                let (rows, whole) = (rows.len(), expected.len());
+                return Err(format!(
+                    "after the recovery, `{text:.60}` has {rows} rows, not the {whole} of whole writes"
+                ));
+            }
+        }
+        Ok(found.expect("there were queries"))
+    }
+}
