@@ -36,7 +36,7 @@ pub(crate) struct Effect {
     pub layout: Option<LayoutChange>,
     /// The node that is to get the vote that `layout` takes from another.
     pub heir: Option<NodeId>,
-    /// No replica needs the log up to this commit.
+    /// No replica needs the log up to this commit. Only a recovery lowers it.
     pub trimmable: Option<Commit>,
 }
 

@@ -76,6 +76,8 @@ pub struct Restart {
     pub layout: Arc<Layout>,
     /// Ids that some dictionary holds, and that must not be given out again.
     pub used_ids: Vec<Id>,
+    /// The shards whose stores are rolled back, in order. Those stores must skip the first new commit.
+    pub rolled_back: Vec<ShardId>,
 }
 
 /// Reads and checks all of the log's files, and changes nothing. This blocks.
@@ -151,7 +153,8 @@ pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
 }
 
 /// The new layout takes the place of all entries from its own number on.
-fn append_layout(disk: &Disk, Restart { term, layout, used_ids, .. }: &Restart) -> Result<()> {
+fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
+    let Restart { term, layout, used_ids, rolled_back, .. } = restart;
     let opened = storage::open_through(disk, layout.version - 1)?;
     let mut state = opened
         .state
@@ -172,9 +175,17 @@ fn append_layout(disk: &Disk, Restart { term, layout, used_ids, .. }: &Restart) 
     let names = state.layout.tokens.keys().chain(layout.tokens.keys());
     let change = names.fold(change, |change, name| change.with_token(name, layout.tokens.get(name).cloned()));
     let abort_loads = LoadRecord::Expire { idle_since: Commit::MAX };
-    let effect = Effect { new_ids, layout: Some(change), load: Some(abort_loads), ..Effect::default() };
+    // Trimming was allowed on the word of replicas that are now lost, and the survivors may be further behind.
+    let trimmable = Some(0);
+    let effect =
+        Effect { new_ids, layout: Some(change), load: Some(abort_loads), trimmable, ..Effect::default() };
 
-    let data = encode_payload(&effect, &[]).into();
+    // A store that is rolled back keeps its later terms, so replaying the log no longer gives the same dictionary.
+    // Like a bulk load, that is data which did not come through the log. So it is recorded as the adoption of a
+    // file that no node has, and a replica that gets to it by replaying is copied from a peer instead.
+    let adoption = ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()] };
+    let events: Vec<_> = rolled_back.iter().map(|&shard| (shard, adoption.clone())).collect();
+    let data = encode_payload(&effect, &events).into();
     Writer::new(opened.store, u64::MAX).run(&Job {
         hard_state: Some(HardState { term: *term, ..HardState::default() }),
         entries: vec![Entry { term: *term, index: layout.version, data, ..Entry::default() }],

@@ -110,6 +110,10 @@ impl Disaster<'_> {
             if plan.keeps_everything() { "recoveries of everything" } else { "recoveries rolled back" },
             1,
         );
+        // If a store is damaged, all that is left of its shard may be an older one. The plan must then say so.
+        if is_damaged && !plan.keeps_everything() {
+            must_keep = must_keep.min(plan.commit);
+        }
         // A deposed leader's last entries may stand in for commits of which no survivor has heard.
         if !is_deposed {
             must_keep = must_keep.max(plan.commit);

@@ -69,7 +69,7 @@ impl State {
             }
             self.layout = layout;
         }
-        self.trimmable = self.trimmable.max(effect.trimmable.unwrap_or(0));
+        self.trimmable = effect.trimmable.unwrap_or(self.trimmable);
 
         self.time_ms = self.time_ms.max(effect.time_ms);
         if let Some(request) = effect.request {

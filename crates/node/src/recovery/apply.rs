@@ -11,7 +11,7 @@
 //! go on from. A node refuses a folder whose recovery has not finished.
 
 use hexad_log::recovery as log;
-use hexad_model::{Error, Result};
+use hexad_model::{Error, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -139,7 +139,14 @@ impl Plan {
         let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &cache)?;
         store.derive(&next.unfinished_path(), folder.shard, self.commit, |_, _| true)?;
         next.finish(&env.disk)?;
-        ShardStore::open_existing(env, &next.path(), folder.shard, &cache)?.verify()?;
+        // The first new commit has every other replica of the shard copy this one, which therefore skips it.
+        let (store, first_new) = (next.open(env, &cache)?, self.commit + 1);
+        let mut terms = RaftTerms::default();
+        terms.push(first_new, self.restart.term);
+        store.note_lineage(&terms, first_new);
+        store.advance(first_new);
+        store.flush()?;
+        store.verify()?;
         folder.remove(&env.disk)?;
         env.disk.sync_dir(folders::FOLDER)
     }

@@ -127,6 +127,11 @@ impl Plan {
             voter,
             keeps_entries: matches!(cut.source, Source::Log(..)),
             term: newest_term + 1,
+            rolled_back: stores
+                .iter()
+                .filter(|it| it.2 > cut.commit)
+                .map(|(_, folder, _)| folder.shard)
+                .collect(),
             layout: Arc::new(layout),
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().collect(),
         };
