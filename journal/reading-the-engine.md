@@ -120,6 +120,7 @@ survivor knows that a later term has its number. That never drops a committed en
 At first a node noted only the latest term that it heard of, and saved it in the background. So one that was down for a whole term, or whose store synced first, held commits that
 no note spoke of. Now a feed's batch and a peer's checkpoint bring the starts of their terms, which are saved before the commits are applied. Waiting only before a flush looked
 cheaper, but a store also syncs by itself, and may apply more between the wait and the flush. In a steady term a batch is one byte longer, and nothing waits.
+That still left three ways to mix writes, so the notes have since [moved into the stores](unreadable-files.md#recovery).
 
 | hard to follow, twice or dead | now |
 | --- | --- |
@@ -131,9 +132,6 @@ cheaper, but a store also syncs by itself, and may apply more between the wait a
 
 ## Still so
 
-- `hexad recover` can still replay a deposed leader's entries over a neighbour's other commits in three cases, all from reading. The commits that took their numbers are of an *earlier* term,
-  which takes two leaders in a row that commit nothing. The neighbour's note of terms is damaged while it is down, or 64 terms have begun since. Or that note could not be
-  written, and a store synced by itself, for a load or for lack of memory, in the 200 ms before the next try.
 - A voter that reads the disk for a lagging follower does so on its one task, so a slow read delays its heartbeats.
 - `hexad load` does not guard against RDF/XML entities made of entities, as the server does. Such a file can exhaust the loader's memory, but no node's.
 - Groups spill between pieces of 256 rows, never within one. The first query above is refused, though it could have been answered.

@@ -208,7 +208,7 @@ fn a_vote_is_not_handed_over_while_the_others_could_not_commit_alone() {
 
 #[test]
 fn a_cluster_that_grows_gets_the_voters_of_its_new_size() {
-    for (founders, nodes, voters) in [(1, 3, 3), (1, 4, 3), (3, 6, 3), (1, 6, 6), (1, 15, 6)] {
+    for (founders, nodes, voters) in [(1, 3, 3), (1, 4, 3), (3, 6, 3), (1, 6, 6), (1, 15, 6), (3, 9, 6)] {
         let mut model = Model::new(&[founders], None);
         (founders as NodeId..nodes).for_each(|id| model.add(id, &format!("z{}", id % 3)));
         model.settle();

@@ -63,7 +63,12 @@ impl Review<'_> {
         let mut zones: Vec<String> = draft.zones().into_iter().collect();
         zones.sort_by_key(|zone| Reverse(voters_in(zone).len()));
         let candidates = |zone: &String| voters_in(zone).len() + self.heirs(draft, zone).count();
-        let wanted = votes_by_zone(&zones.iter().map(candidates).collect::<Vec<_>>(), self.voters_max);
+        let mut wanted = votes_by_zone(&zones.iter().map(candidates).collect::<Vec<_>>(), self.voters_max);
+        // A second zone can get a vote only beside a single voter: two would be a majority in one zone.
+        let is_in_one_zone = voters.iter().all(|&voter| draft.zone_of(voter) == draft.zone_of(voters[0]));
+        if is_in_one_zone && wanted.iter().filter(|&&votes| votes > 0).count() > 1 {
+            wanted.iter_mut().for_each(|votes| *votes = (*votes).min(1));
+        }
         let zones = || zones.iter().zip(wanted.iter().copied());
 
         let short = zones().rev().filter(|&(zone, wanted)| voters_in(zone).len() < wanted);
