@@ -41,7 +41,8 @@ has lost it. So the survey makes two passes.
 **Damage is an old disk.** A voter that finds a bad frame, on a read or in its scrub, restarts, cuts its log there,
 and catches up. There is no second repair path to get wrong. The risk is that *all* voters cut. Each frame
 therefore says what was committed when it was written; sound frames behind the damage prove how far the log went,
-and a floor below that stops the log with a message, rather than reuse commit numbers.
+and a floor below that stops the log with a message, rather than reuse commit numbers. What it cuts is
+[set aside](unreadable-files.md), and an I/O error is not damage.
 
 A failed sync is not a restart. The writer cuts the file back, writes the batch again, and keeps trying, while
 heartbeats and snapshots go on. That is how a full disk keeps serving reads. A leader in that state hands over.

@@ -76,4 +76,5 @@ panic. It does not run the handlers. A peer that gets past the handshake is trus
 
 ## Not covered
 
-Data races (there is one thread), clocks that differ, HTTP, bulk loads, `hexad recover`, and updates without a key.
+Data races (there is one thread), clocks that differ, HTTP, and bulk loads. Failed reads, unknown formats and `hexad recover`
+[came later](unreadable-files.md), in runs of their own.
