@@ -69,7 +69,8 @@ pub fn names_in(config: &Config) -> Vec<Vec<String>> {
 
 /// Makes the certificates that are missing, and says how many. Each machine's first name names its files.
 pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
-    machines.retain(|names| !folder.join(format!("{}.pem", names[0])).exists());
+    // A certificate that cannot be looked for is not replaced.
+    machines.retain(|names| matches!(folder.join(format!("{}.pem", names[0])).try_exists(), Ok(false)));
     if machines.is_empty() {
         return Ok(0);
     }
@@ -88,11 +89,11 @@ fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
     let mut params = valid_for(AUTHORITY_DAYS, "hexad cluster authority", CertificateParams::default());
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    if folder.join("ca.pem").exists() {
+    if folder.join("ca.pem").try_exists()? {
         let key = fs::read_to_string(folder.join("ca.key")).context("new certificates need ca.key")?;
         return Ok(Issuer::new(params, KeyPair::from_pem(&key)?));
     }
-    ensure!(!folder.join("ca.key").exists(), "{} has a ca.key but no ca.pem", folder.display());
+    ensure!(!folder.join("ca.key").try_exists()?, "{} has a ca.key but no ca.pem", folder.display());
     fs::create_dir_all(folder)?;
     let key = KeyPair::generate()?;
     save(folder, "ca", &key, &params.self_signed(&key)?)?;

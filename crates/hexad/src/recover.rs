@@ -103,7 +103,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// The reports that the plan is made from.
 fn all_reports(args: &Args, folder: &Folder, config: &Config, survivors: &[Survivor]) -> Result<Vec<Report>> {
-    let host = folder.host();
+    let host = folder.host()?;
     if args.reports.is_empty() {
         ensure!(args.config.is_none() && host.is_none(), "name the reports of all machines; see --help");
         return Ok(survivors.iter().map(|survivor| survivor.report.clone()).collect());

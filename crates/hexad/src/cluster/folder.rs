@@ -36,8 +36,9 @@ impl Folder {
         Ok(Self(std::path::absolute(path)?))
     }
 
+    /// Only a file that is known to be missing makes the folder new. Any other failure is left for reading it.
     pub fn has_cluster(&self) -> bool {
-        self.config_path().exists()
+        self.config_path().try_exists().unwrap_or(true)
     }
 
     pub fn config(&self) -> Result<Config> {
@@ -49,8 +50,13 @@ impl Folder {
         Config::read(&self.config_path())
     }
 
-    pub fn host(&self) -> Option<String> {
-        fs::read_to_string(self.0.join("host")).ok()
+    /// Which of the file's machines this is, or `None` if it is all of them.
+    pub fn host(&self) -> Result<Option<String>> {
+        let path = self.0.join("host");
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            host => host.map(Some).with_context(|| format!("cannot read {}", path.display())),
+        }
     }
 
     pub fn save(&self, config: &Config, host: Option<&str>) -> Result<()> {

@@ -66,7 +66,7 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
     // A node that is merely cut off also finds no leader, so its word counts only if no other leads.
     let outage =
         answers.iter().flatten().find_map(|answer| answer.outage.clone()).filter(|_| leader.is_none());
-    let host = folder.host();
+    let host = folder.host()?;
     let row = |(entry, answer): (Entry<'_>, Option<Readiness>)| {
         let Entry { member, machine, .. } = entry;
         let pid = folder.pid(member.id).map(|pid| pid.as_raw_nonzero().get());

@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     let launcher = folder.lock()?;
     let is_new = !folder.has_cluster();
     let config = settle(&args, &folder)?;
-    let host = args.host.clone().or(folder.host());
+    let host = args.host.clone().or(folder.host()?);
     let entries = config.entries();
     let here: Vec<&Entry<'_>> =
         entries.iter().filter(|entry| host.as_ref().is_none_or(|host| *host == entry.machine.host)).collect();

@@ -12,7 +12,7 @@ use hexad_runtime::{Env, Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Shared;
 use crate::state::{LayoutChange, founding_layout, voters};
@@ -24,6 +24,7 @@ const CHANGES_MAX: usize = 64;
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
 const WAIT_MAX: Duration = Duration::from_secs(5);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(30);
+const SAVE_DELAY_MAX: Duration = Duration::from_millis(250);
 const SAVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -199,16 +200,20 @@ impl Layouts {
         }
     }
 
-    /// Puts the current layout on the disk, unless it differs from what is there only in replicas and loads.
+    /// Whether the current layout differs from the saved one only in replicas and loads.
+    async fn is_saved_in_essence(&self) -> bool {
+        let (saved, layout) = (self.saved.lock().await, self.current());
+        layout.placement.shards().len() == saved.placement.shards().len()
+            && layout.hubs == saved.hubs
+            && layout.tokens == saved.tokens
+            && layout.placement.members() == saved.placement.members()
+    }
+
+    /// Puts the current layout on the disk, unless it is there.
     pub async fn save(&self) -> Result<()> {
         let mut saved = self.saved.lock().await;
         let (disk, layout) = (self.env.disk.clone(), self.current());
-        let shards = |layout: &Layout| layout.placement.shards().len();
-        let has_same_shape = shards(&layout) == shards(&saved) && layout.hubs == saved.hubs;
-        if !has_same_shape
-            || layout.tokens != saved.tokens
-            || layout.placement.members() != saved.placement.members()
-        {
+        if layout.version != saved.version {
             *saved = self
                 .env
                 .tasks
@@ -258,6 +263,11 @@ async fn chase_rumours(shared: Arc<Shared>) {
 async fn keep_saved(shared: Arc<Shared>) {
     let mut layouts = shared.layouts.watch();
     loop {
+        // Replicas and loads change in bursts, so those changes are saved together. They do have to be saved: a
+        // recovery without a log trusts a layout only if it is as new as the stores.
+        let due = Instant::now() + SAVE_DELAY_MAX;
+        while shared.layouts.is_saved_in_essence().await && timeout_at(due, layouts.changed()).await.is_ok() {
+        }
         match shared.layouts.save().await {
             Ok(()) => drop(layouts.changed().await),
             Err(error) => {

@@ -121,14 +121,20 @@ impl Identity {
         } else if found.zone != config.me.zone {
             format!("zone {}, not {}", found.zone, config.me.zone)
         } else {
-            let later = disk.read(SUPERSEDED_FILE)?.map(|bytes| serde_json::from_slice::<Epoch>(&bytes));
-            return match later.transpose() {
-                Ok(Some(later)) if later.supersedes(found.epoch) => Err(found.superseded_error(later)),
-                Ok(_) => Ok(Some(found)),
-                Err(error) => Err(Error::Corrupt(format!("{SUPERSEDED_FILE}: {error}"))),
+            return match found.superseded_by(disk)? {
+                Some(later) => Err(found.superseded_error(later)),
+                None => Ok(Some(found)),
             };
         };
         Err(Error::Invalid(format!("this folder belongs to {difference}")))
+    }
+
+    /// The later epoch that this folder's node has met, if any.
+    pub(crate) fn superseded_by(&self, disk: &Disk) -> Result<Option<Epoch>> {
+        let later =
+            disk.read(SUPERSEDED_FILE)?.map(|bytes| serde_json::from_slice::<Epoch>(&bytes)).transpose();
+        let later = later.map_err(|error| Error::Corrupt(format!("{SUPERSEDED_FILE}: {error}")))?;
+        Ok(later.filter(|later| later.supersedes(self.epoch)))
     }
 
     /// Records that a later epoch exists. The folder's own files stay as they are.

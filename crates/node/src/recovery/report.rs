@@ -20,7 +20,7 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check.
     pub(super) stores: Vec<StoreReport>,
-    /// What is wrong with the others.
+    /// What is wrong with the others, and any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
     /// The staged files of bulk loads that pass every check.
     pub(super) staged: Vec<(LoadId, ShardId, String)>,
@@ -51,6 +51,7 @@ pub(super) struct StoreReport {
 /// before it. That is why a recovery that was cut short comes to the same plan again.
 pub fn inspect(env: &Env) -> Result<Option<Report>> {
     let original = original_files(&env.disk)?.unwrap_or_default();
+    let root = &env.disk.read_only();
     let env = &Env { disk: env.disk.within(original).read_only(), ..env.clone() };
     let Some(identity) = Identity::read(&env.disk)? else {
         if env.disk.exists(folders::FOLDER)? || env.disk.exists(log::VOTER_FOLDER)? {
@@ -65,6 +66,8 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
             store => stores.push(store?),
         }
     }
+    let later = identity.superseded_by(root)?;
+    damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
     Ok(Some(Report { identity, nonce: RandomId(env.random.u128()), log, stores, damage, staged }))
 }

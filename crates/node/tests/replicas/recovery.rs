@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Error, NodeId, Result};
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_model::{Error, NodeId, Order, Result};
 use hexad_node::Node;
+use hexad_node::load::{Call, Upload};
 use hexad_node::recovery::{Plan, inspect};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::{ReadFaults, World};
+use hexad_store::RunWriter;
 use tokio::time::sleep;
 
 use crate::audit::{Triple, read_graph};
@@ -158,6 +161,57 @@ fn a_stale_report_is_refused_before_anything_changes() {
         assert!(refusal.to_string().contains("stale"), "{refusal}");
         assert_eq!(world.disk(1).contents(), before);
         assert!(Plan::new(&[current, stale]).is_err(), "two reports on one node");
+    });
+}
+
+/// A zone of two nodes, each with one shard, that has taken a write and then a bulk load of the second shard.
+/// Unless `has_load`, its second node was down for the load. Returns the load's commit too.
+async fn zone_after_a_load(world: &World, has_load: bool) -> (Zone, u64) {
+    let mut config = TestConfig::with_three_voters(6);
+    config.settings.log_retained_bytes = 64 << 20;
+    let cluster = TestCluster::start_with(world, config).await;
+    cluster.insert(1, &triples("kept")).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    if !has_load {
+        world.kill(4);
+    }
+    let (shard, holders) = (cluster.layout().placement.shards()[1].id, if has_load { 4..=6 } else { 5..=6 });
+    let opened = LoadRecord::Open { token: 1 }.answer(&cluster.node(1)).await;
+    let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+    for node in holders.clone() {
+        let mut upload = Upload::begin(&cluster.node(node), load, shard, "run", 0).await.unwrap();
+        upload.append(RunWriter::new(Vec::new(), Order::Spo).finish().unwrap().into()).await.unwrap();
+        upload.finish().await.unwrap();
+    }
+    let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(1)).await.unwrap();
+    step(LoadStep::PinHubs(Vec::new())).await;
+    let staged = Staged { shard, files: vec!["run".into()], holders: holders.collect() };
+    let LoadOutcome::Committed(commit) = step(LoadStep::Commit(vec![staged])).await else { panic!() };
+    sleep(Duration::from_secs(5)).await;
+    (1..=6).for_each(|node| world.crash(node));
+    (Zone { cluster, survivors: [1, 4] }, commit)
+}
+
+#[test]
+fn a_load_whose_files_the_zone_never_got_is_not_replayed() {
+    for_each_seed(async |world| {
+        let (zone, commit) = zone_after_a_load(world, false).await;
+        let plan = zone.plan().unwrap();
+        assert!(plan.commit < commit && !plan.keeps_everything());
+        zone.apply(&plan).unwrap();
+        assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
+    });
+}
+
+#[test]
+fn a_load_that_the_stores_have_adopted_is_kept_without_the_log() {
+    for_each_seed(async |world| {
+        let (zone, commit) = zone_after_a_load(world, true).await;
+        world.start(1).disk.remove_dir("log/voter").unwrap();
+        let plan = zone.plan().unwrap();
+        assert!(plan.commit >= commit && plan.keeps_everything());
+        zone.apply(&plan).unwrap();
+        assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
     });
 }
 
