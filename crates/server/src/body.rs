@@ -16,7 +16,7 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
-use crate::connections::Connection;
+use crate::connections::{Connection, Resource};
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::running::Kind;
@@ -25,6 +25,8 @@ use crate::{Problem, Server};
 
 /// Deflate expands at most about 1,000-fold, so this bounds what is inflated before it is counted.
 const INFLATE_STEP_BYTES: usize = 256;
+/// The inflater's tables, window and buffer.
+const INFLATER_BYTES: u64 = 96 << 10;
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The whole body, inflated if it was compressed.
@@ -55,6 +57,8 @@ async fn read_all(
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("send gzip, not {other}")));
         }
     };
+    let inflater_bytes = if inflater.is_some() { INFLATER_BYTES } else { 0 };
+    let _inflater_memory = Connection::of(head).hold(Resource::BufferBytes, inflater_bytes);
     let not_gzip = |error| Problem::bad_request(format!("the body is not whole gzip: {error}"));
     let too_slow = |_| match Instant::now() < deadline {
         true => Problem::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"),
