@@ -269,3 +269,18 @@ fn a_long_filter_is_not_copied_for_every_set_of_bound_variables() {
     let query = format!("SELECT * {{ {values} FILTER EXISTS {{ {patterns} {filter} }} }}");
     assert_copies_are_counted(Cluster::builder(), &query, 200);
 }
+
+/// The pattern is evaluated apart for each set of variables that a row binds, which is found one variable at a time.
+#[test]
+fn thousands_of_variables_that_only_some_rows_bind_do_not_overflow_the_stack() {
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").start();
+    insert_numbers(&cluster, 1);
+    let variables: String = (0..2_000).map(|n| format!("?v{n} ")).collect();
+    let values =
+        format!("VALUES ({variables}) {{ ({}) ({}) }}", "<n0> ".repeat(2_000), "UNDEF ".repeat(2_000));
+    let patterns: String = (0..2_000).map(|n| format!("?v{n} <v> 0 . ")).collect();
+    let request = cluster.query_request(1, &format!("ASK {{ {values} FILTER EXISTS {{ {patterns} }} }}"));
+    let status = request.parameter("timeout", "5").send().status;
+    assert!([200, 400, 422, 504].contains(&status), "{status}");
+    cluster.request(1, "GET", "/health").send().ok();
+}

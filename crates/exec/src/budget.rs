@@ -40,6 +40,8 @@ const SHORT_PERCENT: usize = 80;
 /// One attempt gets nothing that it would merely like once it holds this much of the pool. It is also the least
 /// that a lone attempt can have: the rest may be taken by its own request, the caches and the store's scans.
 const ATTEMPT_PERCENT: usize = 45;
+/// With the pool this full, new tasks start small, so that a flood of queries leaves room for one more.
+const CROWDED_PERCENT: usize = 60;
 /// How many `SERVICE` requests of one attempt a node has under way. Their answers cannot spill until they are whole.
 pub(crate) const SERVICE_REQUESTS_MAX: u32 = 4;
 /// One holder of a long attempt gets at most a quarter of the pool, and this many parts more are cut for each rival.
@@ -223,8 +225,15 @@ pub(crate) struct Share {
 }
 
 impl Share {
-    /// Whether `more_bytes` would take the attempt beyond its own part of the pool.
+    /// Whether a new task had better start with less than `more_bytes`, for the sake of its own attempt or of others.
     pub fn is_crowded_by(&self, more_bytes: usize) -> bool {
+        let memory = &self.budget.env.memory;
+        self.exceeds_own_part(more_bytes)
+            || memory.used(Pool::Query) + more_bytes > memory.limit(Pool::Query) / 100 * CROWDED_PERCENT
+    }
+
+    /// Whether `more_bytes` would take the attempt beyond its own part of the pool.
+    fn exceeds_own_part(&self, more_bytes: usize) -> bool {
         let limit = self.budget.env.memory.limit(Pool::Query);
         self.held_bytes.load(Relaxed) + more_bytes > limit / 100 * ATTEMPT_PERCENT
     }
@@ -322,7 +331,7 @@ impl Grant {
     }
 
     fn has_room_for(&self, bytes: usize) -> bool {
-        if self.share.is_crowded_by(bytes - self.reservation.bytes()) {
+        if self.share.exceeds_own_part(bytes - self.reservation.bytes()) {
             return false;
         }
         let Budget { env, limits, long_shares, .. } = &*self.share.budget;
@@ -357,7 +366,7 @@ impl Grant {
         let rivals_bytes = budget.held_bytes.load(Relaxed).saturating_sub(own_bytes);
         let fits_alone = budget.env.memory.used(Pool::Query) + more_bytes <= limit + rivals_bytes;
         // A client is told to try again only if that can help.
-        if fits_alone || !self.share.is_crowded_by(more_bytes) {
+        if fits_alone || !self.share.exceeds_own_part(more_bytes) {
             return Err(Error::Overloaded(format!("other requests hold the memory for {what}")));
         }
         Err(Error::OverBudget(format!(

@@ -15,7 +15,7 @@ use hexad_sparql::Update;
 use spargebra::Query;
 use tokio::sync::mpsc;
 
-use crate::connections::{Connection, Resource};
+use crate::connections::Connection;
 use crate::gzip::Gzip;
 use crate::parameters::{Parameters, header_text};
 use crate::patience::HangUp;
@@ -177,10 +177,14 @@ impl Question {
     }
 
     async fn stream_to(self, server: Arc<Server>, client: mpsc::Sender<Streamed>) {
-        let _held = (self.connection.busy(), self.connection.hold(Resource::Streams, 1));
+        let _busy = self.connection.busy();
+        let destination = || Destination::Stream {
+            client: client.clone(),
+            connection: self.connection.clone(),
+            permit: None,
+        };
         let memory = &server.node.env().memory;
-        let new_sink =
-            || Ok(Sink::new(self.format, &self.shape, Destination::Stream(client.clone()), memory));
+        let new_sink = || Ok(Sink::new(self.format, &self.shape, destination(), memory));
         let run = async { Ok(server.node.query(self.request, new_sink).await?.sink) };
         // Only the rows are under the deadline: the end of a whole answer may wait for its client.
         let whole = async { Ok(self.job.supervise(&server, run).await?.finish().await.map(drop)?) };

@@ -186,6 +186,14 @@ impl Connection {
         hold
     }
 
+    /// Holds one of the [`Resource::Streams`], unless twice their limit are under way. Those that are not read
+    /// make way only after a while, and each has a megabyte of buffers until then.
+    pub fn try_begin_stream(&self) -> Option<Hold> {
+        let (all, index) = (&self.0.all, Resource::Streams as usize);
+        let hold = self.hold(Resource::Streams, 1);
+        (all.totals[index].load(Relaxed) <= 2 * all.limits[index]).then_some(hold)
+    }
+
     /// Notes that the node has a request to work on, until the result is dropped.
     pub fn busy(&self) -> Busy {
         self.change(|state| state.busy += 1);

@@ -6,6 +6,7 @@ use hexad_runtime::{Memory, Pool, Reservation};
 use tokio::sync::mpsc;
 
 use crate::Problem;
+use crate::connections::{Connection, Hold};
 use crate::gzip::Gzip;
 use crate::results::{Format, ResultWriter, Shape};
 use crate::spool::Spool;
@@ -32,7 +33,12 @@ pub enum Destination {
         may_gzip: bool,
         gzip: Option<Gzip>,
     },
-    Stream(mpsc::Sender<Streamed>),
+    Stream {
+        client: mpsc::Sender<Streamed>,
+        connection: Connection,
+        /// Taken with the first full chunk. A shorter answer never waits for its client, and needs none.
+        permit: Option<Hold>,
+    },
     /// `explain=analyze` does all the work, and throws the answer away.
     Nowhere,
 }
@@ -85,7 +91,12 @@ impl Destination {
                 }
                 spool.push(chunk, last).await
             }
-            Self::Stream(client) => {
+            Self::Stream { client, connection, permit } => {
+                if permit.is_none() && !last {
+                    let refusal =
+                        || Error::Overloaded("too many answers are being streamed from this node".into());
+                    *permit = Some(connection.try_begin_stream().ok_or_else(refusal)?);
+                }
                 let piece = if last { Streamed::Last(chunk) } else { Streamed::Chunk(chunk) };
                 client.send(piece).await.map_err(|_| Error::Invalid("the client hung up".into()))
             }
@@ -99,7 +110,10 @@ impl Destination {
                 usize::from(spool.is_writing()) * CHUNK_CAPACITY_BYTES
                     + gzip.as_ref().map_or(0, |_| Gzip::SIZE_BYTES)
             }
-            Self::Stream(client) => (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Gzip::SIZE_BYTES,
+            Self::Stream { permit: None, .. } => 0,
+            Self::Stream { client, .. } => {
+                (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Gzip::SIZE_BYTES
+            }
             Self::Nowhere => 0,
         }
     }
