@@ -284,3 +284,12 @@ fn thousands_of_variables_that_only_some_rows_bind_do_not_overflow_the_stack() {
     assert!([200, 400, 422, 504].contains(&status), "{status}");
     cluster.request(1, "GET", "/health").send().ok();
 }
+
+/// One search for the order of these joins outlasted any timeout when it looked at every column.
+#[test]
+fn the_order_of_very_wide_joins_is_found() {
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").start();
+    let variables: String = (0..1_000).map(|n| format!("?v{n} ")).collect();
+    let values = format!("VALUES ({variables}) {{ ({}) }} ", "1 ".repeat(1_000));
+    assert_eq!(cluster.select(1, &format!("SELECT ?v999 {{ {} }}", values.repeat(48))), [["1"]]);
+}

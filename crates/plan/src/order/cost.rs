@@ -21,6 +21,10 @@ const FILTER_SELECTIVITY: f64 = 0.5;
 /// Keeps products finite.
 const ROWS_MAX: f64 = 1e30;
 
+/// Estimates use this many shared columns of an atom, and as many filtered ones. More would say little, and the
+/// search, which cannot be interrupted, would take seconds for atoms with thousands.
+const TELLING_COLUMNS_MAX: usize = 8;
+
 /// A set of atoms, a bit for each.
 pub(super) type Atoms = u64;
 
@@ -43,6 +47,8 @@ pub(super) struct Model<'a> {
     neighbours: Vec<Atoms>,
     /// For each variable, the atoms that have it.
     columns: FxHashMap<Var, SmallVec<[(Atoms, Column); 4]>>,
+    /// For each atom, its columns that bear on an estimate: some that it shares, and some that a filter reads.
+    telling: Vec<SmallVec<[Column; 3]>>,
 }
 
 pub(super) fn each(atoms: Atoms) -> impl Iterator<Item = usize> {
@@ -61,7 +67,15 @@ impl<'a> Model<'a> {
         let around = |atom: &&Atom| {
             atom.columns.iter().flat_map(|column| &columns[&column.var]).fold(0, |all, (one, _)| all | one)
         };
-        Self { neighbours: atoms.iter().map(around).collect(), atoms, shards: shards as f64, columns }
+        let telling_of = |atom: &&Atom| {
+            let is_shared = |column: &&Column| columns[&column.var].len() > 1;
+            let shared = atom.columns.iter().filter(is_shared).take(TELLING_COLUMNS_MAX);
+            let filtered = atom.columns.iter().filter(|column| column.filtered && !is_shared(column));
+            shared.chain(filtered.take(TELLING_COLUMNS_MAX)).copied().collect()
+        };
+        let (neighbours, telling) =
+            (atoms.iter().map(around).collect(), atoms.iter().map(telling_of).collect());
+        Self { neighbours, telling, atoms, shards: shards as f64, columns }
     }
 
     /// The other atoms that share a variable with one of these.
@@ -80,16 +94,17 @@ impl<'a> Model<'a> {
     }
 
     /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
-    fn passing(&self, atoms: Atoms, atom: &Atom) -> f64 {
-        let is_filtered =
-            atom.columns.iter().any(|column| column.filtered && self.column(atoms, column.var).is_none());
+    fn passing(&self, atoms: Atoms, atom: usize) -> f64 {
+        let is_filtered = self.telling[atom]
+            .iter()
+            .any(|column| column.filtered && self.column(atoms, column.var).is_none());
         if is_filtered { FILTER_SELECTIVITY } else { 1.0 }
     }
 
     pub fn start(&self, index: usize) -> Outcome {
         let atom = self.atoms[index];
         let start = |side, site, cost_ns: f64| {
-            let (rows, cost_ns) = (atom.rows * self.passing(0, atom), cost_ns + atom.rows * ROW_NS);
+            let (rows, cost_ns) = (atom.rows * self.passing(0, index), cost_ns + atom.rows * ROW_NS);
             Outcome { atoms: 1 << index, rows, site, cost_ns, side }
         };
         match atom.access {
@@ -115,8 +130,8 @@ impl<'a> Model<'a> {
 
     pub fn extend(&self, from: &Outcome, index: usize) -> Option<Outcome> {
         let atom = self.atoms[index];
-        let matches = self.matches(from, atom);
-        let (atoms, rows) = (from.atoms | 1 << index, matches * self.passing(from.atoms, atom));
+        let matches = self.matches(from, index);
+        let (atoms, rows) = (from.atoms | 1 << index, matches * self.passing(from.atoms, index));
         let is_connected = self.neighbours[index] & from.atoms != 0;
         let (subject, object) = match atom.access {
             Access::Index { subject, object } => (subject, object),
@@ -149,7 +164,7 @@ impl<'a> Model<'a> {
     pub fn join(&self, a: &Outcome, b: &Outcome) -> Outcome {
         let mut shared: SmallVec<[Var; 4]> = SmallVec::new();
         let mut combinations = 1.0;
-        for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.atoms[atom].columns) {
+        for column in each(self.around(a.atoms) & b.atoms).flat_map(|atom| &self.telling[atom]) {
             if let (Some(ours), Some(theirs)) =
                 (self.column(a.atoms, column.var), self.column(b.atoms, column.var))
                 && !shared.contains(&column.var)
@@ -176,12 +191,11 @@ impl<'a> Model<'a> {
     }
 
     /// The matches that the rows of `from` are expected to find in `atom`.
-    fn matches(&self, from: &Outcome, atom: &Atom) -> f64 {
-        let shared = atom
-            .columns
+    fn matches(&self, from: &Outcome, atom: usize) -> f64 {
+        let shared = self.telling[atom]
             .iter()
             .filter_map(|column| Some(values(self.column(from.atoms, column.var)?, *column)));
-        pairs(from.rows, atom.rows, shared.product())
+        pairs(from.rows, self.atoms[atom].rows, shared.product())
     }
 }
 
