@@ -162,3 +162,25 @@ fn a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them() {
         cluster.write(1, insert(9)).await;
     });
 }
+
+#[test]
+fn a_waiver_is_refused_if_the_only_log_left_is_long_but_a_deposed_leaders() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 3).await;
+        sleep(SECOND).await;
+        let (deposed, [away, old]) = (cluster.leader(), crate::cluster::followers(&cluster));
+        let image = cluster.world.disk(old).image();
+        cluster.world.isolate(deposed);
+        let unanswered = (10..30).map(|it| cluster.append(deposed, hexad_log::Record::Write(insert(it))));
+        futures::future::join_all(unanswered).await;
+        cluster.write(3, insert(1)).await;
+
+        [away, old].into_iter().for_each(|node| cluster.world.crash(node));
+        cluster.world.disk(old).restore(&image);
+        cluster.world.heal();
+        cluster.restart(old).await;
+        sleep(3 * SECOND).await;
+        let refusal = cluster.log(deposed).assess_waiver(&[away]).await.unwrap_err();
+        assert!(refusal.to_string().contains("writes would be lost"), "{refusal}");
+    });
+}
