@@ -40,6 +40,11 @@ be avoided for a zone and one more machine: the three that are left are one zone
 could hide a write. `voters_max = 3` gives the old behaviour back, and the tests that fail all of a shard's replicas use it.
 A dead voter with no heir now loses its vote after `dead_after`, so five are left, and those survive a zone again.
 
+A write now waits for the third fastest of five followers, not the faster of two. On a local cluster of six nodes that shared three cores
+and one disk, in the dev profile, three rounds of 400 single writes had medians of 3.3 to 4.0 ms with three voters, and 4.3 to 4.7 ms with six.
+That setting charges for all six syncs in turn; separate machines were not measured. A start without one voter answered after 4.1 s, of which 3 are
+the wait for a machine that is only slow.
+
 **The limit.** No start without a voter can be safe against *every* other disk being old. The rule allows for a zone's
 disks or any two, counts the disks that are plainly empty or damaged, and asks every member what it has seen. What is left
 is in [the promises](../docs/promises.md#the-faults).
@@ -80,3 +85,20 @@ I had meant to leave out the case in which only half of the voters run. The simu
 lost its vote, and then one of the other two stayed away. With exactly half missing, neither half can commit alone, so one half can safely
 be told to stop counting the other. Each of its voters starts again, because a write may be on just one of them and only a survey finds it.
 With *more* than half missing the command refuses. Those might be a working majority behind a broken link, and that case is `hexad recover`'s.
+
+## Can the tests fail?
+
+Each of these was planted by hand.
+
+| planted bug | the test that fails |
+| --- | --- |
+| one more voter may be missing or empty | `six_voters_wait_if_those_that_are_away_may_hold_the_last_copy` |
+| a change of voters at the end of the log is ignored | `voters_whose_log_ends_in_a_change_of_voters_do_not_count_on_the_old_majority` |
+| only commit numbers are compared, and not terms | `a_waiver_is_refused_if_the_only_log_left_is_long_but_a_deposed_leaders` |
+| half of the voters go on without a new survey | `half_of_the_voters_go_on_by_themselves_and_keep_what_any_of_them_holds` |
+| a replica that is ahead is kept; the handshake lets the absent node in | `a_voter_that_alone_held_writes_sets_them_aside_and_answers_like_the_others` (the second only once I had added a check for it) |
+| the voters do not leave the missing leader's term | **none** |
+| a leader proposes during a change of voters | **none** |
+
+The last two rest on the arguments above. Each needs an order of several messages that no test here produces. I had written a test for the first,
+and removed it when it passed with the bug in place.

@@ -33,6 +33,7 @@ pub struct Cluster {
     standing_bytes: Arc<AtomicUsize>,
     /// The latest process of every machine that has been used.
     machines: RefCell<BTreeMap<NodeId, Process>>,
+    bootstraps: RefCell<BTreeMap<NodeId, Bootstrap>>,
 }
 
 impl Cluster {
@@ -75,6 +76,7 @@ impl Cluster {
             standing_bytes: Arc::new(usize::MAX.into()),
             history: RefCell::default(),
             machines: RefCell::default(),
+            bootstraps: RefCell::default(),
         };
         (1..=cluster.config.nodes).for_each(|id| cluster.start(id));
         cluster
@@ -97,6 +99,7 @@ impl Cluster {
         }
         let process = Arc::new(Mutex::new(Err(Error::Unavailable("it is starting".into()))));
         self.machines.borrow_mut().insert(id, process.clone());
+        self.bootstraps.borrow_mut().insert(id, bootstrap.clone());
         let standing_bytes = self.standing_bytes.clone();
         let starting = env.tasks.clone().spawn(async move {
             let started = bootstrap.start().await;
@@ -105,6 +108,15 @@ impl Cluster {
             *process.lock() = started.inspect_err(|_| env.shutdown());
         });
         starting.detach();
+    }
+
+    /// Does for each node what its real process does by itself, on finding that the cluster was resumed without it.
+    pub async fn keep_starting_again(&self) -> ! {
+        loop {
+            let ids = self.ids().into_iter();
+            ids.filter(|id| self.bootstraps.borrow()[id].must_start_again()).for_each(|id| self.start(id));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     pub fn has_one_zone(&self) -> bool {

@@ -43,10 +43,14 @@ pub async fn run(world: World, seed: u64) -> History {
             }
         }
     };
-    let (struck, _) = futures::join!(faults, join_all((0..2 * CLIENTS).map(|it| client(it < CLIENTS))));
-    let failure = match struck {
-        Ok(()) => recover(&cluster).await.err(),
-        Err(failure) => Some(failure),
+    let strike_and_recover = async {
+        futures::join!(faults, join_all((0..2 * CLIENTS).map(|it| client(it < CLIENTS)))).0?;
+        recover(&cluster).await
+    };
+    let failure = tokio::select! {
+        biased;
+        outcome = strike_and_recover => outcome.err(),
+        never = cluster.keep_starting_again() => never,
     };
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     History { failure: panic.or(failure), ..cluster.history.take() }
@@ -57,11 +61,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
     let voters = || -> Vec<NodeId> {
         cluster.layout().iter().flat_map(|layout| layout.placement.voters()).map(|it| it.id).collect()
     };
-    let is_whole = async || {
-        // A node that finds that the cluster was resumed without it stops, and its process starts again.
-        cluster.ids().into_iter().for_each(|id| cluster.start(id));
-        cluster.is_whole() && voters().len() == voter_count
-    };
+    let is_whole = async || cluster.is_whole() && voters().len() == voter_count;
     for _ in 0..ROUNDS {
         eventually(cluster, "become whole", &is_whole).await?;
         let images: Vec<DiskImage> = cluster.ids().into_iter().map(|id| world.disk(id).image()).collect();
@@ -96,10 +96,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
             sleep(random.duration(Duration::ZERO, SECOND / 4)).await;
         }
 
-        let any_other = || {
-            others.iter().for_each(|&id| cluster.start(id));
-            *random.choose(&others).expect("there are nodes")
-        };
+        let any_other = || *random.choose(&others).expect("there are nodes");
         if voter_count == 3 {
             let resume =
                 async move |node: Arc<Node>| node.resume(&[away], false, Instant::now() + 20 * SECOND).await;
@@ -113,6 +110,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
 
         sleep(random.duration(Duration::ZERO, 5 * SECOND)).await;
         world.heal();
+        cluster.start(away);
     }
     eventually(cluster, "become whole", &is_whole).await
 }

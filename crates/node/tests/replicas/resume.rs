@@ -121,6 +121,8 @@ fn a_voter_that_alone_held_writes_sets_them_aside_and_answers_like_the_others() 
             insert(&cluster, 2, "new", 3).await;
             if is_running {
                 world.heal();
+                let snapshot = tokio::time::timeout(SECOND, absent.log().read_commit()).await;
+                assert!(!matches!(snapshot, Ok(Ok(_))), "it has been let in: {snapshot:?}");
                 cluster.wait_until("it stops", || absent.env().tasks.is_shut_down()).await;
                 assert_everywhere(&cluster, [5, 0, 3]).await;
             }
