@@ -57,7 +57,8 @@ We sent about 150 shapes of query, update and document to three nodes, each as l
 | An update of 600 kB took a node of 1 GiB to 3.7 GiB. | The name of a graph was copied into the read set for every pattern. |
 | A query of 50 kB overflowed the stack. | `EXISTS` recursed once for each variable that only some rows bind. |
 | `DISTINCT` over 2,000 columns held `/health` for 2.7 s. | Work was counted in rows, whatever their width. |
-| A join with 2,000 columns passed its timeout by a second. | The search for an order looked at every column for every pair of plans. |
+| A join with 2,000 columns passed its timeout by a second. | Empty batches passed along a chain of joins, and each cost as much as its columns. |
+| 48 `VALUES` of 1,000 columns held `/health` for over 3 s. | The search for an order looked at every column for every pair of plans. |
 | 300 unread streams, or 1,500 slow updates, gave other clients a 429. | Each stream took a megabyte, and each task full batches, however little was left. |
 | 5,000 stalled gzip bodies took a node of 256 MiB to 163 MiB. | Their inflaters were not counted. |
 | An update held a thread for 0.8 s. | A list of 20,000 values was compared with itself for each pattern. |
@@ -70,4 +71,5 @@ Most of these are one mistake: a part of the request is copied or walked once fo
 ## What is left
 
 - A client is a token, or else an address. Anonymous clients behind one proxy share one quota, and two tokens can fill a line together.
+- One search for a join order cannot be interrupted. The slowest that we could make took 0.45 s in the development build.
 - A connection's fixed buffers, of about 20 kB, and those of TLS are bounded by the number of connections, but are in no pool.

@@ -72,6 +72,10 @@ fn join_part<'a>(
         }
         let whole = fits.then(|| Index::of_all(&build, &join.keys)).transpose()?;
         while let Some(batch) = input.try_next().await? {
+            // A join can give two batches for one, so empty ones would multiply along a chain of joins.
+            if batch.is_empty() {
+                continue;
+            }
             let mut matched = vec![false; batch.len];
             if let Some(index) = &whole {
                 for await joined in index.probe(context, join, &batch, &mut matched) {
@@ -166,7 +170,7 @@ impl Index {
                     }
                 }
             }
-            context.pace(batch.len + compared).await?;
+            context.pace(batch.work_rows() + compared).await?;
             yield self.pair(batch, &ours, &theirs)?;
         })
     }
