@@ -172,6 +172,7 @@ fn long_but_fair_requests_are_accepted() {
         repeat("ASK { FILTER(?a IN (0", ", -1", 50_000, ")) }"),
         repeat("ASK { VALUES (?a ?b) {", " (<a> -1)", 50_000, "} }"),
         repeat("ASK { ?s ?p ?o", " OPTIONAL { ?s ?p ?o }", 1000, "}"),
+        repeat("ASK { VALUES ?a { ", "true-1", 100_000, "} }"),
         repeat("DESCRIBE", " <a>", 50_000, ""),
         repeat("ASK { FILTER(", "REPLACE(", 100, &repeat("?a", ", 'a', 'b')", 100, ") }")),
         repeat("ASK { FILTER(", "!(", 100, &repeat("?a", ")", 100, ") }")),

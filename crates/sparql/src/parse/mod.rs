@@ -3,7 +3,8 @@
 //! types are spargebra's.
 //!
 //! The text may come from anyone. The parser looks one token ahead and never backtracks, so its time follows the
-//! size of the tree that it builds, and `limits` bounds that tree's memory and depth while it grows.
+//! size of the tree that it builds, and `limits` bounds that tree's memory and depth while it grows. Names go
+//! in the standard library's hash tables, whose collisions cannot be chosen in advance.
 //!
 //! `token` splits the text and `terms` reads IRIs, literals and variables. `triples`, `pattern`, `expression`,
 //! `query` and `update` each hold one part of the grammar, as methods of [`Parser`].
@@ -18,10 +19,11 @@ mod token;
 mod triples;
 mod update;
 
+use std::collections::HashMap;
+
 use hexad_model::{Error, Result};
 use oxiri::Iri;
 use oxrdf::Variable;
-use rustc_hash::FxHashMap;
 use spargebra::Query;
 
 use self::limits::Limits;
@@ -77,12 +79,12 @@ struct Parser<'a, 'r> {
     tokens: Tokens<'a>,
     limits: Limits<'r>,
     base: Option<Iri<String>>,
-    prefixes: FxHashMap<&'a str, String>,
+    prefixes: HashMap<&'a str, String>,
     /// Where each variable is first written, which orders the columns of `SELECT *`.
-    variable_positions: FxHashMap<&'a str, usize>,
+    variable_positions: HashMap<&'a str, usize>,
     /// The block in which each blank node label was first used. A block is a basic graph pattern or the data of
     /// one `INSERT DATA`, and is known by its position in the text.
-    blank_node_blocks: FxHashMap<&'a str, usize>,
+    blank_node_blocks: HashMap<&'a str, usize>,
     /// The block that is being read.
     block: usize,
     /// The `SELECT`, or other query form, whose clauses are being read.
@@ -102,9 +104,9 @@ impl<'a, 'r> Parser<'a, 'r> {
             tokens: Tokens::new(text),
             limits: Limits::new(reserve),
             base: base.map_err(|error| Error::Invalid(format!("the base IRI is invalid: {error}")))?,
-            prefixes: FxHashMap::default(),
-            variable_positions: FxHashMap::default(),
-            blank_node_blocks: FxHashMap::default(),
+            prefixes: HashMap::new(),
+            variable_positions: HashMap::new(),
+            blank_node_blocks: HashMap::new(),
             block: 0,
             level: Level::default(),
             hidden_variables: 0,

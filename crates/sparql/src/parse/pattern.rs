@@ -1,11 +1,11 @@
 //! [Group graph patterns](https://www.w3.org/TR/sparql11-query/#sparqlTranslateGraphPatterns).
 
+use std::collections::HashSet;
 use std::fmt::Write;
 use std::mem::{replace, take};
 
 use hexad_model::Result;
 use oxrdf::{Literal, Variable};
-use rustc_hash::FxHashSet;
 use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::GroundTerm;
 
@@ -26,13 +26,13 @@ pub fn service_text(inner: &GraphPattern) -> String {
 }
 
 /// The variables that are [in scope](https://www.w3.org/TR/sparql11-query/#variableScope) after a pattern.
-pub(super) fn in_scope(pattern: &GraphPattern) -> FxHashSet<Variable> {
-    let mut variables = FxHashSet::default();
+pub(super) fn in_scope(pattern: &GraphPattern) -> HashSet<Variable> {
+    let mut variables = HashSet::new();
     add_to_scope(pattern, &mut variables);
     variables
 }
 
-pub(super) fn add_to_scope(pattern: &GraphPattern, scope: &mut FxHashSet<Variable>) {
+pub(super) fn add_to_scope(pattern: &GraphPattern, scope: &mut HashSet<Variable>) {
     pattern.on_in_scope_variable(|variable| {
         if !scope.contains(variable) {
             scope.insert(variable.clone());
@@ -47,7 +47,7 @@ struct Group {
     /// They apply to the whole group, wherever in it they are written.
     filters: Vec<Expression>,
     /// The variables in scope. Only `BIND` needs them, so they are tracked from the first one on.
-    scope: Option<FxHashSet<Variable>>,
+    scope: Option<HashSet<Variable>>,
 }
 
 impl Group {
@@ -273,7 +273,7 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn values_header(&mut self) -> Result<Vec<Variable>> {
-        let (mut variables, mut names) = (Vec::new(), FxHashSet::default());
+        let (mut variables, mut names) = (Vec::new(), HashSet::new());
         while !self.tokens.take(")")? {
             let token = self.tokens.expect(Kind::Variable, "a variable or `)`")?;
             if !names.insert(&token.text[1..]) {

@@ -2,11 +2,11 @@
 //! [grouping](https://www.w3.org/TR/sparql11-query/#sparqlGroupAggregate) and
 //! [solution modifiers](https://www.w3.org/TR/sparql11-query/#convertSolMod).
 
+use std::collections::{HashMap, HashSet};
 use std::mem::take;
 
 use hexad_model::Result;
 use oxrdf::{NamedNode, Variable};
-use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::Query;
 use spargebra::algebra::{AggregateExpression, Expression, GraphPattern, OrderExpression, QueryDataset};
 use spargebra::term::TriplePattern;
@@ -24,7 +24,7 @@ pub(super) struct Level<'a> {
     pub allows_aggregates: bool,
     pub aggregates: Vec<(Variable, AggregateExpression)>,
     /// Finds an aggregate among `aggregates` by its text.
-    pub aggregate_indexes: FxHashMap<&'a str, usize>,
+    pub aggregate_indexes: HashMap<&'a str, usize>,
     /// The variables that have been read where an aggregate could have stood.
     pub unaggregated: Vec<Token<'a>>,
 }
@@ -151,7 +151,7 @@ impl<'a> Parser<'a, '_> {
 
     /// Reads the variables and IRIs that follow the keyword `DESCRIBE`.
     fn described(&mut self) -> Result<(Selection<'a>, Vec<NamedNode>)> {
-        let (mut selection, mut iris, mut names) = (Selection::default(), Vec::new(), FxHashSet::default());
+        let (mut selection, mut iris, mut names) = (Selection::default(), Vec::new(), HashSet::new());
         loop {
             let token = self.tokens.peek()?;
             if token.is_iri() {
@@ -180,7 +180,7 @@ impl<'a> Parser<'a, '_> {
             selection.star = Some(self.tokens.next()?);
             return Ok(selection);
         }
-        let mut names = FxHashSet::default();
+        let mut names = HashSet::new();
         loop {
             let column = self.column()?;
             if !names.insert(&column.token.text[1..]) {
@@ -418,8 +418,8 @@ impl<'a> Parser<'a, '_> {
 
     fn grouped(&mut self, mut pattern: GraphPattern, keys: Vec<Key<'a>>) -> Result<GraphPattern> {
         let has_aliases = keys.iter().any(|key| key.alias.is_some());
-        let scope = if has_aliases { in_scope(&pattern) } else { FxHashSet::default() };
-        let mut key_names: FxHashSet<Variable> = (keys.iter())
+        let scope = if has_aliases { in_scope(&pattern) } else { HashSet::new() };
+        let mut key_names: HashSet<Variable> = (keys.iter())
             .filter_map(|key| match (&key.expression, key.alias) {
                 (Expression::Variable(variable), None) => Some(variable.clone()),
                 _ => None,
@@ -464,8 +464,8 @@ impl<'a> Parser<'a, '_> {
 }
 
 /// The names of the variables in a piece of a request, including those inside `EXISTS`.
-fn variables_in(text: &str) -> Result<FxHashSet<&str>> {
-    let (mut tokens, mut names) = (Tokens::new(text), FxHashSet::default());
+fn variables_in(text: &str) -> Result<HashSet<&str>> {
+    let (mut tokens, mut names) = (Tokens::new(text), HashSet::new());
     loop {
         match tokens.next()? {
             token if token.kind == Kind::End => return Ok(names),

@@ -58,11 +58,14 @@ pub(super) struct Tokens<'a> {
     text: &'a str,
     at: usize,
     peeked: Option<Token<'a>>,
+    /// No prefixed name starts before this position. Remembering it keeps `true-1true-1…`, where each word looks
+    /// ahead to the end for a colon, from taking quadratic time.
+    plain_until: usize,
 }
 
 impl<'a> Tokens<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: if text.starts_with('\u{FEFF}') { 3 } else { 0 }, peeked: None }
+        Self { text, at: if text.starts_with('\u{FEFF}') { 3 } else { 0 }, peeked: None, plain_until: 0 }
     }
 
     pub fn peek(&mut self) -> Result<Token<'a>> {
@@ -80,9 +83,34 @@ impl<'a> Tokens<'a> {
         }
         self.at += space_bytes(&self.text[self.at..]);
         let (at, rest) = (self.at, &self.text[self.at..]);
-        let (kind, bytes) = scan(rest).map_err(|message| self.error(at, message))?;
+        let (kind, bytes) = match rest.starts_with(|first| is_letter(first) || first == ':') {
+            true => self.name(rest),
+            false => scan(rest).map_err(|message| self.error(at, message))?,
+        };
         self.at += bytes;
         Ok(Token { kind, text: &rest[..bytes], at })
+    }
+
+    /// The kind and length of the word or prefixed name at the cursor, with which `text` begins.
+    fn name(&mut self, text: &str) -> (Kind, usize) {
+        if self.at >= self.plain_until {
+            let prefix = name_bytes(text, false);
+            if let Some(local) = text[prefix..].strip_prefix(':') {
+                let has_local =
+                    local.starts_with(|first| starts_label(first) || matches!(first, ':' | '%' | '\\'));
+                return (
+                    Kind::PrefixedName,
+                    prefix + 1 + if has_local { name_bytes(local, true) } else { 0 },
+                );
+            }
+            self.plain_until = self.at + prefix;
+        }
+        let word = &text[..text.find(|part| !is_name_part(part) || part == '-').unwrap_or(text.len())];
+        // `LIMIT10` is two tokens.
+        let is_limit = |keyword: &&str| {
+            word.get(..keyword.len()).is_some_and(|start| start.eq_ignore_ascii_case(keyword))
+        };
+        (Kind::Word, ["LIMIT", "OFFSET"].into_iter().find(is_limit).unwrap_or(word).len())
     }
 
     /// Passes the next token if it is this symbol or keyword.
@@ -125,7 +153,7 @@ impl<'a> Tokens<'a> {
 
     /// A second cursor over the same text, at a token that was read before.
     pub fn rewound_to(&self, token: Token<'a>) -> Self {
-        Self { text: self.text, at: token.at, peeked: None }
+        Self { text: self.text, at: token.at, peeked: None, plain_until: 0 }
     }
 
     pub fn unexpected(&self, token: Token<'_>, expected: &str) -> Error {
@@ -151,7 +179,7 @@ fn count(bytes: &[u8], mut test: impl FnMut(u8) -> bool) -> usize {
     bytes.iter().position(|&byte| !test(byte)).unwrap_or(bytes.len())
 }
 
-/// The kind and length of the token with which `text` begins.
+/// The kind and length of the token with which `text` begins, unless that is a word or a prefixed name.
 fn scan(text: &str) -> Result<(Kind, usize), &'static str> {
     let bytes = text.as_bytes();
     Ok(match bytes {
@@ -179,7 +207,6 @@ fn scan(text: &str) -> Result<(Kind, usize), &'static str> {
         [b'>' | b'!', b'=', ..] | [b'|', b'|', ..] | [b'&', b'&', ..] | [b'^', b'^', ..] => (Kind::Symbol, 2),
         [b'0'..=b'9' | b'+' | b'-' | b'.', ..] => number(bytes).unwrap_or((Kind::Symbol, 1)),
         [symbol, ..] if b"{}()[];,*/|^?!=>".contains(symbol) => (Kind::Symbol, 1),
-        _ if text.starts_with(|character| is_letter(character) || character == ':') => name(text),
         _ => return Err("unexpected character"),
     })
 }
@@ -213,18 +240,6 @@ fn number(bytes: &[u8]) -> Option<(Kind, usize)> {
         (_, 0, _) => Some((Kind::Integer, sign + whole)),
         _ => Some((Kind::Decimal, end)),
     }
-}
-
-fn name(text: &str) -> (Kind, usize) {
-    let prefix = name_bytes(text, false);
-    if let Some(local) = text[prefix..].strip_prefix(':') {
-        let has_local = local.starts_with(|first| starts_label(first) || matches!(first, ':' | '%' | '\\'));
-        return (Kind::PrefixedName, prefix + 1 + if has_local { name_bytes(local, true) } else { 0 });
-    }
-    let word = &text[..text[..prefix].find(['.', '-']).unwrap_or(prefix)];
-    let is_limit =
-        |keyword: &&str| word.get(..keyword.len()).is_some_and(|start| start.eq_ignore_ascii_case(keyword));
-    (Kind::Word, ["LIMIT", "OFFSET"].into_iter().find(is_limit).unwrap_or(word).len())
 }
 
 /// A name may hold dots, but not end with one. A local name may also hold colons and escapes.
