@@ -26,10 +26,10 @@ combination of them. An aggregate without `GROUP BY` gets an empty group for eac
 
 | case | hexad | others |
 | --- | --- | --- |
-| a variable that the subquery does not project | is its own, and is not substituted | Jena and Oxigraph agree |
+| a variable that the subquery does not project | is its own, and is not substituted | Jena and Oxigraph agree, except that Jena lets `SELECT *` hide nothing |
 | a substituted variable on both sides of `MINUS` | still counts as shared | Jena and Oxigraph agree. By the letter it is a constant, and `MINUS` then removes nothing |
 | one that is only on the right of `MINUS` | is substituted, and does not make the sides overlap | Jena does not substitute it; Oxigraph counts it as shared |
-| `BIND` or an alias that sets a substituted variable | keeps the solutions in which the two values agree | Jena agrees; Oxigraph overwrites it |
+| `BIND` or an alias that sets a substituted variable | keeps the solutions in which the two values agree | Jena agrees, except over an empty group; Oxigraph overwrites it |
 | `SELECT (MAX(?n) AS ?n)` | the `?n` that is aggregated is the subquery's own | |
 
 ## Volatile functions
@@ -53,3 +53,13 @@ The specification leaves the order open, but people rely on it, because in Jena 
   is sorted by it where the group is folded. Both sorts spill. Only a `GROUP_CONCAT` above an `ORDER BY` pays for this.
 
 Neither was timed. `SAMPLE` does not follow the order, and nor does an outer `SELECT` without an `ORDER BY` of its own.
+
+## What the fuzzer found
+
+It now writes subqueries with every modifier, `MINUS`, and `BIND` to an outer variable inside `EXISTS`. From seed 1,000 we ran
+8,000 queries each on one node, on three with scrambled plans, and with spilling; and 2,500 on cells from seed 5,000. Not
+all have such a pattern. hexad never differed from the reference, nor the reference from spareval outside its excuses.
+
+Jena differed four times in 6,448: three times by `SELECT *`, and once by an alias over an empty group. Both are in the table
+above and in `departures.rs`. The reference was changed together with the engine, so for the rows of that table where a
+library is excused, their agreement shows only that both do what we meant.

@@ -69,6 +69,9 @@ fn group_concat_follows_the_order_of_a_subquery() {
         }
         let whole = "SELECT (GROUP_CONCAT(?n) AS ?all) { SELECT ?n { ?i <at> ?n } ORDER BY ?n OFFSET 5 }";
         assert_eq!(cluster.select(1, whole), [[join(&mut (5..60))]]);
+        let halves = "SELECT (GROUP_CONCAT(?n) AS ?all) { { SELECT ?n { ?i <at> ?n } ORDER BY ?n LIMIT 30 } \
+                      UNION { SELECT ?n { ?i <at> ?n } ORDER BY ?n OFFSET 30 } }";
+        assert_eq!(cluster.select(1, halves), [[join(&mut (0..60))]]);
     }
 }
 

@@ -15,6 +15,6 @@ mod vars;
 pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
 pub use tree::{
     Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote, RemoteColumn, Select,
-    Service, Slot, SortKey, Template, Triple,
+    Service, Slot, SortKey, Template, Triple, rank_order,
 };
 pub use vars::{Var, VarSet};

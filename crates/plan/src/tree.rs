@@ -271,6 +271,12 @@ pub struct SortKey {
     pub descending: bool,
 }
 
+/// The sort keys, each with whether it descends, that put rows in the order of some [`Select::rank`]s. Rows without
+/// a rank go after those with it, so the branches of a `UNION` keep the order in which they are written.
+pub fn rank_order(ranks: &[Var]) -> Vec<(Expr, bool)> {
+    ranks.iter().flat_map(|&rank| [(Expr::Bound(rank), true), (Expr::Column(rank), false)]).collect()
+}
+
 #[derive(Debug)]
 pub struct Template {
     pub triples: Vec<[Slot; 3]>,

@@ -56,6 +56,8 @@ pub enum Departure {
     MinusInExists,
     /// §18.6: not defined. We keep the solutions in which the two values agree.
     AssignmentToOuterVariable,
+    /// §18.2.4.4: `SELECT *` projects the variables in scope, so it hides the tested row's other variables too.
+    UnprojectedOuterVariable,
 }
 
 /// A query, and the data that it runs on.
@@ -98,6 +100,16 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
             Jena,
             MinusInExists,
             "ASK { ?s :p ?o FILTER EXISTS { ?a :q ?b MINUS { ?a :q ?o } } } ON :a :p 1 ; :q 2",
+        ),
+        (
+            Jena,
+            AssignmentToOuterVariable,
+            "ASK { ?s :p ?o FILTER EXISTS { SELECT (COUNT(*) AS ?o) { ?a :q ?b } } } ON :a :p 1",
+        ),
+        (
+            Jena,
+            UnprojectedOuterVariable,
+            "ASK { ?s :p ?o FILTER EXISTS { SELECT * { FILTER(?o = 1) } } } ON :a :p 1",
         ),
         (Jena, ZeroStepsFromAbsentValue, "SELECT * { :b :p* ?x . ?x :p* ?y } ON :a :p 1"),
         (Jena, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),

@@ -5,7 +5,7 @@
 //! further keys of a grouping and of `DISTINCT`, and a `LIMIT` counts within each combination of them.
 
 use hexad_model::Result;
-use hexad_plan::{Aggregate, Plan, Select, Var, VarSet};
+use hexad_plan::{Aggregate, Plan, Select, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
 use super::flow::Start;
@@ -124,8 +124,7 @@ impl Coordinator<'_> {
         distinct: Option<&VarSet>,
         order: &[Var],
     ) -> Result<Flow> {
-        let ranks = order.iter().map(|&rank| (Expr::Column(rank), false)).collect();
-        let mut rows = rows.then(Op::SortKeys { partition: Vec::new(), keys: ranks, top: None });
+        let mut rows = rows.then(Op::SortKeys { partition: Vec::new(), keys: rank_order(order), top: None });
         if let Some(vars) = distinct {
             rows = self.reduce(rows, vars, Fold::LeastNote).await?;
         }

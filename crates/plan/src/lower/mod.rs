@@ -22,7 +22,9 @@ use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub use self::equality::{Keyed, equals_only_itself};
-use crate::{Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, Triple, Var};
+use crate::{
+    Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, Triple, Var, rank_order,
+};
 
 /// Rows are as wide as their variables, and planning takes time that grows faster than their number.
 const VARIABLES_MAX: usize = 2_048;
@@ -265,8 +267,8 @@ impl Lowering {
         self.scope = outer;
         // The order of its own subqueries breaks ties, and is the whole order if it has no `ORDER BY`.
         let inner_ranks = std::mem::replace(&mut self.ranks, earlier_ranks).unwrap_or_default();
-        let by_rank = |rank| SortKey { formula: Formula::of(Expr::Column(rank)), descending: false };
-        order.extend(inner_ranks.into_iter().map(by_rank));
+        let by_rank = |(expr, descending)| SortKey { formula: Formula::of(expr), descending };
+        order.extend(rank_order(&inner_ranks).into_iter().map(by_rank));
         let rank = (self.ranks.is_some() && !order.is_empty()).then(|| self.fresh());
         self.ranks.iter_mut().for_each(|ranks| ranks.extend(rank));
         Ok(Select { input, order, columns, distinct, offset, limit, rank })

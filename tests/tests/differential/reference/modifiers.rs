@@ -131,6 +131,7 @@ impl Reference<'_> {
         };
         pattern = inner;
         // Inside `EXISTS`, the variables that a subquery does not project are its own.
+        self.note_hidden_variables(pattern, place);
         let place = Place { outer: &project(place.outer, variables), ..place };
         if let GraphPattern::OrderBy { inner, expression } = pattern {
             (pattern, order) = (inner, expression);
@@ -158,6 +159,22 @@ impl Reference<'_> {
         });
         let window = offset.min(rows.len())..offset.saturating_add(limit).min(rows.len());
         Ok(Selection { rows, window, has_merged_keys })
+    }
+
+    /// Notes whether a subquery's pattern mentions a variable of the tested row that it does not bind.
+    fn note_hidden_variables(&self, pattern: &GraphPattern, place: Place<'_>) {
+        let mut unbound: HashSet<&str> = place.outer.keys().map(String::as_str).collect();
+        pattern.on_in_scope_variable(|variable| {
+            unbound.remove(variable.as_str());
+        });
+        if !unbound.is_empty() {
+            let text = pattern.to_string();
+            let mut names =
+                text.split('?').filter_map(|rest| rest.split(|c: char| !c.is_alphanumeric()).next());
+            if names.any(|name| unbound.contains(name)) {
+                self.note(Departure::UnprojectedOuterVariable);
+            }
+        }
     }
 
     pub(super) fn group(
