@@ -8,8 +8,8 @@ mod path;
 mod pattern;
 mod rewrite;
 mod service;
+mod size;
 
-use std::fmt::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -39,27 +39,13 @@ const SHORT_TEXT_BYTES: usize = 16 << 10;
 
 /// Lowers a query of any size. That can take long, so it gives up soon after `is_cancelled` is set.
 pub fn lower(query: &Query, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
-    let text_bytes = text_bytes_within(query, usize::MAX).expect("no text is that long");
-    lower_measured(query, text_bytes, is_cancelled)
+    lower_measured(query, size::query_bytes(query), is_cancelled)
 }
 
 /// As [`lower`], for a thread that must not block. Returns `None` at once if the query is too long for that.
 pub fn lower_if_short(query: &Query) -> Option<Result<Program>> {
-    let text_bytes = text_bytes_within(query, SHORT_TEXT_BYTES)?;
-    Some(lower_measured(query, text_bytes, Arc::default()))
-}
-
-/// The length of the query's text, unless it is more than `bytes_max`.
-fn text_bytes_within(query: &Query, bytes_max: usize) -> Option<usize> {
-    struct Countdown(usize);
-    impl Write for Countdown {
-        fn write_str(&mut self, text: &str) -> std::fmt::Result {
-            self.0 = self.0.checked_sub(text.len()).ok_or(std::fmt::Error)?;
-            Ok(())
-        }
-    }
-    let mut left = Countdown(bytes_max);
-    write!(left, "{query}").ok().map(|()| bytes_max - left.0)
+    let text_bytes = size::query_bytes(query);
+    (text_bytes <= SHORT_TEXT_BYTES).then(|| lower_measured(query, text_bytes, Arc::default()))
 }
 
 fn lower_measured(query: &Query, text_bytes: usize, is_cancelled: Arc<AtomicBool>) -> Result<Program> {
