@@ -57,3 +57,38 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
         cluster.select(1, "SELECT ?o { { ?s ?p ?o } UNION { GRAPH <urn:g> { ?s ?p ?o } } } ORDER BY ?o");
     assert_eq!(rows.concat(), ["\"file\"", "\"file\"", "\"file\"", "\"web\""]);
 }
+
+#[test]
+fn a_document_that_has_moved_takes_its_base_and_its_syntax_from_its_new_place() {
+    let web = web_server(|Visit { path, mut socket, .. }| {
+        let reply = match path.as_str() {
+            "/v2/genes.ttl" => "200 OK\r\n\r\n<#brca1> <urn:p> 1 .",
+            _ => "302 Found\r\nLocation: /v2/genes.ttl\r\n\r\n",
+        };
+        write!(socket, "HTTP/1.0 {reply}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    for name in ["latest.ttl", "latest"] {
+        cluster.update(1, &format!("CLEAR ALL ; LOAD <{web}/{name}>")).ok();
+        assert_eq!(
+            cluster.select(1, "SELECT ?s { ?s ?p ?o }").concat(),
+            [format!("<{web}/v2/genes.ttl#brca1>")]
+        );
+    }
+}
+
+#[test]
+fn the_documents_of_one_request_share_its_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let triples: String = (0..900).map(|n| format!("<urn:s{n}> <urn:p> <urn:o> .\n")).collect();
+    std::fs::write(folder.path().join("small.nt"), triples).unwrap();
+    let data = format!("file://{}", folder.path().display());
+    let cluster =
+        Cluster::builder().nodes(1).memory("128MiB").set("http.load_from", &format!("['{data}']")).start();
+
+    let loads = |count| format!("LOAD <{data}/small.nt> ; ").repeat(count);
+    let status = cluster.update(1, &loads(1500)).status;
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
+    assert_eq!(status, 422);
+    cluster.update(1, &loads(20)).ok();
+}

@@ -365,3 +365,57 @@ fn a_path_sees_the_nodes_that_earlier_operations_add() {
         assert_eq!(cluster.select(1, "SELECT ?o { <urn:r> <urn:z> ?o }"), [["<urn:new>"]], "{path}");
     }
 }
+
+#[test]
+fn copying_or_moving_a_graph_that_does_not_exist_destroys_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, "INSERT DATA { GRAPH <urn:new> { <urn:s> <urn:p> 1 } }").ok();
+    let rename = || cluster.update_request(1, "MOVE <urn:new> TO <urn:g>");
+    let commit = rename().header("Idempotency-Key", "rename").send().ok().commit();
+
+    assert_eq!(rename().header("Idempotency-Key", "rename").send().ok().commit(), commit);
+    assert_eq!(rename().send().status, 400);
+    for text in ["COPY <urn:typo> TO <urn:g>", "MOVE <urn:g> TO <urn:h> ; MOVE <urn:g> TO <urn:h>"] {
+        assert_eq!(cluster.update(1, text).status, 400, "{text}");
+    }
+    cluster.update(1, "ADD <urn:typo> TO <urn:g> ; MOVE <urn:g> TO <urn:h> ; MOVE <urn:h> TO <urn:g>").ok();
+    assert_eq!(values(&cluster), ["\"1\""]);
+}
+
+#[test]
+fn an_update_that_can_never_fit_is_not_told_to_try_again() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let text = format!("INSERT {{ <urn:s> <urn:p> '{}' }} WHERE {{}}", "x".repeat(2_800_000));
+    assert_eq!(cluster.update(1, &text).status, 422);
+}
+
+#[test]
+fn an_update_stops_filling_in_its_templates_when_its_client_hangs_up() {
+    let cluster = Cluster::start(1);
+    let triples: String = (0..500).map(|n| format!("<urn:s{n}> <urn:p> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    let reserved = || {
+        let page = cluster.request(1, "GET", "/metrics").send().ok().text();
+        let bytes =
+            page.lines().find_map(|line| line.strip_prefix("hexad_memory_reserved_bytes{pool=\"query\"} "));
+        bytes.unwrap().parse::<u64>().unwrap()
+    };
+    let idle = reserved();
+
+    // Billions of quads, each of which is left out because it has an unbound variable.
+    let template = "?a ?b ?unbound . ".repeat(20_000);
+    let text = format!("DELETE {{ {template} }} WHERE {{ ?a <urn:p> ?x . ?b <urn:p> ?y }}");
+    let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    let head =
+        "POST /sparql?timeout=600 HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/sparql-update";
+    let requests = || cluster.metric(1, "hexad_requests_running");
+    write!(socket, "{head}\r\nContent-Length: {}\r\n\r\n{text}", text.len()).unwrap();
+    let mut polls = 0;
+    wait_until("it has its solutions", || {
+        polls =
+            if requests() > 0.0 && cluster.metric(1, "hexad_tasks_running") == 0.0 { polls + 1 } else { 0 };
+        polls == 10
+    });
+    drop(socket);
+    wait_until("it has let go of them", || reserved() <= idle);
+}

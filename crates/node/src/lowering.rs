@@ -13,12 +13,20 @@ pub(crate) async fn lower(tasks: &Tasks, query: &Arc<Query>) -> Result<Program> 
     if let Some(outcome) = hexad_plan::lower_if_short(query) {
         return outcome;
     }
-    let cancel = CancelOnDrop(Arc::default());
-    let (query, is_cancelled) = (query.clone(), cancel.0.clone());
+    let cancel = CancelOnDrop::default();
+    let (query, is_cancelled) = (query.clone(), cancel.flag());
     tasks.blocking(move || hexad_plan::lower(&query, is_cancelled)).await
 }
 
-struct CancelOnDrop(Arc<AtomicBool>);
+/// Sets a flag when it is dropped, to tell a blocking thread that nobody waits for its result any more.
+#[derive(Default)]
+pub(crate) struct CancelOnDrop(Arc<AtomicBool>);
+
+impl CancelOnDrop {
+    pub fn flag(&self) -> Arc<AtomicBool> {
+        self.0.clone()
+    }
+}
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {

@@ -23,6 +23,7 @@ async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<
         precondition: None,
         client: "test".into(),
         deadline: Instant::now() + TIMEOUT,
+        held_bytes: 0,
     })
     .await
 }

@@ -211,11 +211,12 @@ fn not_acceptable(shape: &Shape) -> Problem {
     Problem::new(StatusCode::NOT_ACCEPTABLE, format!("this answer can be had as {}", offers.join(", ")))
 }
 
-/// Runs an update, if its `precondition` holds and its `key` is new.
+/// Runs an update, if its `precondition` holds and its `key` is new. The `rooms` hold its memory.
 pub async fn commit(
     server: &Server,
     job: Job,
     update: Update,
+    rooms: &[Room],
     key: Option<IdempotencyKey>,
     precondition: Option<Precondition>,
 ) -> Response {
@@ -226,6 +227,7 @@ pub async fn commit(
         precondition,
         client: job.client.clone(),
         deadline: job.deadline,
+        held_bytes: rooms.iter().map(Room::query_pool_bytes).sum(),
     };
     let outcome = job.supervise(server, async { Ok(server.node.update(request).await?) }).await;
     committed(&job, outcome)

@@ -81,7 +81,16 @@ pub fn refuse_if_cut_off(name: &str, stored: &[u8]) -> Result<(), Error> {
     }
 }
 
-/// The triples of `documents`, put in `graph`, and the room that now holds them.
+/// The triples of some documents.
+pub struct Parsed {
+    pub quads: Vec<Quad>,
+    /// The memory that they take.
+    pub size_bytes: usize,
+    /// Covers that, and what it took to read them.
+    pub room: Room,
+}
+
+/// The triples of `documents`, put in `graph`.
 ///
 /// Even a short document can take long, so this runs on another thread. It stops at the deadline, or when the
 /// client hangs up.
@@ -91,7 +100,7 @@ pub async fn parse(
     base: NamedNode,
     graph: GraphName,
     room: Room,
-) -> Result<(Vec<Quad>, Room), Problem> {
+) -> Result<Parsed, Problem> {
     let env = server.node.env();
     let (deadline, abandon) = (room.deadline, room.abandoned.clone().drop_guard());
     let held_bytes = documents.iter().map(|(_, stored)| stored.len()).sum();
@@ -103,7 +112,7 @@ pub async fn parse(
             let text = collector.text_of(stored)?;
             Document::new(format, Some(base.as_str()), blank_nodes)?.read(&text[..], &mut collector)?;
         }
-        Ok((collector.quads, collector.room))
+        Ok(Parsed { quads: collector.quads, size_bytes: collector.held_bytes, room: collector.room })
     };
     let parsed = timeout_at(deadline, env.tasks.blocking(work)).await.map_err(|_| out_of_time())?;
     abandon.disarm();

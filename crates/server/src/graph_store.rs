@@ -26,6 +26,7 @@ use spargebra::term::GraphName;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
+use crate::documents::Parsed;
 use crate::idempotency::ClientKey;
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
@@ -195,7 +196,7 @@ impl Operation<'_> {
             return Err(self.not_found());
         }
         let update = Update { operations: vec![self.drop_graph()] };
-        Ok(answer::commit(self.server, self.job, update, key, precondition).await)
+        Ok(answer::commit(self.server, self.job, update, &[], key, precondition).await)
     }
 
     /// `is_minted` says that we chose the graph's name.
@@ -212,13 +213,14 @@ impl Operation<'_> {
             _ => parameters::stable_iri(self.server, "/store")?,
         };
         let graph = self.graph.clone();
-        let (data, _room) = documents::parse(self.server, documents, base, graph, room).await?;
+        let Parsed { quads: data, room, .. } =
+            documents::parse(self.server, documents, base, graph, room).await?;
 
         let is_new = is_minted || !self.exists().await?;
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
         let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
         let update = Update { operations };
-        let mut response = answer::commit(self.server, self.job, update, key, precondition).await;
+        let mut response = answer::commit(self.server, self.job, update, &[room], key, precondition).await;
         if is_new && response.status().is_success() {
             *response.status_mut() = StatusCode::CREATED;
             if let (true, GraphName::NamedNode(iri)) = (is_minted, &self.graph) {

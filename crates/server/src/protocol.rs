@@ -76,12 +76,12 @@ async fn handle(
                     room.cover(text.len() + bytes)
                 })?)
             };
-            let (mut update, _room) = body::parse(&server, room, parse).await?;
+            let (mut update, room) = body::parse(&server, room, parse).await?;
             if let Some(dataset) = &dataset {
                 set_update_dataset(&mut update, dataset)?;
             }
             match outbound::load_documents(&server, &client.name, &mut update, deadline).await {
-                Ok(_rooms) => Ok(answer::commit(&server, job, update, key, None).await),
+                Ok(loaded) => Ok(answer::commit(&server, job, update, &[room, loaded], key, None).await),
                 // The request may have been committed before, when its documents could still be read.
                 Err(problem) => {
                     let earlier = server.node.earlier_commit(key, deadline).await?;

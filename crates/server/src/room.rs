@@ -214,6 +214,11 @@ impl Room {
         Ok(())
     }
 
+    /// How much of [`Pool::Query`] it holds.
+    pub fn query_pool_bytes(&self) -> usize {
+        if self.pool == Pool::Query { self.reservation.bytes() } else { 0 }
+    }
+
     /// Makes sure that it holds `bytes` of text and terms. A prefix can make a short text into many long terms.
     pub fn cover(&mut self, bytes: usize) -> Result<(), Error> {
         let bytes = bytes.saturating_add(FUTURES_BYTES);

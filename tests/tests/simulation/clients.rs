@@ -57,6 +57,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
             precondition: None,
             client: "writer".into(),
             deadline: Instant::now() + TIMEOUT,
+            held_bytes: 0,
         })
         .await
     })

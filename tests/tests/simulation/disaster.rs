@@ -206,6 +206,7 @@ impl Disaster<'_> {
                 precondition: None,
                 client: "writer".into(),
                 deadline: Instant::now() + TIMEOUT,
+                held_bytes: 0,
             })
             .await
         };

@@ -1,6 +1,7 @@
 //! One run through a request's operations, ending in one try to commit.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{ReadPattern, Reads};
 use hexad_model::{Commit, Error, Result};
@@ -8,11 +9,13 @@ use hexad_runtime::Pool;
 use hexad_sparql::Operation;
 use spargebra::algebra::GraphPattern;
 use spargebra::term::{GraphName, TriplePattern, Variable};
+use tokio::time::Instant;
 
 use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
 use super::{GraphDigest, UpdateRequest, reads};
+use crate::lowering::CancelOnDrop;
 use crate::{Node, WriteRequest};
 
 /// Up to this many quads are converted without a change of thread.
@@ -32,8 +35,12 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
     let operations = &request.update.operations;
     // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
     let pool = if operations.iter().all(is_small) { Pool::Client } else { Pool::Query };
-    let mut changes = Changes::new(Allowance::new(&node.env().memory, pool), node.env().random.u128());
-    let (mut seen, deadline) = (Seen::default(), request.deadline);
+    let held_bytes = if pool == Pool::Query { request.held_bytes } else { 0 };
+    let allowance = Allowance::new(&node.env().memory, pool, held_bytes);
+    let mut changes = Changes::new(allowance, node.env().random.u128());
+    let mut seen = Seen::default();
+    // When the client hangs up, this future is dropped, and that stops the work on other threads too.
+    let cancel = CancelOnDrop::default();
 
     if let Some(precondition) = &request.precondition {
         // The graph counts as read, so the commit goes through only if it is still as it was found here.
@@ -71,19 +78,19 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 template::clear(&mut changes, graph)
             }
             Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
-            Operation::Transfer { .. } => unreachable!("transfers have been expanded"),
+            // Its steps follow it, as operations of their own.
+            Operation::Transfer { from, .. } => {
+                if !graph_exists(node, request, from, &mut changes, &mut seen).await? {
+                    return Err(Error::Invalid(format!("there is no graph {from} to copy or move")));
+                }
+            }
             Operation::Load { source, .. } => {
                 return Err(Error::Invalid(format!("{source} may not be loaded")));
             }
             Operation::Create { graph, .. } => {
-                let pattern = any_triple_of(&graph.clone().into());
-                let reads = reads::reads_of(&pattern, None);
-                let view = View::open(node, request, None, &reads, &mut changes).await?;
-                if view.select(&pattern, &[], true, Some(1)).await?.rows() > 0 {
+                if graph_exists(node, request, &graph.clone().into(), &mut changes, &mut seen).await? {
                     return Err(Error::Invalid(format!("the graph {graph} already exists")));
                 }
-                seen.snapshot.get_or_insert(view.commit());
-                seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
             }
             Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
                 let templates = Templates::new(&mut changes, delete, insert);
@@ -96,8 +103,10 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 )?;
                 seen.snapshot.get_or_insert(view.commit());
                 seen.patterns.extend(patterns);
+                let (deadline, is_cancelled) = (request.deadline, cancel.flag());
+                let must_stop = move || Instant::now() > deadline || is_cancelled.load(Relaxed);
                 changes = off_thread(node, changes, move |changes| {
-                    templates.apply(changes, solutions.batches(), deadline)
+                    templates.apply(changes, solutions.batches(), &must_stop)
                 })
                 .await?;
             }
@@ -113,9 +122,25 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
         deletes: deletes.into_iter().collect(),
         inserts: inserts.into_iter().collect(),
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),
-        deadline,
+        deadline: request.deadline,
     };
     node.write(write).await
+}
+
+/// Whether `graph` has a triple after the `changes` so far. The graph counts as read.
+async fn graph_exists(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let pattern = any_triple_of(graph);
+    let reads = reads::reads_of(&pattern, None);
+    let view = View::open(node, request, None, &reads, changes).await?;
+    seen.snapshot.get_or_insert(view.commit());
+    seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
+    Ok(view.select(&pattern, &[], true, Some(1)).await?.rows() > 0)
 }
 
 fn is_small(operation: &Operation) -> bool {

@@ -124,8 +124,10 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    pub fn new(memory: &Memory, pool: Pool) -> Self {
-        Self { reservation: memory.empty(pool), bytes_max: memory.limit(pool) / 2 }
+    /// The request holds `held_bytes` of the pool already. Waiting for that part to come free would be in vain.
+    pub fn new(memory: &Memory, pool: Pool, held_bytes: usize) -> Self {
+        let limit = memory.limit(pool);
+        Self { reservation: memory.empty(pool), bytes_max: (limit / 2).min(limit.saturating_sub(held_bytes)) }
     }
 
     /// Makes sure that `bytes` are reserved in all.

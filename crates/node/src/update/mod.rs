@@ -44,6 +44,8 @@ pub struct UpdateRequest {
     /// Whose share of the query capacity its `WHERE` clauses count against.
     pub client: String,
     pub deadline: Instant,
+    /// How much of the queries' memory pool the caller holds for `update` until it ends.
+    pub held_bytes: usize,
 }
 
 impl Node {

@@ -7,7 +7,6 @@ use spargebra::term::{
     self, BlankNode, GraphName, GraphNamePattern, GroundQuad, GroundQuadPattern, GroundTermPattern,
     NamedNodePattern, NamedOrBlankNode, QuadPattern, TermPattern, Variable,
 };
-use tokio::time::Instant;
 
 use super::changes::Changes;
 
@@ -106,9 +105,14 @@ impl Templates {
     }
 
     /// Deletes for every solution, and only then inserts.
-    pub fn apply(&self, changes: &mut Changes, solutions: &[AnswerRows], deadline: Instant) -> Result<()> {
-        instantiate(changes, &self.deletes, 0, solutions, deadline, Changes::delete)?;
-        instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, deadline, Changes::insert)
+    pub fn apply(
+        &self,
+        changes: &mut Changes,
+        solutions: &[AnswerRows],
+        must_stop: &impl Fn() -> bool,
+    ) -> Result<()> {
+        instantiate(changes, &self.deletes, 0, solutions, must_stop, Changes::delete)?;
+        instantiate(changes, &self.inserts, self.blank_nodes.len(), solutions, must_stop, Changes::insert)
     }
 
     fn slots(
@@ -154,13 +158,13 @@ fn instantiate(
     template: &[[Slot; 4]],
     blank_nodes: usize,
     solutions: &[AnswerRows],
-    deadline: Instant,
+    must_stop: &impl Fn() -> bool,
     change: fn(&mut Changes, Quad) -> Result<()>,
 ) -> Result<()> {
     for batch in solutions {
         for row in 0..batch.rows {
             // A long template over many solutions can take for ever without taking any more memory.
-            if Instant::now() > deadline {
+            if must_stop() {
                 return Err(Error::Timeout("the update ran out of time".into()));
             }
             let cells = &batch.cells[row * batch.width..][..batch.width];

@@ -6,6 +6,9 @@ use spargebra::algebra::GraphPattern;
 use spargebra::term::{GraphName, QuadPattern, TriplePattern, Variable};
 
 /// Replaces each transfer. This comes after the protocol's dataset has been applied, which must not reach them.
+///
+/// A `COPY` or `MOVE` without `SILENT` also stays, ahead of its steps, as the check that its source exists. Otherwise
+/// a mistyped name, or a `MOVE` that is sent twice, would empty the destination.
 pub(super) fn expand(update: &mut Update) {
     for operation in std::mem::take(&mut update.operations) {
         let Operation::Transfer { kind, silent, from, to } = operation else {
@@ -16,6 +19,14 @@ pub(super) fn expand(update: &mut Update) {
             continue;
         }
         if kind != Transfer::Add {
+            if !silent && from != GraphName::DefaultGraph {
+                update.operations.push(Operation::Transfer {
+                    kind,
+                    silent,
+                    from: from.clone(),
+                    to: to.clone(),
+                });
+            }
             update.operations.push(Operation::Drop { silent: true, graph: to.clone().into() });
         }
         update.operations.push(insert_all(&from, to));

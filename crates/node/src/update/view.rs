@@ -69,7 +69,8 @@ impl<'a> View<'a> {
     ) -> Result<Solutions> {
         let memory = &self.node.env().memory;
         let new_sink = || {
-            Ok(Solutions { batches: Vec::new(), bytes: 0, allowance: Allowance::new(memory, Pool::Query) })
+            let allowance = Allowance::new(memory, Pool::Query, self.request.held_bytes);
+            Ok(Solutions { batches: Vec::new(), bytes: 0, allowance })
         };
         self.select_into(pattern, variables, is_distinct, limit, new_sink).await
     }

@@ -7,11 +7,12 @@ use axum::http::{StatusCode, header};
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
 use reqwest::{Url, redirect};
-use spargebra::term::{GraphName, NamedNode, Quad};
+use spargebra::term::{GraphName, NamedNode};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::Places;
+use crate::documents::Parsed;
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::{Problem, Server, documents};
@@ -26,16 +27,19 @@ pub async fn load_documents(
     client: &str,
     update: &mut Update,
     deadline: Instant,
-) -> Result<Vec<Room>, Problem> {
-    let mut rooms = Vec::new();
+) -> Result<Room, Problem> {
+    // One room for them all. Each room may grow a little without asking, so one for each would have no bound.
+    let (mut loaded_room, mut loaded_bytes) = (server.rooms.empty(client, deadline), 0);
     for operation in &mut update.operations {
         let Operation::Load { silent, source, destination } = operation else { continue };
         let room = server.rooms.empty(client, deadline);
         let loaded = timeout_at(deadline, quads_of(server, source, destination, room)).await;
         let data = match loaded.unwrap_or_else(|_| Err(cannot_load(source, "it came too slowly"))) {
-            Ok((data, room)) => {
-                rooms.push(room);
-                data
+            Ok(Parsed { quads, size_bytes, room }) => {
+                drop(room);
+                loaded_bytes += size_bytes;
+                loaded_room.cover(loaded_bytes)?;
+                quads
             }
             // `SILENT` excuses a bad document, but not our own lack of memory.
             Err(problem)
@@ -47,7 +51,7 @@ pub async fn load_documents(
         };
         *operation = Operation::InsertData { data };
     }
-    Ok(rooms)
+    Ok(loaded_room)
 }
 
 async fn quads_of(
@@ -55,25 +59,32 @@ async fn quads_of(
     source: &NamedNode,
     graph: &GraphName,
     room: Room,
-) -> Result<(Vec<Quad>, Room), Problem> {
+) -> Result<Parsed, Problem> {
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
-    let mut document = Document { source, bytes: Vec::new(), room };
+    let mut document = Document { source, moved_to: None, bytes: Vec::new(), room };
     let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
         Some(path) => document.read_file(path, places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,
     };
-    let format = declared.or_else(|| hexad_formats::format_of_name(url.path()));
+    let Document { moved_to, bytes, room, .. } = document;
+    let format = declared
+        .or_else(|| moved_to.iter().chain([&url]).find_map(|url| hexad_formats::format_of_name(url.path())));
     let format =
         format.ok_or_else(|| cannot_load(source, "neither its name nor its type tells its syntax"))?;
 
-    let Document { bytes, room, .. } = document;
-    documents::refuse_if_cut_off(url.path(), &bytes)?;
-    documents::parse(server, vec![(format, bytes.into())], source.clone(), graph.clone(), room).await
+    moved_to.iter().chain([&url]).try_for_each(|url| documents::refuse_if_cut_off(url.path(), &bytes))?;
+    // After a redirect, the base is [the last URL](https://www.rfc-editor.org/rfc/rfc3986#section-5.1.3).
+    let base = moved_to.map_or_else(|| Ok(source.clone()), NamedNode::new);
+    let base =
+        base.map_err(|error| cannot_load(source, format_args!("its new URL is not an IRI: {error}")))?;
+    documents::parse(server, vec![(format, bytes.into())], base, graph.clone(), room).await
 }
 
 struct Document<'a> {
     source: &'a NamedNode,
+    /// Where redirects have led, if there were any.
+    moved_to: Option<Url>,
     bytes: Vec<u8>,
     room: Room,
 }
@@ -94,8 +105,9 @@ impl Document<'_> {
     }
 
     /// Gives the syntax that the server declared. Plain text is what servers say when they do not know.
-    async fn download(&mut self, url: Url, places: &Places) -> Result<Option<RdfFormat>, Problem> {
+    async fn download(&mut self, mut url: Url, places: &Places) -> Result<Option<RdfFormat>, Problem> {
         let failed = |error| cannot_load(self.source, error);
+        url.set_fragment(None);
         let allowed = places.clone();
         let redirects = redirect::Policy::custom(move |attempt| {
             if attempt.previous().len() <= REDIRECTS_MAX && allowed.contain(attempt.url()) {
@@ -105,12 +117,13 @@ impl Document<'_> {
             }
         });
         let client = places.client(redirects).map_err(failed)?;
-        let response = client.get(url).header(header::ACCEPT, ACCEPT).send().await;
+        let response = client.get(url.clone()).header(header::ACCEPT, ACCEPT).send().await;
         let mut response = response.map_err(failed)?;
         // Any other success, such as 206 or 202, does not carry the whole document.
         if response.status() != StatusCode::OK {
             return Err(cannot_load(self.source, format_args!("its server answered {}", response.status())));
         }
+        self.moved_to = Some(response.url().clone()).filter(|last| *last != url);
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }
