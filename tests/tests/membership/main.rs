@@ -5,7 +5,7 @@ mod machines;
 
 use std::fs;
 
-use hexad_tests::{NodeId, hexad, wait_until};
+use hexad_tests::{NodeId, Request, hexad, wait_until};
 
 use self::machines::{Machines, files, said};
 
@@ -224,4 +224,25 @@ fn a_dump_does_not_take_a_stranger_at_a_dead_members_address_for_that_member() {
     let dumps: Vec<_> = (0..10).map(dump).collect();
     said(hexad().args(["cluster", "down", "--dir"]).arg(&stranger).output().unwrap()).unwrap();
     dumps.into_iter().for_each(|dump| assert_eq!(dump.unwrap().lines().count(), 20));
+}
+
+#[test]
+fn founding_needs_the_first_token_and_is_not_for_web_pages() {
+    let first = hexad().args(["token", "first"]).output().unwrap();
+    let hash = String::from_utf8_lossy(&first.stderr).rsplit('"').nth(1).unwrap().to_owned();
+    let token = said(first).unwrap();
+    let machines = Machines::new(&["a", "b"]);
+    for id in 1..=2 {
+        machines
+            .up(id, &[&format!("--only={id}"), &format!("--set=http.admin_token_sha256={hash}")])
+            .unwrap();
+    }
+    let init = |token: &str| {
+        let request = Request::new("POST", machines.url(1) + "/admin/init");
+        request.header("Authorization", &format!("Bearer {}", token.trim()))
+    };
+    assert!(machines.init(1).unwrap_err().contains("401"));
+    assert_eq!(init("guess").send().status, 401);
+    assert_eq!(init(&token).header("Origin", "http://evil.test").send().status, 403);
+    assert_eq!(init(&token).send().status, 200);
 }

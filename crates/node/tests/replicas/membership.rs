@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use hexad_model::{Error, NodeId};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{Bootstrap, NodeConfig, PlacementOrder, Settings, recovery};
@@ -212,5 +213,30 @@ fn a_cluster_that_was_founded_by_mistake_stops_when_the_members_call() {
         }
         let reason = timeout(LONG, founder.expelled()).await.expect("it stops");
         assert!(reason.to_string().contains("most nodes"), "{reason}");
+    });
+}
+
+#[test]
+fn a_cluster_goes_on_when_every_node_has_moved_and_one_has_lost_its_disk_on_the_way() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        write(&cluster, 1, "kept").await.unwrap();
+        (1..=6).for_each(|id| world.crash(id));
+        world.disk(2).wipe();
+
+        let moved = |id| {
+            let mut config = cluster.config.node(id);
+            for member in config.seeds.iter_mut().chain([&mut config.me]) {
+                member.peer_address = format!("moved{}:1", member.id);
+            }
+            world.set_address(id, &config.me.peer_address);
+            Bootstrap::new(world.start(id), config)
+        };
+        let nodes: Vec<Bootstrap> = (1..=6).map(moved).collect();
+        let starts = try_join_all(nodes.iter().map(|node| cluster.start_node(node)));
+        timeout(LONG, starts).await.expect("they start").unwrap();
+        cluster.wait_ready().await;
+        assert!(cluster.layout().placement.members().iter().all(|it| it.peer_address.starts_with("moved")));
+        assert_eq!(count_rows(&cluster.node(2), "?s <p> ?o").await, 1);
     });
 }
