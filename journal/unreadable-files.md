@@ -67,6 +67,9 @@ It had never run a recovery. Of the first 500 seeds that end with one, 21 failed
 We were wrong about the test twice. It gave two zones 90 s to copy everything at 2 KiB a second, and now adds the time that the copying takes. And it expected every synced
 write back even if the only current store of a shard was damaged, where all that is left is an older store, and the plan says so.
 
+`tests/tests/simulation/plant-bugs.sh` can put the old bugs back. Of 200 seeds, 28 catch a failed read that cuts the log, 22 an unknown format that does, and 4 a
+recovery that replays a deposed leader's entries. The last is rare because the leader must be cut off with entries in flight, beside a neighbour that then syncs others.
+
 ## Not covered
 
 - A machine cannot tell that *another* machine's report is stale. That machine refuses; the first has kept its files, and is recovered again from new reports.
