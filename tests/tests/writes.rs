@@ -419,3 +419,23 @@ fn an_update_stops_filling_in_its_templates_when_its_client_hangs_up() {
     drop(socket);
     wait_until("it has let go of them", || reserved() <= idle);
 }
+
+#[test]
+fn the_changes_of_earlier_operations_are_not_copied_for_every_arm_of_a_union() {
+    let cluster = Cluster::builder().nodes(6).memory("128MiB").start();
+    let chain: String = (0..240).map(|n| format!("<urn:n{n}> <urn:p> <urn:n{}> . ", n + 1)).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {chain} }}")).ok();
+
+    let arms: Vec<_> = (0..130).map(|n| format!("{{ <urn:n{n}> ?p ?o . ?o <urn:p> ?next }}")).collect();
+    let text = format!(
+        "INSERT {{ ?a ?b ?c }} WHERE {{ ?a <urn:p> ?b . ?c <urn:p> ?d }} ;
+         INSERT {{ GRAPH <urn:g> {{ <urn:s> <urn:p> ?n }} }} WHERE {{ SELECT (COUNT(*) AS ?n) {{ {} }} }} ;
+         CLEAR DEFAULT",
+        arms.join(" UNION ")
+    );
+    cluster.update(1, &text).ok();
+    assert_eq!(values(&cluster), [format!("\"{}\"", 130 * 241)]);
+    for node in cluster.ids() {
+        assert!(cluster.peak_mib(node) < 128, "{} MiB", cluster.peak_mib(node));
+    }
+}

@@ -34,6 +34,9 @@ pub(crate) struct AttemptState {
     pub interning: tokio::sync::Mutex<()>,
     /// The rows that each closure has reached.
     pub seen: Mutex<FxHashMap<Part, (Table, Grant)>>,
+    /// The snapshots of an update's attempt, with its earlier operations laid over. Each indexes all those changes, so
+    /// the tasks of a shard share it.
+    pub overlaid: Mutex<FxHashMap<ShardIndex, hexad_store::Snapshot>>,
     inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
     arrival: Notify,
     closed: AtomicBool,
@@ -69,6 +72,7 @@ impl AttemptState {
             share,
             interning: tokio::sync::Mutex::default(),
             seen: Mutex::default(),
+            overlaid: Mutex::default(),
             inboxes: Mutex::default(),
             arrival: Notify::new(),
             closed: AtomicBool::new(false),

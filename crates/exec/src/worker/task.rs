@@ -60,7 +60,13 @@ async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
         + pipeline.ops.iter().map(Op::scratch_ids).sum::<usize>();
     let mut context = Context::new(engine, header, shard, number, ids_per_row)?;
     context.snapshot = Some(match overlay {
-        Some(changes) => snapshot.with_overlay(&changes),
+        Some(changes) => context
+            .state
+            .overlaid
+            .lock()
+            .entry(shard)
+            .or_insert_with(|| snapshot.with_overlay(&changes))
+            .clone(),
         None => snapshot,
     });
     for input in inputs {
