@@ -12,6 +12,9 @@ pub struct LogConfig {
     pub founding: Placement,
     /// A commit that is known to have been made. The log is never begun again, or carried on, from before it.
     pub known_commit: Commit,
+    /// Whether the folder was empty so recently that no quorum has yet told it how far the log has come. It may then
+    /// stand in for a disk that holds commits after `known_commit`.
+    pub is_folder_new: bool,
     /// The log is trimmed a segment at a time.
     pub segment_bytes: u64,
     /// Up to this size, the log is kept for a replica that is behind even if two other zones are not.
@@ -29,6 +32,7 @@ impl LogConfig {
         Self {
             founding,
             known_commit: 0,
+            is_folder_new: false,
             segment_bytes: 8 << 20,
             retained_bytes: 512 << 20,
             full_bytes: 8 << 30,

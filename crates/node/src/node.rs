@@ -41,6 +41,7 @@ impl Node {
         env.retry_io(crate::recovery::make_final).await?;
         let log_config = LogConfig {
             known_commit: identity.known_commit,
+            is_folder_new: !identity.has_joined,
             ..LogConfig::new(identity.founding.placement()?)
         };
         let retained_bytes = config.settings.log_retained_bytes;

@@ -68,6 +68,8 @@ pub(crate) struct Shared {
     pub known_commit: watch::Sender<Commit>,
     /// The latest term in which it has heard of a commit.
     pub known_term: AtomicU64,
+    /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit.
+    pub is_folder_new: AtomicBool,
     /// The voters that an operator has told this node's voter not to wait for.
     pub waived: Mutex<Vec<NodeId>>,
     heard: Mutex<Heard>,
@@ -90,6 +92,7 @@ impl Log {
             layouts: Layouts::open(&env, &config.founding).await?,
             limits: Limits::of(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
+            is_folder_new: AtomicBool::new(config.is_folder_new),
             env,
             config,
             voter: Mutex::default(),

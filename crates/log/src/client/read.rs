@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -84,7 +85,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 if !callers.is_empty() {
                     rounds.push(async {
                         let point = round(&shared).await;
-                        if point.is_ok() {
+                        if let Ok(point) = &point {
+                            shared.expect(point.commit);
+                            shared.is_folder_new.store(false, Ordering::Relaxed);
                             shared.end_outage();
                         }
                         callers.into_iter().for_each(|caller| drop(caller.send(point.clone())));

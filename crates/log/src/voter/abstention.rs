@@ -8,6 +8,8 @@
 //! 2. It takes entries, but stands for nothing, and backs only a candidate whose log has reached the floor.
 //! 3. Its own synced log has reached the floor, and it is an ordinary voter.
 
+use std::sync::atomic::Ordering;
+
 use hexad_model::{Commit, Error};
 use raft::prelude::{EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
@@ -60,6 +62,7 @@ impl Voter {
             term,
             last: self.last(),
             lost_through: self.hard_state.lost_through,
+            is_blank: self.last().index == 0 && self.shared.is_folder_new.load(Ordering::Relaxed),
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
             hears_leader: self.is_leader()

@@ -178,6 +178,8 @@ pub(crate) struct SurveyReply {
     pub term: u64,
     pub last: Position,
     pub lost_through: Commit,
+    /// Whether its folder is new and its log empty, so that it says nothing of what this voter once acknowledged.
+    pub is_blank: bool,
     pub is_abstaining: bool,
     pub is_leader: bool,
     /// Whether it leads, or has lately heard from a leader.

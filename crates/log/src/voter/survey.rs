@@ -16,6 +16,8 @@
 //!
 //! If more disks were lost than the log can survive, replicas may hold commits that no voter has. Going on
 //! would give those numbers to other commits, so without a leader all members are asked what they have seen.
+//! Nor does the log go on if a majority of the voters has empty folders. They may have committed without the rest,
+//! and their disks may only be unmounted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +31,7 @@ use super::messages::{Canvass, Seen, Survey, SurveyReply};
 use super::quorum::{Basis, basis, has_confirmed_leader};
 use super::{Handle, Input};
 use crate::client::Shared;
-use crate::state::FOUNDING_COMMIT;
+use crate::state::{FOUNDING_COMMIT, majority};
 use crate::storage::Position;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -111,6 +113,7 @@ impl Surveyor<'_> {
         if !is_allowed(second_basis) || (second_basis.needs_seal() && seal == 0) {
             return None;
         }
+        let blank = more.iter().filter(|reply| reply.is_blank).count();
         replies.extend(more);
 
         let floor = replies.iter().map(|reply| reply.last).max().unwrap_or_default();
@@ -128,6 +131,16 @@ impl Surveyor<'_> {
                 }
                 _ => "some node knows of commits that no voter which answers has".to_owned(),
             };
+            tracing::error!("{problem}");
+            return Some(Finding::Lost(problem));
+        }
+        if blank >= majority(voters.len()) && committed.max(*shared.known_commit.borrow()) > FOUNDING_COMMIT {
+            let problem = format!(
+                "{blank} of the {} voters have started on empty folders, and their own may hold commits that the \
+                 others lack. If those disks are only unmounted, put them back; if they are gone for good, see \
+                 `hexad recover`",
+                voters.len()
+            );
             tracing::error!("{problem}");
             return Some(Finding::Lost(problem));
         }

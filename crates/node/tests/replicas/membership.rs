@@ -84,6 +84,33 @@ fn voters_that_have_all_lost_their_logs_do_not_begin_the_log_again() {
 }
 
 #[test]
+fn a_voter_that_lagged_does_not_go_on_with_two_whose_disks_are_unmounted() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 3, "early").await.unwrap();
+        world.isolate(3);
+        sleep(Duration::from_secs(3)).await;
+        write(&cluster, 1, "late").await.unwrap();
+        (1..=3).for_each(|id| world.crash(id));
+        world.heal();
+        let disk = world.disk(1).image();
+        (1..=2).for_each(|id| world.disk(id).wipe());
+        for id in [3, 1, 2] {
+            cluster.restart(id).await.unwrap();
+        }
+        sleep(LONG).await;
+        let refusal = write(&cluster, 3, "stray").await.unwrap_err();
+        assert!(refusal.to_string().contains("2 of the 3 voters have started on empty folders"), "{refusal}");
+
+        world.crash(1);
+        world.disk(1).restore(&disk);
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(3), "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
 fn an_old_folder_finds_the_cluster_when_every_member_that_it_knew_has_left() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 4).await;
