@@ -218,6 +218,22 @@ fn a_cluster_that_grows_gets_the_voters_of_its_new_size() {
 }
 
 #[test]
+fn the_only_voter_retires_although_a_second_zone_is_ready_before_its_heir() {
+    let mut model = Model::new(&[2], None);
+    let mut draft = Draft::of(&model.placement);
+    draft.draining.insert(0);
+    model.placement = draft.finish();
+    model.add(7, "elsewhere");
+    let without_heir = |model: &Model| model.observe().into_iter().filter(|&(id, _)| id != 1).collect();
+    while let Some(next) = model.review(&without_heir(&model)) {
+        model.placement = next;
+    }
+    model.settle();
+    assert_eq!(Vec::from_iter(model.placement.voters().map(|voter| voter.id)), [1, 7]);
+    assert!(model.placement.member(0).is_none());
+}
+
+#[test]
 fn a_voter_that_has_no_heir_takes_its_vote_with_it() {
     let votes = |model: &Model| {
         ["z0", "z1", "z2"].map(|zone| model.voters().iter().filter(|it| it.zone == zone).count())

@@ -67,6 +67,11 @@ impl Review<'_> {
         // A second zone can get a vote only beside a single voter: two would be a majority in one zone.
         let is_in_one_zone = voters.iter().all(|&voter| draft.zone_of(voter) == draft.zone_of(voters[0]));
         if is_in_one_zone && wanted.iter().filter(|&&votes| votes > 0).count() > 1 {
+            // Between two zones no vote can change hands, so one that is being retired must do so first.
+            let staying = draft.staying_zones();
+            if voters.iter().any(|&it| draft.draining.contains(&it) && staying.contains(draft.zone_of(it))) {
+                return None;
+            }
             wanted.iter_mut().for_each(|votes| *votes = (*votes).min(1));
         }
         let zones = || zones.iter().zip(wanted.iter().copied());
