@@ -19,6 +19,17 @@ use crate::history::{Exchange, History, Moment, Read, Tally, Write};
 type Verdict = Result<(), String>;
 
 pub fn check(history: &History) -> Result<Tally, String> {
+    let tally = errors_are_allowed(history)?;
+    let commits = each_write_has_one_commit(history)?;
+    commits_follow_real_time(history)?;
+    // In a run that was cut short, some writes are still in doubt, so the serial order is not known.
+    history.failure.clone().map_or(Ok(()), Err)?;
+    answers_match_the_serial_order(history, &commits)?;
+    Ok(tally)
+}
+
+/// Gives the history's tally, with the outcomes of its requests added.
+pub fn errors_are_allowed(history: &History) -> Result<Tally, String> {
     let mut tally = history.tally.clone();
     for write in &history.writes {
         write
@@ -30,11 +41,6 @@ pub fn check(history: &History) -> Result<Tally, String> {
         .reads
         .iter()
         .try_for_each(|read| error_is_allowed("queries", &read.text, &read.exchange, &mut tally))?;
-    let commits = each_write_has_one_commit(history)?;
-    commits_follow_real_time(history)?;
-    // In a run that was cut short, some writes are still in doubt, so the serial order is not known.
-    history.failure.clone().map_or(Ok(()), Err)?;
-    answers_match_the_serial_order(history, &commits)?;
     Ok(tally)
 }
 

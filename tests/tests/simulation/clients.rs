@@ -103,8 +103,9 @@ where
     let patience =
         if is_impatient { cluster.random.duration(Duration::ZERO, TIMEOUT / 100) } else { TIMEOUT * 2 };
     let began = cluster.history.borrow_mut().tick();
+    let epoch = cluster.node(node).ok().map(|node| node.identity().epoch);
     let outcome = cluster.on(node, patience, request).await;
-    Exchange { node, began, ended: cluster.history.borrow_mut().tick(), outcome }
+    Exchange { node, epoch, began, ended: cluster.history.borrow_mut().tick(), outcome }
 }
 
 struct Rows(Vec<String>);

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use hexad_model::{Error, Layout, NodeId, Result};
+use hexad_model::{Error, Layout, Member, NodeId, Result};
 use hexad_node::testing::TestConfig;
-use hexad_node::{Bootstrap, Node, NodeConfig, Settings};
+use hexad_node::{Bootstrap, Node, Settings};
 use hexad_runtime::sim::World;
 use hexad_runtime::{Pool, Random};
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::history::History;
+use crate::site::Site;
 
 const NODES_MAX: NodeId = 9;
 
@@ -27,13 +28,15 @@ pub struct Cluster {
     pub world: World,
     pub random: Random,
     pub history: RefCell<History>,
+    pub site: RefCell<Site>,
     config: TestConfig,
     is_founded: Arc<AtomicBool>,
     /// What a node that has just started holds of the memory for requests.
     standing_bytes: Arc<AtomicUsize>,
     /// The latest process of every machine that has been used.
     machines: RefCell<BTreeMap<NodeId, Process>>,
-    bootstraps: RefCell<BTreeMap<NodeId, Bootstrap>>,
+    /// Each with the machines that its file listed.
+    bootstraps: RefCell<BTreeMap<NodeId, (Bootstrap, Vec<Member>)>>,
 }
 
 impl Cluster {
@@ -44,6 +47,13 @@ impl Cluster {
 
     /// As [`Cluster::found`], but `adjust` has the last word on what the seed has chosen.
     pub fn found_with(world: World, seed: u64, adjust: impl FnOnce(&mut TestConfig)) -> Self {
+        let cluster = Self { is_founded: Arc::default(), ..Self::unfounded(world, seed, adjust) };
+        cluster.founders().for_each(|id| cluster.start(id));
+        cluster
+    }
+
+    /// No node runs yet, and none founds the cluster unless it is told to.
+    pub fn unfounded(world: World, seed: u64, adjust: impl FnOnce(&mut TestConfig)) -> Self {
         let random = world.random().fork();
         let pick = |options: &[u64]| *random.choose(options).expect("there are some");
         let mut config = TestConfig::new(match seed % 20 {
@@ -68,29 +78,34 @@ impl Cluster {
         };
         adjust(&mut config);
         tracing::info!(?config, "founding");
-        let cluster = Self {
+        Self {
             world,
             random,
             config,
-            is_founded: Arc::default(),
+            site: RefCell::default(),
+            is_founded: Arc::new(true.into()),
             standing_bytes: Arc::new(usize::MAX.into()),
             history: RefCell::default(),
             machines: RefCell::default(),
             bootstraps: RefCell::default(),
-        };
-        (1..=cluster.config.nodes).for_each(|id| cluster.start(id));
-        cluster
+        }
     }
 
-    /// Starts a node, unless it is running. A new id joins the cluster.
+    pub fn founders(&self) -> impl Iterator<Item = NodeId> + use<> {
+        1..=self.config.nodes
+    }
+
+    /// Starts a node, unless it is running or the operator keeps it off. A new id joins the cluster.
     pub fn start(&self, id: NodeId) {
-        if self.world.is_running(id) {
+        let site = self.site.borrow();
+        if self.world.is_running(id) || site.held.contains(&id) || site.retired.contains(&id) {
             return;
         }
         // The cluster's file lists every machine so far.
-        let seeds = self.config.node(self.ids().into_iter().fold(id, NodeId::max)).seeds;
+        let config = site.node_config(&self.config, id, id.max(self.last_id()));
         let env = self.world.start(id);
-        let bootstrap = Bootstrap::new(env.clone(), NodeConfig { seeds, ..self.config.node(id) });
+        let bootstrap = Bootstrap::new(env.clone(), config.clone());
+        self.bootstraps.borrow_mut().insert(id, (bootstrap.clone(), config.seeds));
         // The operator repeats `hexad cluster init` at the first node until another node has joined.
         let is_founded = self.is_founded.clone();
         if id == 1 && !is_founded.load(Relaxed) {
@@ -99,7 +114,6 @@ impl Cluster {
         }
         let process = Arc::new(Mutex::new(Err(Error::Unavailable("it is starting".into()))));
         self.machines.borrow_mut().insert(id, process.clone());
-        self.bootstraps.borrow_mut().insert(id, bootstrap.clone());
         let standing_bytes = self.standing_bytes.clone();
         let starting = env.tasks.clone().spawn(async move {
             let started = bootstrap.start().await;
@@ -114,7 +128,7 @@ impl Cluster {
     pub async fn keep_starting_again(&self) -> ! {
         loop {
             let ids = self.ids().into_iter();
-            ids.filter(|id| self.bootstraps.borrow()[id].must_start_again()).for_each(|id| self.start(id));
+            ids.filter(|id| self.bootstraps.borrow()[id].0.must_start_again()).for_each(|id| self.start(id));
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
@@ -125,11 +139,32 @@ impl Cluster {
 
     /// An id for a node that is to join, while the cluster may still grow.
     pub fn next_id(&self) -> Option<NodeId> {
-        Some(self.ids().len() as NodeId + 1).filter(|&id| id <= NODES_MAX.max(self.config.nodes + 2))
+        Some(self.last_id() + 1).filter(|&id| id <= NODES_MAX.max(self.config.nodes + 2))
+    }
+
+    fn last_id(&self) -> NodeId {
+        self.machines.borrow().keys().copied().max().unwrap_or(0)
     }
 
     pub fn ids(&self) -> Vec<NodeId> {
-        self.machines.borrow().keys().copied().collect()
+        let site = self.site.borrow();
+        self.machines.borrow().keys().copied().filter(|id| !site.retired.contains(id)).collect()
+    }
+
+    /// What the latest version of the cluster's file lists.
+    pub fn listed(&self) -> Vec<Member> {
+        self.site.borrow().listed(&self.config, self.last_id())
+    }
+
+    /// A machine's process, even while its node is still starting.
+    pub fn bootstrap(&self, id: NodeId) -> Option<Bootstrap> {
+        self.bootstraps.borrow().get(&id).filter(|_| self.world.is_running(id)).map(|it| it.0.clone())
+    }
+
+    /// Whether the file that a machine's process has read gives an address that has changed since.
+    pub fn knows_an_old_address(&self, id: NodeId) -> bool {
+        let is_old = |seed: &Member| *seed != self.site.borrow().member(&self.config, seed.id);
+        self.bootstraps.borrow()[&id].1.iter().any(is_old)
     }
 
     pub fn any_id(&self) -> NodeId {
@@ -137,7 +172,7 @@ impl Cluster {
     }
 
     pub fn zone_of(&self, id: NodeId) -> Vec<NodeId> {
-        let zone = |id| self.config.member(id).zone;
+        let zone = |id| self.site.borrow().member(&self.config, id).zone;
         self.ids().into_iter().filter(|&other| zone(other) == zone(id)).collect()
     }
 

@@ -20,7 +20,7 @@ use crate::cluster::Cluster;
 use crate::unreadable::Unreadable;
 
 #[derive(Debug, Clone, Copy)]
-enum Fault {
+pub enum Fault {
     Stop,
     Kill,
     PowerCut,
@@ -71,6 +71,13 @@ const FAULTS: [Fault; 21] = {
     ]
 };
 
+impl Fault {
+    pub fn loses_data(self) -> bool {
+        use Fault::*;
+        matches!(self, EmptyDisk | OldDisk | OldDiskBesideLaggard | Corruption | DrainBesideLaggard)
+    }
+}
+
 /// The zone that may lose data.
 struct Damage {
     zone: Vec<NodeId>,
@@ -88,7 +95,12 @@ pub struct Faults<'a> {
 
 impl<'a> Faults<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        let mut kinds = FAULTS.to_vec();
+        Self::only(cluster, |_| true)
+    }
+
+    /// Draws its kinds of fault from those that are allowed.
+    pub fn only(cluster: &'a Cluster, is_allowed: impl Fn(Fault) -> bool) -> Self {
+        let mut kinds: Vec<Fault> = FAULTS.into_iter().filter(|&fault| is_allowed(fault)).collect();
         cluster.random.shuffle(&mut kinds);
         kinds.truncate(2 + cluster.random.below(9) as usize);
         Self {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hexad_model::{Commit, Error, NodeId};
+use hexad_model::{Commit, Epoch, Error, NodeId};
 
 /// A count of the events so far, which orders them more finely than the clock does.
 pub type Moment = u64;
@@ -42,6 +42,8 @@ pub struct Read {
 #[derive(Debug, PartialEq)]
 pub struct Exchange<T> {
     pub node: NodeId,
+    /// The cluster and epoch that the node belonged to, if it was running.
+    pub epoch: Option<Epoch>,
     pub began: Moment,
     pub ended: Moment,
     /// A node that died or never answered counts as a timeout.

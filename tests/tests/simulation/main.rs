@@ -4,6 +4,9 @@
 //! delay. `clients` record what they send and get while `faults` strike. Then everything is mended, the
 //! cluster must recover unaided, and `check` replays the record on an independent engine.
 //!
+//! That is the `scenario`. Others add files that are `unreadable`, `cold_starts` without a voter, a `disaster` that
+//! only one zone survives, and an `operator`. Each has a test here, and each test runs all the seeds.
+//!
 //! ```text
 //! HEXAD_SEEDS=0..10000 cargo test --release -p hexad-tests --test simulation
 //! HEXAD_SEEDS=4711 RUST_LOG=debug cargo test -p hexad-tests --test simulation -- --nocapture promises
@@ -18,8 +21,10 @@ mod cold_starts;
 mod disaster;
 mod faults;
 mod history;
+mod operator;
 mod requests;
 mod scenario;
+mod site;
 mod unreadable;
 
 use std::ops::Range;
@@ -65,6 +70,21 @@ fn a_recovery_from_one_zone_gives_whole_writes_or_refuses() {
         catch_unwind(|| sim::run(seed, async |world| disaster::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
+}
+
+#[test]
+fn an_operators_changes_and_mistakes_break_no_promise() {
+    check_seeds(|seed| run_operator(seed, operator::Workload::Mixed));
+}
+
+#[test]
+fn an_operator_loses_only_the_writes_that_a_command_warned_of() {
+    check_seeds(|seed| run_operator(seed, operator::Workload::Ledger));
+}
+
+fn run_operator(seed: u64, workload: operator::Workload) -> Result<History, String> {
+    catch_unwind(|| sim::run(seed, async |world| operator::run(world, seed, workload).await))
+        .map_err(|_| "it panicked".into())
 }
 
 fn check_seeds(run: fn(u64) -> Result<History, String>) {
@@ -113,6 +133,8 @@ fn check_seeds(run: fn(u64) -> Result<History, String>) {
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
         assert!(run(seed) == run(seed), "seed {seed} went two ways");
+        let operate = || run_operator(seed, operator::Workload::Ledger);
+        assert!(operate() == operate(), "seed {seed} went two ways with an operator");
     }
 }
 

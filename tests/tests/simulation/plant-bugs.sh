@@ -60,20 +60,63 @@ replay_a_deposed_leader() {
     replace crates/node/src/recovery/history.rs 'if agreed < shared_end {' 'if false {'
 }
 
+# A cluster is known only by its name, and a founder that is alone in its zone founds it on any empty folder.
+found_on_an_empty_folder() {
+    replace crates/node/src/membership/mod.rs 'let Some((member, epoch)) = census.member_to_join() else {' \
+        'let Some((member, epoch)) = census.member_to_join() else {
+            if self.0.config.founders.len() == 1 && self.coordinator() == Some(self.env().node) {
+                return self.found_here().await.map(drop);
+            }'
+    replace crates/node/src/membership/founding.rs 'if !silent.is_empty() {' \
+        'if !silent.is_empty() && config.founders.len() > 1 {'
+    replace crates/node/src/membership/founding.rs 'RandomId(self.env().random.u128())' \
+        'RandomId(if config.founders.len() > 1 { self.env().random.u128() } else { 1 })'
+    replace crates/node/src/membership/discovery.rs 'if identity.epoch.is_recovered() ||' 'if true ||'
+}
+
+# Voters whose disks are unmounted count as if they had never held anything.
+trust_empty_folders() {
+    replace crates/log/src/voter/survey.rs 'if blank >= majority(voters.len()) &&' 'if false &&'
+}
+
+accept_a_stale_report() {
+    replace crates/node/src/recovery/apply.rs 'Some(report) if report.is_same_as(current) =>' 'Some(_) =>'
+}
+
+# The test that must catch each bug.
+declare -A tests=(
+    [acknowledge_before_sync]=hold_under_faults
+    [no_attempt_check]=hold_under_faults
+    [vote_on_restart]=hold_under_faults
+    [read_before_catching_up]=hold_under_faults
+    [failed_read_cuts_the_log]=files_cannot_be_read
+    [unknown_format_cuts_the_log]=files_cannot_be_read
+    [replay_a_deposed_leader]=recovery_from_one_zone
+    [found_on_an_empty_folder]=an_operator_loses_only
+    [trust_empty_folders]=an_operator
+    [accept_a_stale_report]=an_operator_loses_only
+)
+
 bugs=("$@")
-[[ $# -gt 0 ]] || bugs=(acknowledge_before_sync no_attempt_check vote_on_restart read_before_catching_up
-    failed_read_cuts_the_log unknown_format_cuts_the_log replay_a_deposed_leader)
+[[ $# -gt 0 ]] || mapfile -t bugs < <(printf '%s\n' "${!tests[@]}" | sort)
+mkdir -p "$copy"
+missed=0
 for bug in "${bugs[@]}"; do
-    rm -rf "$copy" && mkdir -p "$copy"
-    (cd "$root" && git ls-files -z | xargs -0 cp --parents -t "$copy")
+    # Only files that differ are copied, so that only what a bug touches is built again.
+    cd "$root"
+    git ls-files -z | while IFS= read -r -d '' file; do
+        cmp -s "$file" "$copy/$file" || cp --parents -t "$copy" "$file"
+    done
     cd "$copy"
     "$bug"
-    test=(cargo test --quiet --target-dir "$root/target/planted-build" -p hexad-tests --test simulation)
+    test=(cargo test --quiet --target-dir "$root/target/planted-build" -p hexad-tests --test simulation "${tests[$bug]}")
     "${test[@]}" --no-run 2>build.log || { cat build.log; exit 2; }
-    if HEXAD_SEEDS=${HEXAD_SEEDS:-0..200} "${test[@]}" >test.log 2>&1; then
+    if HEXAD_SEEDS=${HEXAD_SEEDS:-0..200} "${test[@]}" >"$bug.log" 2>&1; then
         echo "$bug: NOT CAUGHT"
-        exit 1
+        missed=1
+        continue
     fi
-    echo "$bug: caught by $(grep -c '^seed [0-9]*:' test.log) seeds, such as"
-    grep -m 3 '^seed [0-9]*:' test.log | cut -c 1-200
+    echo "$bug: caught by $(grep -c '^seed [0-9]*:' "$bug.log") seeds, such as"
+    grep -m 3 '^seed [0-9]*:' "$bug.log" | cut -c 1-200
 done
+exit "$missed"

@@ -1,0 +1,259 @@
+//! The two commands that may give up writes: `hexad cluster resume` and `hexad recover`.
+//!
+//! Each loss that is accepted here is entered in the ledger's exceptions, with the last commit that must be kept.
+//! Where every write still has a copy on a disk that the command reads, there is no exception.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use hexad_model::{Commit, Error, NodeId};
+use hexad_node::recovery::{Plan, Report};
+use hexad_node::{Node, ReplicaState};
+use hexad_runtime::sim::DiskImage;
+use tokio::time::{Instant, sleep};
+
+use super::ledger::{self, Loss};
+use super::{Operator, SECOND, Verdict, Workload};
+use crate::cluster::Cluster;
+use crate::disaster::{apply, reports};
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+impl Operator<'_> {
+    /// The power fails, and a voter or its whole zone stays away. Another zone's disks may be old or empty.
+    pub(super) async fn go_on_without_voters(&self) -> Verdict {
+        let cluster @ Cluster { world, random, .. } = self.cluster;
+        let Some(layout) = cluster.layout() else { return Ok(()) };
+        let mut voters: Vec<NodeId> = layout.placement.voters().map(|it| it.id).collect();
+        random.shuffle(&mut voters);
+        let away = if random.chance(0.5) { cluster.zone_of(voters[0]) } else { vec![voters[0]] };
+        let present = self.all_but(&away);
+        let damaged = match self.workload == Workload::Ledger && random.chance(0.5) {
+            true => cluster
+                .zone_of(*random.choose(&self.all_but(&cluster.zone_of(away[0]))).expect("there are zones")),
+            false => Vec::new(),
+        };
+        self.wait(2000).await;
+        let is_old = random.chance(0.7);
+        let image = |&id: &NodeId| if is_old { world.disk(id).image() } else { DiskImage::default() };
+        let images: Vec<DiskImage> = damaged.iter().map(image).collect();
+        // The rest lag, so that the last writes are only on the disks that are away or damaged.
+        let laggards = present.iter().filter(|id| !damaged.is_empty() && !damaged.contains(id));
+        laggards.for_each(|&id| world.isolate(id));
+        self.wait(3000).await;
+
+        self.switch_off(&cluster.ids());
+        let moment = cluster.history.borrow_mut().tick();
+        world.heal();
+        damaged.iter().zip(&images).for_each(|(&id, image)| world.disk(id).restore(image));
+        tracing::info!(?away, ?damaged, is_old, "the power is back");
+        self.switch_on(&present).await;
+        self.wait(6000).await;
+
+        let mut is_resumed = false;
+        for _ in 0..4 {
+            let id = *random.choose(&present).expect("there are other zones");
+            match self.resume(id, away.clone()).await {
+                Ok((last_commit, is_done)) => {
+                    if !damaged.is_empty() {
+                        self.exceptions.borrow_mut().losses.push(Loss { moment, last_kept: last_commit });
+                    }
+                    is_resumed = is_done;
+                }
+                Err(refusal) => tracing::info!(%refusal, "not resumed"),
+            }
+            if is_resumed {
+                break;
+            }
+            self.wait(2000).await;
+        }
+        let disks = if damaged.is_empty() { "sound" } else { "old or empty" };
+        cluster
+            .count(&format!("resumes {} with {disks} disks", if is_resumed { "done" } else { "refused" }), 1);
+        self.wait(4000).await;
+        self.switch_on(&away).await;
+        Ok(())
+    }
+
+    /// A dry run, and then the command. Gives the last commit that it promises, and whether it has surely ended.
+    async fn resume(&self, id: NodeId, away: Vec<NodeId>) -> Result<(Commit, bool), Error> {
+        let layout = self.cluster.node(id)?.log().layout();
+        let without: Vec<NodeId> =
+            layout.placement.voters().map(|it| it.id).filter(|it| away.contains(it)).collect();
+        let run = async |is_dry_run| {
+            let without = without.clone();
+            let resume = async move |node: Arc<Node>| {
+                node.resume(&without, is_dry_run, Instant::now() + 8 * SECOND).await
+            };
+            self.cluster.on(id, 20 * SECOND, resume).await
+        };
+        let promised = run(true).await?.last_commit;
+        match run(false).await {
+            Ok(resumed) => Ok((resumed.last_commit, true)),
+            Err(Error::Timeout(_)) => Ok((promised, false)),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Some zones are lost, or none, and the operator recovers from the rest. Reports from a drill may be lying about.
+    pub(super) async fn recover(&self) -> Verdict {
+        let cluster @ Cluster { world, random, .. } = self.cluster;
+        let mut stale = Vec::new();
+        if random.chance(0.6) {
+            self.under_load(None, self.wait(1000)).await;
+            self.switch_off(&cluster.ids());
+            stale = self.write_reports(&cluster.ids())?;
+            self.settle("a drill").await?;
+        }
+
+        let leader = cluster.leader().unwrap_or_else(|| cluster.any_id());
+        let zone = cluster.zone_of(if random.chance(0.5) { leader } else { cluster.any_id() });
+        let (survivors, last_kept) = match random.below(4) {
+            // Every write is in two zones, so losing one loses nothing, whatever faults there were.
+            kind @ (0 | 1) => {
+                self.under_load(self.harmless_faults(), self.wait(2000)).await;
+                let is_one_lost = kind == 0 && self.zone_count() > 1;
+                (if is_one_lost { self.all_but(&zone) } else { cluster.ids() }, None)
+            }
+            _ => {
+                (zone.clone(), Some(self.lose_all_but(&zone, leader).await).filter(|_| self.zone_count() > 1))
+            }
+        };
+        self.switch_off(&cluster.ids());
+        let moment = cluster.history.borrow_mut().tick();
+        world.heal();
+
+        let before: Vec<Files> = survivors.iter().map(|&id| world.disk(id).contents()).collect();
+        let fresh = self.write_reports(&survivors)?;
+        self.try_stale_reports(&stale, &fresh)?;
+        let plan = match Plan::new(&self.write_reports(&survivors)?) {
+            Ok(plan) => plan,
+            // One zone may not have every shard at one commit. The operator then has to bring the others back.
+            Err(refusal) if last_kept.is_some() => {
+                tracing::info!(%refusal, "not recovered");
+                cluster.count("recoveries refused", 1);
+                return Ok(());
+            }
+            Err(refusal) => return Err(format!("nodes {survivors:?} hold every write, but: {refusal}")),
+        };
+        tracing::info!(?survivors, plan.commit, plan.newest_seen, ?plan.doubts, ?last_kept, "recovering");
+        apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
+        survivors.iter().zip(&before).try_for_each(|(&id, before)| self.check_kept(id, before))?;
+        self.epoch.set(Some(plan.epoch));
+        if let Some(Kept { synced, agreed }) = last_kept {
+            let last_kept = synced.max(plan.commit.min(agreed));
+            self.exceptions.borrow_mut().losses.push(Loss { moment, last_kept });
+        }
+        let from = if last_kept.is_some() { "one zone" } else { "every write's copy" };
+        cluster.count(&format!("recoveries from {from}"), 1);
+        self.bring_back_the_lost(&survivors).await;
+        Ok(())
+    }
+
+    /// Runs clients until the power fails everywhere. The leader may be cut off first, with writes that only it has.
+    async fn lose_all_but(&self, zone: &[NodeId], leader: NodeId) -> Kept {
+        let cluster @ Cluster { world, random, .. } = self.cluster;
+        let lose = async {
+            self.wait(3000).await;
+            let mut agreed = Commit::MAX;
+            if random.chance(0.5) {
+                agreed = cluster.node(leader).map_or(0, |node| node.status().commit);
+                cluster.zone_of(leader).into_iter().for_each(|id| world.isolate(id));
+                let doomed = join_all((0..4).map(|_| ledger::write(cluster, leader)));
+                futures::join!(doomed, self.wait(3000));
+            }
+            let synced = self.synced_by(zone);
+            self.switch_off(&cluster.ids());
+            Kept { synced, agreed }
+        };
+        self.under_load(None, lose).await
+    }
+
+    /// The newest commit that these nodes have synced in a replica of every shard.
+    fn synced_by(&self, ids: &[NodeId]) -> Commit {
+        let mut by_shard = BTreeMap::new();
+        for node in ids.iter().filter_map(|&id| self.cluster.node(id).ok()) {
+            for replica in node.status().replicas.iter().filter(|it| it.state != ReplicaState::Retired) {
+                let durable = by_shard.entry(replica.shard).or_default();
+                *durable = replica.durable.max(*durable);
+            }
+        }
+        by_shard.into_values().min().unwrap_or(0)
+    }
+
+    fn write_reports(&self, ids: &[NodeId]) -> Result<Vec<Report>, String> {
+        let world = &self.cluster.world;
+        let contents = || Vec::from_iter(ids.iter().map(|&id| world.disk(id).contents()));
+        let (before, reports) = (contents(), reports(world, ids));
+        if contents() != before {
+            return Err("a report changed the folder".into());
+        }
+        reports.map_err(|error| format!("a sound folder gave no report: {error}"))
+    }
+
+    /// Mixes reports from the drill among the fresh ones, and runs the command on each machine by itself. A machine
+    /// whose own report is stale must refuse. The others cannot know, so their work must be undone by the next try.
+    fn try_stale_reports(&self, stale: &[Report], fresh: &[Report]) -> Verdict {
+        let cluster @ Cluster { world, random, .. } = self.cluster;
+        let older = |report: &Report| {
+            stale.iter().find(|old| old.identity.node == report.identity.node && !old.is_same_as(report))
+        };
+        let given: Vec<Report> =
+            fresh.iter().map(|it| older(it).filter(|_| random.chance(0.6)).unwrap_or(it).clone()).collect();
+        let Some(plan) = Plan::new(&given).ok().filter(|_| given != fresh) else { return Ok(()) };
+        for (given, fresh) in given.iter().zip(fresh) {
+            let id = fresh.identity.node;
+            let (before, applied) = (world.disk(id).contents(), apply(world, &plan, &[id], None));
+            if given != fresh && (applied.is_ok() || world.disk(id).contents() != before) {
+                return Err(format!("a stale report changed the folder of node {id}"));
+            }
+            cluster.count(
+                if given != fresh { "stale reports refused" } else { "plans from stale reports undone" },
+                1,
+            );
+        }
+        Ok(())
+    }
+
+    /// A recovery must keep every file of the log and the shards that it replaces.
+    fn check_kept(&self, id: NodeId, before: &Files) -> Verdict {
+        let after = self.cluster.world.disk(id).contents();
+        let is_kept = |path: &str, bytes: &Vec<u8>| {
+            after.iter().any(|(new, kept)| {
+                new.starts_with("before-recovery/") && new.ends_with(path) && kept == bytes
+            })
+        };
+        let mut data =
+            before.iter().filter(|(path, _)| path.starts_with("log/") || path.starts_with("shards/"));
+        match data.find(|(path, bytes)| !is_kept(path, bytes)) {
+            Some((path, _)) => Err(format!("the recovery deleted {path} of node {id}")),
+            None => Ok(()),
+        }
+    }
+
+    /// The survivors start, and then the other machines, some of which still have their old folders.
+    async fn bring_back_the_lost(&self, survivors: &[NodeId]) {
+        let Cluster { world, random, .. } = self.cluster;
+        let lost = self.all_but(survivors);
+        let keeps_folders = random.chance(0.5);
+        lost.iter().filter(|_| !keeps_folders).for_each(|&id| world.disk(id).wipe());
+        let start = async {
+            self.switch_on(survivors).await;
+            self.wait(4000).await;
+            self.switch_on(&lost).await;
+            sleep(2 * SECOND).await;
+        };
+        // Old folders that cannot reach a recovered node may go on by themselves, as the manual warns.
+        self.under_load(self.harmless_faults().filter(|_| !keeps_folders), start).await;
+    }
+}
+
+/// What the only surviving zone is known to hold.
+#[derive(Debug, Clone, Copy)]
+struct Kept {
+    /// Every shard had synced this commit.
+    synced: Commit,
+    /// Up to this commit, the zone's logs agree with the cluster's. A deposed leader's entries come after it.
+    agreed: Commit,
+}
