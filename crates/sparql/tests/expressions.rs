@@ -364,6 +364,36 @@ fn regular_expressions_mean_what_xpath_says() {
 }
 
 #[test]
+fn a_negated_class_leaves_out_the_characters_next_to_the_surrogates() {
+    for class in ["[^ -\u{D7FF}\u{E000}-\u{FFFF}]", r"[^\p{Cn}\p{Co}]"] {
+        check_regexes(&format!("REGEX('\u{D7FF}\u{E000}', '{class}') => false"));
+    }
+}
+
+#[test]
+fn characters_with_the_same_upper_or_lower_case_are_case_variants() {
+    check_regexes(
+        r#"
+        REGEX("KIRMIZI", "^kırmızı$", "i") && REGEX("ı", "[A-Z]", "i") && REGEX("ı", "i", "i") => true
+        REGEX("ς", "σ", "i") && REGEX("ẞ", "ß", "i") && REGEX("ǅ", "ǆ", "i") => true
+        REGEX("İ", "i", "i") || REGEX("ϑ", "ϴ", "i") => false
+        "#,
+    );
+}
+
+#[test]
+fn a_zone_one_minute_behind_utc_is_kept() {
+    check(
+        r#"
+        YEAR("2020-12-31T23:59:30-00:01"^^xsd:dateTime) => 2020 integer
+        "2020-01-01T00:00:00-00:01"^^xsd:dateTime = "2020-01-01T00:01:00Z"^^xsd:dateTime => true boolean
+        xsd:time("2020-12-31T23:59:30-00:01"^^xsd:dateTime) => 23:59:30-00:01 time
+        xsd:gYear("2020-00:01") => 2020-00:01 gYear
+        "#,
+    );
+}
+
+#[test]
 fn an_invalid_constant_regular_expression_is_refused_with_the_reason() {
     for (call, reason) in [
         ("REGEX(?iri, 'a(b')", "a ( is not closed (at character 3)"),

@@ -67,21 +67,36 @@ impl Moment {
         Self { kind, at: DateTime::from_be_bytes(bytes) }
     }
 
+    /// The zone is given apart, because the library's binary form has the same bytes for `-00:01` as for no zone.
+    fn with_zone(kind: MomentKind, mut bytes: [u8; 18], zone: Option<TimezoneOffset>) -> Option<Self> {
+        if zone.is_some() {
+            bytes[16..].copy_from_slice(&TimezoneOffset::UTC.to_be_bytes());
+        }
+        Some(Self { kind, at: DateTime::from_be_bytes(bytes).adjust(zone)? })
+    }
+
     pub fn parse(spelling: &str, kind: MomentKind) -> Option<Self> {
-        let bytes = match kind {
-            MomentKind::DateTime => spelling.parse().map(DateTime::to_be_bytes),
-            MomentKind::Date => spelling.parse().map(Date::to_be_bytes),
-            MomentKind::Time => spelling.parse().map(Time::to_be_bytes),
-            MomentKind::YearMonth => spelling.parse().map(GYearMonth::to_be_bytes),
-            MomentKind::Year => spelling.parse().map(GYear::to_be_bytes),
-            // The library refuses `--02-29`. Its place on the timeline is that day of the leap year 1972.
-            MomentKind::MonthDay => {
-                format!("1972-{}", spelling.strip_prefix("--")?).parse().map(Date::to_be_bytes)
+        let parsed = match kind {
+            MomentKind::DateTime => {
+                spelling.parse::<DateTime>().map(|it| (it.to_be_bytes(), it.timezone_offset()))
             }
-            MomentKind::Month => spelling.parse().map(GMonth::to_be_bytes),
-            MomentKind::Day => spelling.parse().map(GDay::to_be_bytes),
+            MomentKind::Date => spelling.parse::<Date>().map(|it| (it.to_be_bytes(), it.timezone_offset())),
+            MomentKind::Time => spelling.parse::<Time>().map(|it| (it.to_be_bytes(), it.timezone_offset())),
+            MomentKind::YearMonth => {
+                spelling.parse::<GYearMonth>().map(|it| (it.to_be_bytes(), it.timezone_offset()))
+            }
+            MomentKind::Year => spelling.parse::<GYear>().map(|it| (it.to_be_bytes(), it.timezone_offset())),
+            // The library refuses `--02-29`. Its place on the timeline is that day of the leap year 1972.
+            MomentKind::MonthDay => format!("1972-{}", spelling.strip_prefix("--")?)
+                .parse::<Date>()
+                .map(|it| (it.to_be_bytes(), it.timezone_offset())),
+            MomentKind::Month => {
+                spelling.parse::<GMonth>().map(|it| (it.to_be_bytes(), it.timezone_offset()))
+            }
+            MomentKind::Day => spelling.parse::<GDay>().map(|it| (it.to_be_bytes(), it.timezone_offset())),
         };
-        Some(Self::from_bytes(kind, bytes.ok()?))
+        let (bytes, zone) = parsed.ok()?;
+        Self::with_zone(kind, bytes, zone)
     }
 
     /// Keeps the fields of `at` that `kind` has.
@@ -96,7 +111,7 @@ impl Moment {
             MomentKind::Month => GMonth::from(at).to_be_bytes(),
             MomentKind::Day => GDay::from(at).to_be_bytes(),
         };
-        Some(Self::from_bytes(kind, bytes))
+        Self::with_zone(kind, bytes, at.timezone_offset())
     }
 
     /// XPath's [casts](https://www.w3.org/TR/xpath-functions-31/#casting-to-datetimes) among these types.
@@ -175,16 +190,16 @@ pub(super) fn shift(at: DateTime, months: i64, seconds: Decimal) -> Option<DateT
 /// The canonical form.
 impl fmt::Display for Moment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = self.at.to_be_bytes();
+        // These conversions cannot overflow, as the moment was made from a value of the same type.
         match self.kind {
             MomentKind::DateTime => self.at.fmt(f),
-            MomentKind::Date => Date::from_be_bytes(bytes).fmt(f),
-            MomentKind::Time => Time::from_be_bytes(bytes).fmt(f),
-            MomentKind::YearMonth => GYearMonth::from_be_bytes(bytes).fmt(f),
-            MomentKind::Year => GYear::from_be_bytes(bytes).fmt(f),
-            MomentKind::MonthDay => GMonthDay::from_be_bytes(bytes).fmt(f),
-            MomentKind::Month => GMonth::from_be_bytes(bytes).fmt(f),
-            MomentKind::Day => GDay::from_be_bytes(bytes).fmt(f),
+            MomentKind::Date => Date::try_from(self.at).map_err(|_| fmt::Error)?.fmt(f),
+            MomentKind::Time => Time::from(self.at).fmt(f),
+            MomentKind::YearMonth => GYearMonth::try_from(self.at).map_err(|_| fmt::Error)?.fmt(f),
+            MomentKind::Year => GYear::try_from(self.at).map_err(|_| fmt::Error)?.fmt(f),
+            MomentKind::MonthDay => GMonthDay::from(self.at).fmt(f),
+            MomentKind::Month => GMonth::from(self.at).fmt(f),
+            MomentKind::Day => GDay::from(self.at).fmt(f),
         }
     }
 }

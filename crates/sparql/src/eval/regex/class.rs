@@ -9,7 +9,7 @@ use regex_syntax::hir::{self, ClassUnicode, ClassUnicodeRange, HirKind};
 use crate::eval::work::Work;
 
 const STEPS_PER_RANGE_MERGED: usize = 32;
-const STEPS_PER_CHARACTER_FOLDED: usize = 64;
+const STEPS_PER_CASE_VARIANT: usize = 64;
 
 const CATEGORIES: &str =
     "L Lu Ll Lt Lm Lo M Mn Mc Me N Nd Nl No P Pc Pd Ps Pe Pi Pf Po Z Zs Zl Zp S Sm Sc Sk So C Cc Cf Co Cn";
@@ -50,8 +50,39 @@ static DEFINITIONS: LazyLock<BTreeMap<String, Definition>> = LazyLock::new(|| {
     sources.into_iter().map(|(name, source)| (name, Definition { source, set: OnceLock::new() })).collect()
 });
 
-/// The characters that have another case.
-static CASED: LazyLock<ClassUnicode> = LazyLock::new(|| set_of(r"[\p{Cased}\p{Changes_When_Casemapped}]"));
+/// Each character paired with each of its case variants, sorted. XPath calls two characters variants if they have
+/// the same lower case or the same upper case. Unicode's case folding differs: it keeps `ı` apart from `I`.
+static CASE_VARIANTS: LazyLock<Vec<(char, char)>> = LazyLock::new(|| {
+    let mut families: BTreeMap<(bool, String), Vec<char>> = BTreeMap::new();
+    let cased = set_of(r"[\p{Cased}\p{Changes_When_Casemapped}]");
+    for character in cased.iter().flat_map(|range| range.start()..=range.end()) {
+        families.entry((false, character.to_lowercase().collect())).or_default().push(character);
+        families.entry((true, character.to_uppercase().collect())).or_default().push(character);
+    }
+    let mut pairs = Vec::new();
+    for family in families.values() {
+        for &a in family {
+            pairs.extend(family.iter().filter(|&&b| a != b).map(|&b| (a, b)));
+        }
+    }
+    pairs.sort_unstable();
+    pairs.dedup();
+    pairs
+});
+
+/// The case variants of the characters in a range.
+fn case_variants(range: &ClassUnicodeRange) -> impl Iterator<Item = ClassUnicodeRange> {
+    let first = CASE_VARIANTS.partition_point(|pair| pair.0 < range.start());
+    let pairs = CASE_VARIANTS[first..].iter().take_while(|pair| pair.0 <= range.end());
+    pairs.map(|&(_, variant)| ClassUnicodeRange::new(variant, variant))
+}
+
+/// The library's `negate` wrongly keeps U+D7FF and U+E000, on either side of the surrogates, if the set has both.
+fn complement(set: &ClassUnicode) -> ClassUnicode {
+    let mut rest = ClassUnicode::new([ClassUnicodeRange::new(char::MIN, char::MAX)]);
+    rest.difference(set);
+    rest
+}
 
 struct Definition {
     source: String,
@@ -139,26 +170,18 @@ impl Class {
             Member::Named { .. } => None,
         }));
         if ignore_case {
-            // Folding visits every character of a range, so it is given only those that it could change.
-            let mut variants = characters.clone();
-            variants.intersect(&CASED);
-            work.spend(
-                variants.iter().map(ClassUnicodeRange::len).sum::<usize>() * STEPS_PER_CHARACTER_FOLDED,
-            )?;
-            variants.case_fold_simple();
-            characters.union(&variants);
+            let variants: Vec<_> = characters.iter().flat_map(case_variants).collect();
+            work.spend(variants.len() * STEPS_PER_CASE_VARIANT)?;
+            characters.union(&ClassUnicode::new(variants));
         }
         for member in &self.members {
             let Member::Named { set, negated } = *member else { continue };
-            let mut named = set.characters().clone();
-            if negated {
-                named.negate();
-            }
+            let named = if negated { complement(set.characters()) } else { set.characters().clone() };
             work.spend((characters.ranges().len() + named.ranges().len()) * STEPS_PER_RANGE_MERGED)?;
             characters.union(&named);
         }
         if self.negated {
-            characters.negate();
+            characters = complement(&characters);
         }
         if let Some(subtracted) = &self.subtracted {
             characters.difference(&subtracted.characters(ignore_case, work)?);
