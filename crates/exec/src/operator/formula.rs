@@ -70,7 +70,10 @@ impl Metered {
         // Each has a copy of the base IRI, and one task can have thousands.
         let (mut grant, base_bytes) = (context.grant(), settings.base_iri.as_ref().map_or(0, String::len));
         grant.need(base_bytes, "evaluating expressions")?;
-        Ok(Self { evaluator: Evaluator::new(expr, &settings)?, grant, base_bytes })
+        let mut row_grant = context.grant();
+        let evaluator = Evaluator::new(expr, &settings)?
+            .reserving(move |bytes| row_grant.need(bytes, "evaluating an expression"));
+        Ok(Self { evaluator, grant, base_bytes })
     }
 
     /// After each row.

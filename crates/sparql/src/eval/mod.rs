@@ -81,6 +81,14 @@ impl Evaluator {
         Ok(Self { expr: expr.clone(), state })
     }
 
+    /// Makes it call `reserve` with the memory that a row needs for long strings and regular expressions, and with
+    /// zero when that row is done. An error from `reserve` fails the row. It must not fail for zero.
+    #[must_use]
+    pub fn reserving(mut self, reserve: impl FnMut(usize) -> Result<()> + Send + Sync + 'static) -> Self {
+        self.state.work.reserve = Some(Box::new(reserve));
+        self
+    }
+
     /// Whether the row passes, as a filter.
     #[inline]
     pub fn test(&mut self, row: &impl Row) -> Result<bool> {

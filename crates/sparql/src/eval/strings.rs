@@ -12,6 +12,8 @@ use crate::value::{Number, Value};
 
 /// Hashing a byte takes longer than reading one, and a row is evaluated without a pause.
 const STEPS_PER_BYTE_HASHED: usize = 16;
+/// Changing the case of a string, or escaping it, makes it at most this many times as long.
+const GROWTH_MAX: usize = 3;
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 impl State {
@@ -30,6 +32,10 @@ impl State {
         if matches!(function, F::Md5 | F::Sha1 | F::Sha256 | F::Sha384 | F::Sha512) {
             let spent = self.work.spend(value.len() * STEPS_PER_BYTE_HASHED);
             self.within_limits(spent)?;
+        }
+        if matches!(function, F::UCase | F::LCase | F::EncodeForUri) {
+            let reserved = self.work.make_room(value.len() * GROWTH_MAX);
+            self.within_limits(reserved)?;
         }
         let (result, language) = match (function, rest) {
             (F::StrLen, []) => return Some(Value::integer(value.chars().count() as u64)),

@@ -1,7 +1,8 @@
 //! Counts what expressions cost, in steps of about one byte read, or a nanosecond.
 //!
 //! A row is evaluated without a pause, so one row may take only so many steps. Between rows, the caller is told
-//! when to let others run, and how much memory the evaluator has come to hold.
+//! when to let others run, and how much memory the evaluator has come to hold. Memory that one row takes for
+//! a moment cannot wait for that, since every thread may be in such a row at once. It is reserved as it is needed.
 
 use hexad_model::{Error, Result};
 
@@ -11,6 +12,11 @@ use crate::value::{STRING_BYTES_MAX, check_string_size};
 const STEPS_PER_BYTE_BUILT: usize = 64;
 const ROW_STEPS_MAX: usize = 4 * STRING_BYTES_MAX * STEPS_PER_BYTE_BUILT;
 const TOLL_STEPS: usize = 256 << 10;
+/// A row may use this much memory beyond its reservation, so most rows reserve nothing.
+const UNRESERVED_BYTES_MAX: usize = 256 << 10;
+
+/// Sets the number of bytes that are reserved for the current row, or fails if there is no room for them.
+pub(super) type Reserve = Box<dyn FnMut(usize) -> Result<()> + Send + Sync>;
 
 /// What an evaluator has cost since it was last asked.
 #[derive(Debug, Clone, Copy)]
@@ -25,6 +31,10 @@ pub struct Toll {
 pub(super) struct Work {
     row_steps: usize,
     unreported_steps: usize,
+    /// The length of all the strings that this row has built.
+    built_bytes: usize,
+    reserved_bytes: usize,
+    pub reserve: Option<Reserve>,
 }
 
 impl Work {
@@ -48,7 +58,28 @@ impl Work {
     /// For a string that has grown by `added_bytes` to `total_bytes`.
     pub fn build(&mut self, added_bytes: usize, total_bytes: usize) -> Result<()> {
         check_string_size(total_bytes)?;
-        self.spend(added_bytes * STEPS_PER_BYTE_BUILT)
+        self.spend(added_bytes * STEPS_PER_BYTE_BUILT)?;
+        self.built_bytes += added_bytes;
+        self.make_room(0)
+    }
+
+    /// Reserves memory for the step at hand, on top of the strings that the row has built.
+    #[inline]
+    pub fn make_room(&mut self, bytes: usize) -> Result<()> {
+        let needed_bytes = self.built_bytes + bytes;
+        if needed_bytes > self.reserved_bytes + UNRESERVED_BYTES_MAX {
+            self.set_reservation(needed_bytes)?;
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn set_reservation(&mut self, bytes: usize) -> Result<()> {
+        if let Some(reserve) = &mut self.reserve {
+            reserve(bytes)?;
+        }
+        self.reserved_bytes = bytes;
+        Ok(())
     }
 
     /// Makes sure that the caller hears of this row.
@@ -58,6 +89,10 @@ impl Work {
 
     #[inline]
     pub fn end_row(&mut self, fixed_steps: usize) {
+        self.built_bytes = 0;
+        if self.reserved_bytes > 0 {
+            self.set_reservation(0).expect("a reservation can always shrink");
+        }
         self.unreported_steps = self
             .unreported_steps
             .saturating_add(std::mem::take(&mut self.row_steps))

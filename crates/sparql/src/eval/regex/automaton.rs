@@ -16,12 +16,21 @@ const REPEATED_RANGES_MAX: usize = 8192;
 const SMALL_CLASS_RANGES_MAX: usize = 4;
 const AUTOMATON_BYTES_MAX: usize = 2 << 20;
 const SEARCH_CACHE_BYTES_MAX: usize = 256 << 10;
+const BUILDING_BYTES_PER_ITEM: usize = 512;
+
+/// About the most memory that [`build`] takes while it works, which is far more than it leaves.
+pub(super) fn building_bytes(program: &Program) -> usize {
+    let ranges = large_class_ranges(program);
+    if ranges > REPEATED_RANGES_MAX { 0 } else { (program.len() + ranges) * BUILDING_BYTES_PER_ITEM }
+}
+
+fn large_class_ranges(program: &Program) -> usize {
+    program.class_sizes().filter(|&ranges| ranges > SMALL_CLASS_RANGES_MAX).sum()
+}
 
 /// Returns `None` if the automaton would be large, or if the pattern has back-references.
 pub(super) fn build(pattern: &Pattern, program: &Program) -> Option<Regex> {
-    if program.class_sizes().filter(|&ranges| ranges > SMALL_CLASS_RANGES_MAX).sum::<usize>()
-        > REPEATED_RANGES_MAX
-    {
+    if large_class_ranges(program) > REPEATED_RANGES_MAX {
         return None;
     }
     let tree = translate(&pattern.root, pattern.flags.ignore_case, program)?;

@@ -239,7 +239,7 @@ impl Search<'_> {
                 Instruction::BackReference(group) => self.repeat_of(group, position, work)?,
                 Instruction::Save(register) => {
                     let value = std::mem::replace(&mut self.registers[register as usize], position as u32);
-                    self.push(Undo::Restore { register, value })?;
+                    self.push(Undo::Restore { register, value }, work)?;
                     Some(0)
                 }
                 Instruction::Jump(target) => {
@@ -256,7 +256,7 @@ impl Search<'_> {
                 Instruction::Choice { other, prefers_next, .. } => {
                     let (first, second) =
                         if prefers_next { (next as u32, other) } else { (other, next as u32) };
-                    self.push(Undo::Resume { instruction: second, position: position as u32 })?;
+                    self.push(Undo::Resume { instruction: second, position: position as u32 }, work)?;
                     next = first as usize;
                     Some(0)
                 }
@@ -280,14 +280,18 @@ impl Search<'_> {
         }
     }
 
-    fn push(&mut self, undo: Undo) -> Result<()> {
+    fn push(&mut self, undo: Undo, work: &mut Work) -> Result<()> {
         if self.stack.len() == STACK_ENTRIES_MAX {
             return Err(Error::OverBudget(
                 "a regular expression keeps too many choices open in one text".into(),
             ));
         }
         self.stack.push(undo);
-        Ok(())
+        self.make_room(work)
+    }
+
+    fn make_room(&self, work: &mut Work) -> Result<()> {
+        work.make_room(size_of_val(&self.stack[..]) + size_of_val(&self.visited[..]))
     }
 
     fn was_visited(&mut self, choice: u32, position: usize, work: &mut Work) -> Result<bool> {
@@ -300,6 +304,7 @@ impl Search<'_> {
         if word >= self.visited.len() {
             work.spend(word - self.visited.len())?;
             self.visited.resize((word + 1).next_power_of_two().max(32), 0);
+            self.make_room(work)?;
         }
         let was_visited = self.visited[word] & mask != 0;
         self.visited[word] |= mask;

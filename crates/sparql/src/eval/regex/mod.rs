@@ -112,6 +112,7 @@ impl Cache {
                     }
                 });
                 check_string_size(replaced.len())?;
+                work.make_room(replaced.len())?;
             }
             (copied, from) = (found.end, found.end);
             // `\b` can match nothing in a text that is not empty, and must not do so twice in one place.
@@ -139,6 +140,7 @@ impl Cache {
             let compiled = Compiled::new(pattern, flags, work)?;
             let size_bytes = pattern.len() + flags.len() + compiled.as_ref().map_or(0, Compiled::size_bytes);
             self.entries.push(Entry { pattern: pattern.into(), flags: flags.into(), size_bytes, compiled });
+            work.make_room(self.held_bytes())?;
         }
         Ok(self.entries[found.unwrap_or(self.entries.len() - 1)].compiled.as_ref())
     }
@@ -154,13 +156,20 @@ struct Compiled {
 impl Compiled {
     fn new(pattern: &str, flags: &str, work: &mut Work) -> Result<Option<Self>> {
         work.spend(pattern.len() * STEPS_PER_BYTE_PARSED)?;
+        let tree_bytes = pattern.len() * syntax::TREE_BYTES_PER_BYTE;
+        work.make_room(tree_bytes)?;
         let pattern = match syntax::parse(pattern, flags) {
             Ok(pattern) => pattern,
             Err(SyntaxError::TooLarge) => return Err(too_large()),
             Err(SyntaxError::Flag(_) | SyntaxError::Pattern { .. }) => return Ok(None),
         };
         let program = Program::compile(&pattern, work)?;
-        let automaton = automaton::build(&pattern, &program);
+        let automaton = match work.make_room(tree_bytes + automaton::building_bytes(&program)) {
+            Ok(()) => automaton::build(&pattern, &program),
+            // This node will never have the room, and the backtracking matcher can do without.
+            Err(Error::OverBudget(_)) => None,
+            Err(error) => return Err(error),
+        };
         // An automaton that turned out too large has cost time as well.
         let built_bytes = automaton.as_ref().map_or(program.size_bytes(), Regex::memory_usage);
         work.spend(built_bytes * STEPS_PER_BYTE_COMPILED)?;

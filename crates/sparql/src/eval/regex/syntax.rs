@@ -7,6 +7,8 @@
 use super::class::{Class, Member, NamedSet};
 
 const PATTERN_BYTES_MAX: usize = 128 << 10;
+/// The most memory that a parsed pattern takes, for each byte of its text.
+pub(super) const TREE_BYTES_PER_BYTE: usize = 112;
 /// Bounds the recursion of the parser and of everything that walks its tree.
 const NESTING_MAX: usize = 64;
 
@@ -109,6 +111,15 @@ pub(super) fn parse(pattern: &str, letters: &str) -> Result<Pattern> {
     Ok(Pattern { root, flags, groups: parser.is_closed.len() as u32 })
 }
 
+/// Makes a list of nodes into one, in as little memory as it can.
+fn combined(mut nodes: Vec<Node>, combine: fn(Vec<Node>) -> Node) -> Node {
+    if nodes.len() == 1 {
+        return nodes.remove(0);
+    }
+    nodes.shrink_to_fit();
+    combine(nodes)
+}
+
 struct Parser<'a> {
     pattern: &'a str,
     rest: &'a str,
@@ -153,9 +164,9 @@ impl Parser<'_> {
                 let atom = self.atom(depth)?;
                 pieces.push(self.quantified(atom)?);
             }
-            branches.push(Node::Sequence(pieces));
+            branches.push(combined(pieces, Node::Sequence));
             if !self.eat('|') {
-                return Ok(Node::Alternatives(branches));
+                return Ok(combined(branches, Node::Alternatives));
             }
         }
     }
