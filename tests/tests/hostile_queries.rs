@@ -72,6 +72,47 @@ fn groups_that_grow_within_one_batch_are_counted() {
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
+/// The query is short, and builds a pattern of 128 KiB that takes about 60 MB to compile, on each thread at once.
+#[test]
+fn compiling_a_regular_expression_is_counted() {
+    let cluster = Cluster::builder().nodes(1).set("threads", "8").memory("128MiB").start();
+    let pattern = format!("REPLACE('{}', 'x', '{}')", "x".repeat(255), "k".repeat(512));
+    let query =
+        format!("ASK {{ VALUES ?o {{ 'a' 'b' 'c' }} FILTER(REGEX(?o, CONCAT(?o, {pattern}), 'i')) }}");
+    assert_eq!(cluster.query(1, &query).status, 200);
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| assert!([200, 429].contains(&cluster.query(1, &query).status)));
+        }
+    });
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
+}
+
+/// Each query keeps 24 MB of text, which comes in far fewer rows than a batch can hold.
+#[test]
+fn groups_and_top_rows_with_long_texts_spill() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let text = |n: usize| format!("{n:05}{}", "x".repeat(2_000));
+    for part in 0..24 {
+        let triples: String =
+            (part * 500..(part + 1) * 500).map(|n| format!("<n{n}> <text> '{}' . ", text(n))).collect();
+        cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    }
+    let groups = "SELECT (COUNT(?last) AS ?n) { SELECT (MAX(?t) AS ?last) { ?s <text> ?t } GROUP BY ?s }";
+    assert_eq!(cluster.select(1, groups), [["12000"]]);
+    let last = "SELECT ?s { ?s <text> ?t } ORDER BY STRLEN(?t) DESC(?t) ?s LIMIT 2";
+    assert_eq!(
+        cluster.select(1, last),
+        cluster.select(1, "SELECT ?s { VALUES ?s { <n11999> <n11998> } } ORDER BY DESC(?s)")
+    );
+    let page =
+        "SELECT (xsd:integer(SUBSTR(?t, 1, 5)) AS ?n) { ?s <text> ?t } ORDER BY ?t OFFSET 9000 LIMIT 1";
+    assert_eq!(
+        cluster.select(1, &format!("PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> {page}")),
+        [["9000"]]
+    );
+}
+
 /// With two threads, long queries have one turn between them.
 #[test]
 fn a_client_that_stops_reading_holds_up_no_other_query() {
@@ -104,7 +145,9 @@ fn computed_sort_keys_are_counted() {
         "SELECT ?v {{ SELECT ?v {{ ?s <v> ?v }} LIMIT 4096 }} ORDER BY CONCAT('{}', STR(?v))",
         "x".repeat(32_700)
     );
-    assert_eq!(cluster.query(1, &query).status, 422);
+    let mut numbers: Vec<_> = (0..4_096).map(|n| [n.to_string()]).collect();
+    numbers.sort();
+    assert_eq!(cluster.select(1, &query), numbers);
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 

@@ -4,6 +4,7 @@
 //! starts again, so a key may come out more than once. A *complete* one runs where all rows of a key have
 //! met. When its table is full it writes the table to parts on disk, and later reduces each part alone.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use async_stream::try_stream;
@@ -30,6 +31,8 @@ const PASS_ROWS_MAX: usize = 128 << 10;
 const SAMPLE_ROWS: f64 = 1_024.0;
 /// A batch is not cut into pieces smaller than this, however short memory is.
 const PIECE_ROWS_MIN: usize = 256;
+/// Groups can spill only between pieces, so a piece should add about this much text to them at most.
+const PIECE_TEXT_BYTES: usize = 1 << 20;
 /// Accumulators may outgrow their reservation by this much before it is raised.
 const UNRESERVED_BYTES_MAX: usize = 64 << 10;
 /// Groups leave in batches with about this much in their notes, at most.
@@ -78,6 +81,16 @@ pub(crate) struct Function {
     pub fed: bool,
 }
 
+impl Function {
+    fn keeps_text(&self) -> bool {
+        self.fed
+            && matches!(
+                self.kind,
+                AggregateKind::Min | AggregateKind::Max | AggregateKind::GroupConcat { .. }
+            )
+    }
+}
+
 pub(super) fn reduce<'a>(
     context: &'a Context,
     spec: &'a Reduce,
@@ -90,6 +103,9 @@ pub(super) fn reduce<'a>(
             groups.number(&Batch::blank(1));
         }
         let (mut rows_to_pass, sample_rows) = (None, context.engine.tuned(SAMPLE_ROWS).ceil() as usize);
+        // How much text a row adds is not known until some rows have gone in.
+        let keeps_text = !spec.keys.is_empty() && spec.fold.functions().iter().any(Function::keeps_text);
+        let mut piece_rows_max = if keeps_text { PIECE_ROWS_MIN } else { usize::MAX };
         while let Some(batch) = input.try_next().await? {
             if batch.len >= 2 * sample_rows && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
                 let left = rows_to_pass.get_or_insert_with(|| if seldom_repeats(&batch.slice(0..sample_rows), &spec.keys) { PASS_ROWS_MAX } else { 0 });
@@ -104,7 +120,11 @@ pub(super) fn reduce<'a>(
             while piece_rows > PIECE_ROWS_MIN && !grant.would_like(groups.bytes_with_part_of(&batch, piece_rows)) {
                 piece_rows = piece_rows.div_ceil(2);
             }
-            for batch in batch.chunks(piece_rows) {
+            let mut done_rows = 0;
+            while done_rows < batch.len {
+                let rows = done_rows..done_rows + piece_rows.min(piece_rows_max).min(batch.len - done_rows);
+                done_rows = rows.end;
+                let batch = if rows.len() == batch.len { Cow::Borrowed(&batch) } else { Cow::Owned(batch.slice(rows)) };
                 let is_full = !grant.would_like(groups.bytes_with(&batch))
                     || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
                 if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
@@ -121,8 +141,11 @@ pub(super) fn reduce<'a>(
                     grant.need(groups.bytes_with(&batch), "grouping")?;
                 }
                 context.pace(batch.work_rows()).await?;
-                let known = groups.table.len();
+                let (known, known_bytes) = (groups.table.len(), groups.heap_bytes);
                 groups.add(context, &batch, &mut grant).await?;
+                if keeps_text {
+                    piece_rows_max = (batch.len * PIECE_TEXT_BYTES).div_ceil(groups.heap_bytes.saturating_sub(known_bytes).max(1));
+                }
                 if groups.table.len() - known < batch.len {
                     context.note_uneven();
                 }

@@ -19,6 +19,8 @@ use crate::worker::Context;
 
 /// Keys can be long, so they are built for few rows at a time.
 const KEYED_ROWS_MAX: usize = 4_096;
+/// Rows whose keys take less than this are not cut into smaller pieces, however short memory is.
+const PIECE_KEY_BYTES_MIN: usize = 1 << 20;
 /// Copying this much takes as long as one row of a join.
 const COPIED_BYTES_PER_ROW: usize = 128;
 /// Sorted runs are merged [`SPILL_PARTS`] at a time, with one piece of each in memory.
@@ -47,13 +49,24 @@ pub(super) fn with_keys<'a>(
         let mut keys: Vec<Key> = keys.iter().map(prepare).collect::<Result<_>>()?;
         let (mut best, mut grant) = (Batch::default(), context.grant());
         while let Some(batch) = input.try_next().await? {
-            for mut rows in batch.chunks(KEYED_ROWS_MAX) {
-                rows.notes = (!partition.is_empty()).then(|| ids_as_keys(&rows, partition));
-                for key in &mut keys {
+            // Pieces of the batch, the next one last, each with the number of keys that it has already.
+            let mut pieces: Vec<(Batch, usize)> = batch.chunks(KEYED_ROWS_MAX).map(|rows| (rows, 0)).collect();
+            pieces.reverse();
+            while let Some((mut rows, keys_done)) = pieces.pop() {
+                if keys_done == 0 {
+                    rows.notes = (!partition.is_empty()).then(|| ids_as_keys(&rows, partition));
+                }
+                for (position, key) in keys.iter_mut().enumerate().skip(keys_done) {
                     // Each key copies the notes of those before it.
                     let copied_bytes = rows.notes.as_ref().map_or(0, |notes| notes.bytes.len());
                     context.pace(4 * rows.len + copied_bytes / COPIED_BYTES_PER_ROW).await?;
-                    rows.notes = Some(key.append(context, &rows, &mut grant, best.size_bytes()).await?);
+                    let waiting_bytes: usize = pieces.iter().map(|(rows, _)| rows.size_bytes()).sum();
+                    let notes = key.append(context, &rows, &mut grant, best.size_bytes() + waiting_bytes).await?;
+                    if notes.ends.len() < rows.len {
+                        pieces.push((rows.slice(notes.ends.len()..rows.len), position));
+                        rows = rows.slice(0..notes.ends.len());
+                    }
+                    rows.notes = Some(notes);
                     if let Some(top) = top {
                         rows = contenders(rows, &best, top);
                     }
@@ -66,6 +79,10 @@ pub(super) fn with_keys<'a>(
                     best.append(rows);
                     let order = by_note(&best);
                     best = best.take(&order[..top.min(order.len())]);
+                }
+                // If long keys make these too large to keep, they go on to the final sort, which can spill.
+                if !grant.would_like(2 * best.size_bytes()) {
+                    yield std::mem::take(&mut best);
                 }
             }
         }
@@ -83,7 +100,7 @@ fn ids_as_keys(rows: &Batch, vars: &[Var]) -> Notes {
 }
 
 impl Key {
-    /// The rows' notes, each lengthened by this key.
+    /// The rows' notes, each lengthened by this key. If memory is short, those of the first rows only.
     async fn append(
         &mut self,
         context: &Context,
@@ -108,7 +125,13 @@ impl Key {
                 notes.end_note();
                 if notes.bytes.len() > reserved_bytes + RUN_PIECE_BYTES {
                     reserved_bytes = notes.bytes.len();
-                    grant.need(2 * (held_bytes + reserved_bytes), "sorting")?;
+                    let bytes = 2 * (held_bytes + reserved_bytes);
+                    if !grant.would_like(bytes) {
+                        grant.need(bytes, "sorting")?;
+                        if reserved_bytes > PIECE_KEY_BYTES_MIN {
+                            return Ok(notes);
+                        }
+                    }
                 }
             }
             grant.need(2 * (held_bytes + notes.bytes.len()), "sorting")?;
