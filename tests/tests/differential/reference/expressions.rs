@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 
+use bigdecimal::BigDecimal;
 use hexad_tests::answers::Solution;
 use oxrdf::vocab::xsd;
 use oxrdf::{Dataset, Literal, NamedNodeRef, Term, Variable};
@@ -162,11 +163,8 @@ impl Reference<'_> {
         let result = self.library(expression.clone());
         // How many digits a number may have is up to the implementation.
         let is_out_of_digits = result.is_none() && x.is_some() && y.is_some() && !is_division_by_zero;
-        let has_many_digits =
-            |term: &Term| matches!(term, Term::Literal(literal) if literal.value().len() > 6);
         let is_long_quotient = matches!(expression, E::Divide(..))
-            && result.as_ref().is_some_and(|quotient| has_type(quotient, xsd::DECIMAL))
-            && (has_many_digits(&b) || has_type(&a, xsd::DECIMAL) && has_many_digits(&a));
+            && result.as_ref().is_some_and(|quotient| could_keep_more_digits(&a, &b, quotient));
         if is_out_of_digits || is_long_quotient {
             return Err(Unusable::Open);
         }
@@ -185,8 +183,11 @@ impl Reference<'_> {
     }
 
     pub(super) fn call(&self, function: &Function, arguments: Vec<Term>) -> Result<Option<Term>> {
-        // Whether functions take durations is up to the implementation.
-        if arguments.iter().any(|term| has_type(term, xsd::DAY_TIME_DURATION)) {
+        // Whether a duration has fields is up to the implementation.
+        use Function::{Day, Hours, Minutes, Month, Seconds, Year};
+        if matches!(function, Year | Month | Day | Hours | Minutes | Seconds)
+            && arguments.iter().any(|term| has_type(term, xsd::DAY_TIME_DURATION))
+        {
             return Err(Unusable::Open);
         }
         if *function == Function::Hours
@@ -327,6 +328,23 @@ fn difference_of_dates(a: &Term, b: &Term) -> Option<Term> {
     };
     let difference = instant(a)?.checked_sub(instant(b)?)?;
     Some(Literal::new_typed_literal(difference.to_string(), xsd::DAY_TIME_DURATION).into())
+}
+
+/// Whether a decimal quotient is open. It is settled if it is exact, or if it is the first 18 fraction digits of a
+/// quotient that is not tiny and does not end soon after.
+fn could_keep_more_digits(dividend: &Term, divisor: &Term, quotient: &Term) -> bool {
+    let exact = |term: &Term| match term {
+        Term::Literal(literal) => literal.value().parse::<BigDecimal>().expect("it is an exact number"),
+        _ => unreachable!("only literals are divided"),
+    };
+    if !has_type(quotient, xsd::DECIMAL) {
+        return false;
+    }
+    let (whole, found) = (exact(dividend) / exact(divisor), exact(quotient));
+    let is_cut_off_as_usual = found == whole.with_scale(18)
+        && found.abs() >= BigDecimal::new(1.into(), 9)
+        && whole != whole.with_scale(36);
+    found != whole && !is_cut_off_as_usual
 }
 
 fn is_huge(literal: &Literal) -> bool {
