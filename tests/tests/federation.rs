@@ -67,3 +67,36 @@ fn bindings_are_passed_along() {
     cluster.update(3, &format!("INSERT {{ ?s <urn:copy> ?size }} WHERE {{ {pattern} }}")).ok();
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s <urn:copy> 1 }"), [["1000"]]);
 }
+
+#[test]
+fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    cluster.update(1, "INSERT DATA { <a> <n> 1 ; <p> 2 . <b> <n> 3 ; <p> 2 . <c> <n> 5 }").ok();
+    let query = |test: &str| {
+        let test = test.replace('@', &format!("<{}/sparql>", cluster.url(1)));
+        format!("SELECT ?n {{ ?s <n> ?n FILTER EXISTS {{ {test} }} }} ORDER BY ?n")
+    };
+    for (test, numbers) in [
+        ("SERVICE @ { ?s <p> ?k } FILTER(?k > ?n)", &["1"][..]),
+        ("SERVICE @ { ?s <p> ?k FILTER(isIRI(?s) && ?k > 1 && !BOUND(?other)) }", &["1", "3"]),
+        ("SERVICE @ { ?s <p> ?hexad_row_number, ?hexad_row_number_ }", &["1", "3"]),
+        ("SERVICE @ { ?s <n> ?m MINUS { ?s <p> ?k } }", &["5"]),
+        ("SERVICE @ { SELECT ?s { ?s <p> ?k } GROUP BY ?s HAVING(COUNT(*) = 1) }", &["1", "3"]),
+        ("SERVICE @ { SELECT ?k { ?s <p> ?k } LIMIT 1 }", &["1", "3", "5"]),
+        ("SELECT ?s { SERVICE @ { ?s <p> ?k } } LIMIT 1", &["1", "3"]),
+    ] {
+        assert_eq!(cluster.select(1, &query(test)).concat(), numbers, "{test}");
+    }
+    for (test, variable) in [
+        ("SERVICE @ { ?s <p> ?k FILTER(?k > ?n) }", "?n"),
+        ("SERVICE SILENT @ { ?s <p> ?k BIND(?k - ?n AS ?d) } FILTER(?d > 0)", "?n"),
+        ("SERVICE @ { ?t <p> ?k FILTER NOT EXISTS { ?t <n> ?n } }", "?n"),
+        ("SERVICE @ { ?t <p> ?k OPTIONAL { ?t <n> ?n } }", "?n"),
+        ("SERVICE @ { SELECT ?s { ?s <p> ?k } LIMIT 1 }", "?s"),
+        ("?s <p> ?k OPTIONAL { SERVICE @ { ?t <n> ?m FILTER(?m > ?n) } } FILTER(BOUND(?t))", "?n"),
+    ] {
+        let reply = cluster.query(1, &query(test));
+        assert!(reply.status == 400 && reply.text().contains(variable), "{test}: {}", reply.text());
+    }
+}

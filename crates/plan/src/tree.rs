@@ -167,6 +167,9 @@ pub struct Service {
     /// There are no statistics on an endpoint, so the query's author decides: one that is written first in its
     /// group is called first. Any other is called last, with the bindings of all the rest.
     pub leads: bool,
+    /// Inside `EXISTS`: the variables for which joining the endpoint's solutions with a value is not the same as
+    /// putting that value in the pattern, such as one that only a filter reads. Only the join can be asked for.
+    pub substituted_only: VarSet,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -376,7 +379,7 @@ impl Plan {
             Kind::Service(service) => {
                 let columns = service.remote.columns.iter().map(|column| column.var);
                 let vars: VarSet = columns.chain(service.endpoint.var()).collect();
-                (vars.clone(), VarSet::default(), vars)
+                (vars.clone(), VarSet::default(), vars.union(&service.substituted_only))
             }
             Kind::Construct { template, .. } => all(template.output.into_iter().collect()),
         };

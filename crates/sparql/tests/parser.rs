@@ -32,6 +32,7 @@ fn errors_name_the_token_and_its_place() {
         ("SELECT ?k { ?s ?p ?o } GROUP BY (?s AS ?k) (?o AS ?k)", 1, 51, "names `?k` twice"),
         ("ASK { FILTER(STRLEN('a', 'b')) }", 1, 14, "takes 1 argument, not 2"),
         ("ASK { _:a ?p 1 OPTIONAL { ?s ?p 2 } _:a ?p 3 }", 1, 37, "two groups"),
+        ("ASK {{{ _:a ?p 1 }} _:a ?p 2 }", 1, 21, "two groups"),
         ("SELECT * { FILTER(COUNT(*) > 1) }", 1, 19, "aggregates belong"),
         ("ASK { ?s ?p - 1 }", 1, 13, "unexpected `-`"),
     ];

@@ -6,7 +6,7 @@
 //! `SERVICE` is here because it sends its keys out in the same way.
 
 use futures::future::BoxFuture;
-use hexad_model::{Inline, Result, Side};
+use hexad_model::{Error, Inline, Result, Side};
 use hexad_plan::{Formula, Group, Kind, Plan, Service, Var, VarSet};
 use hexad_sparql::{Arithmetic, Expr, Function};
 
@@ -132,6 +132,13 @@ impl Coordinator<'_> {
         vars: &VarSet,
         want: &Want,
     ) -> Result<Flow> {
+        if let Some(var) = service.substituted_only.intersection(&want.outer).iter().next() {
+            return Err(Error::Invalid(format!(
+                "?{} comes from outside an EXISTS, and a SERVICE inside that can be sent its value only to match \
+                 triples: move the FILTER, BIND, OPTIONAL, MINUS or LIMIT that depends on it out of the SERVICE",
+                self.program.names[var]
+            )));
+        }
         let (rows, seed, keys) = self.seed(rows, vars, &want.and(vars)).await?;
         let endpoint = self.fresh_var();
         let call = Op::Call(Call { endpoint, remote: service.remote.clone() });

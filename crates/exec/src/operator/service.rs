@@ -118,9 +118,10 @@ async fn request(
         REQUEST_COPIES * texts.map(|term| term.encoded().len()).sum::<usize>(),
         "a request to a SERVICE",
     )?;
-    let query =
-        format!("{base}SELECT * {{ {}{{ {} }} }}", values_block(&keys, rows, terms, numbers), remote.pattern);
-    let names = remote.columns.iter().map(|column| column.name.clone()).chain([ROW_NUMBER.into()]);
+    let row_number = row_number_name(&remote.pattern);
+    let values = values_block(&row_number, &keys, rows, terms, numbers);
+    let query = format!("{base}SELECT * {{ {values}{{ {} }} }}", remote.pattern);
+    let names = remote.columns.iter().map(|column| column.name.clone()).chain([row_number]);
     let answer =
         context.stand_aside_for(federation.select(endpoint, query, names.collect(), reserve)).await?;
 
@@ -153,6 +154,13 @@ async fn request(
     Ok(joined)
 }
 
+/// A variable that `pattern` does not have: it ends in more underscores than any that is spelled like it there.
+fn row_number_name(pattern: &str) -> String {
+    let underscores = |rest: &str| rest.bytes().take_while(|&byte| byte == b'_').count();
+    let count = pattern.split(ROW_NUMBER).skip(1).map(|rest| underscores(rest) + 1).max().unwrap_or(0);
+    ROW_NUMBER.to_owned() + &"_".repeat(count)
+}
+
 /// The row that a solution is for, as a slice of one.
 fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option<&'a [u32]> {
     let TermParts::Typed { value, .. } = answer.row(solution).last()??.parts() else { return None };
@@ -160,12 +168,18 @@ fn owner<'a>(answer: &AnswerRows, solution: usize, numbers: &'a [u32]) -> Option
 }
 
 /// A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
-fn values_block(keys: &[&RemoteColumn], rows: &Batch, terms: &Terms, numbers: &[u32]) -> String {
+fn values_block(
+    row_number: &str,
+    keys: &[&RemoteColumn],
+    rows: &Batch,
+    terms: &Terms,
+    numbers: &[u32],
+) -> String {
     if keys.is_empty() {
         return String::new();
     }
     let mut block =
-        keys.iter().fold(format!("VALUES (?{ROW_NUMBER}"), |head, key| head + " ?" + &key.name) + ") {\n";
+        keys.iter().fold(format!("VALUES (?{row_number}"), |head, key| head + " ?" + &key.name) + ") {\n";
     for (position, &row) in numbers.iter().enumerate() {
         let id = |key: &RemoteColumn| rows.column(key.var)[row as usize];
         if keys.iter().any(|key| key.is_certain && id(key).kind() == Some(TermKind::Blank)) {

@@ -58,7 +58,7 @@ impl Lowering {
             | GraphPattern::Reduced { .. }
             | GraphPattern::Slice { .. }
             | GraphPattern::OrderBy { .. } => subquery(self.select(pattern)?),
-            GraphPattern::Service { name, inner, silent } => self.service(name, inner, *silent),
+            GraphPattern::Service { name, inner, silent } => self.service(name, inner, *silent)?,
         })
     }
 

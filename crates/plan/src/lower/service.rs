@@ -1,15 +1,63 @@
 //! Lowers [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/). Its pattern is the endpoint's business,
 //! and is only looked at for its variables.
 
+use hexad_model::Result;
 use oxrdf::Variable;
-use spargebra::algebra::GraphPattern;
+use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::NamedNodePattern;
 
 use super::{Lowering, in_scope};
-use crate::{Kind, Plan, Remote, RemoteColumn, Service};
+use crate::{Kind, Plan, Remote, RemoteColumn, Service, VarSet};
+
+/// How a pattern uses its variables.
+#[derive(Default)]
+struct Uses {
+    /// Bound or read anywhere inside.
+    mentioned: VarSet,
+    /// Bound in every solution.
+    certain: VarSet,
+    /// See [`Service::substituted_only`].
+    substituted_only: VarSet,
+}
+
+impl Uses {
+    /// Adds an operator that looks at `read` in each solution, and so acts differently where one is unbound.
+    fn read_by(self, read: &VarSet) -> Self {
+        Self {
+            mentioned: self.mentioned.union(read),
+            substituted_only: self.substituted_only.union(&read.difference(&self.certain)),
+            certain: self.certain,
+        }
+    }
+
+    /// Adds another pattern, which leaves `certain` as it is.
+    fn beside(self, other: &Self) -> Self {
+        Self {
+            mentioned: self.mentioned.union(&other.mentioned),
+            substituted_only: self.substituted_only.union(&other.substituted_only),
+            certain: self.certain,
+        }
+    }
+
+    /// Hides every variable but those in `kept`.
+    fn projected(self, kept: &VarSet) -> Self {
+        Self {
+            mentioned: self.mentioned.intersection(kept),
+            substituted_only: self.substituted_only.intersection(kept),
+            certain: self.certain.intersection(kept),
+        }
+    }
+}
 
 impl Lowering {
-    pub(super) fn service(&mut self, name: &NamedNodePattern, inner: &GraphPattern, is_silent: bool) -> Plan {
+    pub(super) fn service(
+        &mut self,
+        name: &NamedNodePattern,
+        inner: &GraphPattern,
+        is_silent: bool,
+    ) -> Result<Plan> {
+        let substituted_only =
+            if self.tested_row.is_some() { self.uses(inner)?.substituted_only } else { VarSet::default() };
         let certain = certainly_bound(inner);
         let column = |name: Variable| RemoteColumn {
             var: self.variable(&name),
@@ -18,7 +66,106 @@ impl Lowering {
         };
         let columns = in_scope(inner).into_iter().map(column).collect();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
-        Plan::new(Kind::Service(Box::new(Service { endpoint: self.name_slot(name), remote, leads: false })))
+        let endpoint = self.name_slot(name);
+        Ok(Plan::new(Kind::Service(Box::new(Service { endpoint, remote, leads: false, substituted_only }))))
+    }
+
+    fn numbers(&mut self, variables: &[Variable]) -> VarSet {
+        variables.iter().map(|variable| self.variable(variable)).collect()
+    }
+
+    fn uses(&mut self, pattern: &GraphPattern) -> Result<Uses> {
+        use GraphPattern as P;
+        self.check_size()?;
+        Ok(match pattern {
+            P::Bgp { .. } | P::Path { .. } => {
+                let vars = self.numbers(&in_scope(pattern));
+                Uses { mentioned: vars.clone(), certain: vars, ..Uses::default() }
+            }
+            P::Values { variables, bindings } => {
+                let is_full = |column: &usize| bindings.iter().all(|row| row[*column].is_some());
+                let full = (0..variables.len()).filter(is_full);
+                let certain = full.map(|column| self.variable(&variables[column])).collect();
+                Uses { mentioned: self.numbers(variables), certain, ..Uses::default() }
+            }
+            P::Join { left, right } => {
+                let (left, right) = (self.uses(left)?, self.uses(right)?);
+                Uses { certain: left.certain.union(&right.certain), ..left.beside(&right) }
+            }
+            P::Union { left, right } => {
+                let (left, right) = (self.uses(left)?, self.uses(right)?);
+                Uses { certain: left.certain.intersection(&right.certain), ..left.beside(&right) }
+            }
+            P::LeftJoin { left, right, expression } => {
+                let right = self.uses(right)?;
+                let read = self.reads(expression)?.union(&right.mentioned);
+                self.uses(left)?.read_by(&read).beside(&right)
+            }
+            P::Minus { left, right } => {
+                let right = self.uses(right)?;
+                self.uses(left)?.read_by(&right.mentioned).beside(&right)
+            }
+            P::Filter { inner, expr } => self.uses(inner)?.read_by(&self.reads([expr])?),
+            P::Extend { inner, variable, expression } => {
+                let mut uses = self.uses(inner)?.read_by(&self.reads([expression])?);
+                uses.mentioned.insert(self.variable(variable));
+                uses
+            }
+            P::Graph { name, inner } => {
+                let (uses, name) = (self.uses(inner)?, self.name_slot(name).var());
+                Uses { mentioned: uses.mentioned.with(name), certain: uses.certain.with(name), ..uses }
+            }
+            P::Service { name, inner, silent } => {
+                let uses = self.uses(inner)?;
+                let certain = if *silent { VarSet::default() } else { uses.certain.clone() };
+                Uses { mentioned: uses.mentioned.with(self.name_slot(name).var()), certain, ..uses }
+            }
+            P::Project { inner, variables } => {
+                let (uses, kept) = (self.uses(inner)?, self.numbers(variables));
+                // Its `ORDER BY` may read any of them, which matters to a slice.
+                Uses { mentioned: kept.clone(), ..uses.projected(&kept) }
+            }
+            P::Group { inner, variables, .. } => {
+                let keys = self.numbers(variables);
+                self.uses(inner)?.projected(&keys).read_by(&keys)
+            }
+            P::Distinct { inner } | P::Reduced { inner } | P::OrderBy { inner, .. } => self.uses(inner)?,
+            // A slice is taken of the solutions for one tested row.
+            P::Slice { inner, .. } => {
+                let uses = self.uses(inner)?;
+                Uses { substituted_only: uses.mentioned.clone(), ..uses }
+            }
+        })
+    }
+
+    /// The variables that some expressions read. Compiling them would refuse functions that only the endpoint knows.
+    fn reads<'a>(&mut self, expressions: impl IntoIterator<Item = &'a Expression>) -> Result<VarSet> {
+        use Expression as E;
+        let (mut vars, mut pending) = (VarSet::default(), Vec::from_iter(expressions));
+        while let Some(expression) = pending.pop() {
+            match expression {
+                E::NamedNode(_) | E::Literal(_) => {}
+                E::Variable(variable) | E::Bound(variable) => vars.insert(self.variable(variable)),
+                E::Exists(pattern) => vars = vars.union(&self.uses(pattern)?.mentioned),
+                E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => pending.push(a),
+                E::Or(a, b)
+                | E::And(a, b)
+                | E::Equal(a, b)
+                | E::SameTerm(a, b)
+                | E::Greater(a, b)
+                | E::GreaterOrEqual(a, b)
+                | E::Less(a, b)
+                | E::LessOrEqual(a, b)
+                | E::Add(a, b)
+                | E::Subtract(a, b)
+                | E::Multiply(a, b)
+                | E::Divide(a, b) => pending.extend([&**a, b]),
+                E::If(a, b, c) => pending.extend([&**a, b, c]),
+                E::In(needle, list) => pending.extend(list.iter().chain([&**needle])),
+                E::FunctionCall(_, list) | E::Coalesce(list) => pending.extend(list),
+            }
+        }
+        Ok(vars)
     }
 }
 

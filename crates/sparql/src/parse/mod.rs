@@ -83,10 +83,12 @@ struct Parser<'a, 'r> {
     /// Where each variable is first written, which orders the columns of `SELECT *`.
     variable_positions: HashMap<&'a str, usize>,
     /// The block in which each blank node label was first used. A block is a basic graph pattern or the data of
-    /// one `INSERT DATA`, and is known by its position in the text.
+    /// one `INSERT DATA`, and is known by its number.
     blank_node_blocks: HashMap<&'a str, usize>,
     /// The block that is being read.
     block: usize,
+    /// How many blocks have been begun.
+    blocks: usize,
     /// The `SELECT`, or other query form, whose clauses are being read.
     level: Level<'a>,
     /// How many variables the parser has made up.
@@ -108,11 +110,17 @@ impl<'a, 'r> Parser<'a, 'r> {
             variable_positions: HashMap::new(),
             blank_node_blocks: HashMap::new(),
             block: 0,
+            blocks: 0,
             level: Level::default(),
             hidden_variables: 0,
             volatile_calls: 0,
             is_in_service: false,
         })
+    }
+
+    fn new_block(&mut self) -> usize {
+        self.blocks += 1;
+        self.blocks
     }
 
     /// A new variable. The hyphen in its name keeps it apart from any that a query can write.

@@ -77,7 +77,8 @@ impl<'a> Parser<'a, '_> {
 
     /// Keeps a group's own filters apart, because `OPTIONAL` makes them its condition.
     fn group_and_filter(&mut self) -> Result<(GraphPattern, Option<Expression>)> {
-        let outer_block = replace(&mut self.block, self.tokens.peek()?.at);
+        let block = self.new_block();
+        let outer_block = replace(&mut self.block, block);
         let allowed_aggregates = replace(&mut self.level.allows_aggregates, false);
         let group = self.bracketed(["{", "}"], |parser| {
             if parser.tokens.take("SELECT")? {
@@ -154,7 +155,7 @@ impl<'a> Parser<'a, '_> {
             return self.join_to_group(group, values);
         }
         // Every other element ends the basic graph pattern, and with it the scope of blank node labels.
-        self.block = self.tokens.peek()?.at + 1;
+        self.block = self.new_block();
         if self.tokens.take("OPTIONAL")? {
             let (right, expression) = self.group_and_filter()?;
             group.bring_into_scope(&right);

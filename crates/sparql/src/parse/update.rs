@@ -34,7 +34,7 @@ impl Parser<'_, '_> {
     fn operation(&mut self) -> Result<Operation> {
         let verb = self.tokens.next()?;
         if verb.is("INSERT") && self.tokens.take("DATA")? {
-            self.block = verb.at;
+            self.block = self.new_block();
             let data = self.quads(Usage::InsertData, None, |quad| Quad::try_from(quad).ok())?;
             Ok(Operation::InsertData { data })
         } else if verb.is("DELETE") && self.tokens.take("DATA")? {
