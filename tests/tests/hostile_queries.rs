@@ -88,6 +88,21 @@ fn compiling_a_regular_expression_is_counted() {
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
+/// A pattern that is written in the query is checked while the query is planned, and many are planned at once.
+#[test]
+fn checking_long_regular_expressions_stays_within_the_budget() {
+    let cluster = Cluster::builder().nodes(1).set("threads", "8").memory("128MiB").start();
+    let query = format!("ASK {{ FILTER(REGEX('a', '{}')) }}", ".".repeat(131_000));
+    std::thread::scope(|scope| {
+        for _ in 0..32 {
+            scope.spawn(|| {
+                (0..4).for_each(|_| assert!([200, 429].contains(&cluster.query(1, &query).status)))
+            });
+        }
+    });
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
+}
+
 /// Each query keeps 24 MB of text, which comes in far fewer rows than a batch can hold.
 #[test]
 fn groups_and_top_rows_with_long_texts_spill() {

@@ -34,8 +34,8 @@ type Spans = Vec<Option<Range<usize>>>;
 
 /// Fails with the reason if a pattern or its flags are invalid.
 pub(crate) fn check(pattern: &str, flags: &str) -> Result<()> {
-    match syntax::parse(pattern, flags) {
-        Ok(_) => Ok(()),
+    match syntax::check(pattern, flags) {
+        Ok(()) => Ok(()),
         Err(SyntaxError::TooLarge) => Err(too_large()),
         Err(error @ SyntaxError::Flag(_)) => {
             Err(Error::Invalid(format!("the flags of a regular expression are invalid: {error}")))

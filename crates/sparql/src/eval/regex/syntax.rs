@@ -83,6 +83,15 @@ pub(super) struct Pattern {
 }
 
 pub(super) fn parse(pattern: &str, letters: &str) -> Result<Pattern> {
+    read(pattern, letters, true)
+}
+
+/// Finds the same errors as [`parse`], but builds no tree, and so needs no memory to be reserved.
+pub(super) fn check(pattern: &str, letters: &str) -> Result<()> {
+    read(pattern, letters, false).map(drop)
+}
+
+fn read(pattern: &str, letters: &str, keeps_tree: bool) -> Result<Pattern> {
     let mut flags = Flags::default();
     flags.add(letters)?;
     if pattern.len() > PATTERN_BYTES_MAX {
@@ -90,7 +99,7 @@ pub(super) fn parse(pattern: &str, letters: &str) -> Result<Pattern> {
     }
     if flags.literal {
         return Ok(Pattern {
-            root: Node::Sequence(pattern.chars().map(Node::Char).collect()),
+            root: Node::Sequence(pattern.chars().take_while(|_| keeps_tree).map(Node::Char).collect()),
             flags,
             groups: 0,
         });
@@ -103,7 +112,7 @@ pub(super) fn parse(pattern: &str, letters: &str) -> Result<Pattern> {
         flags.add(letters)?;
         rest = after;
     }
-    let mut parser = Parser { pattern, rest, flags, is_closed: Vec::new(), in_class: false };
+    let mut parser = Parser { pattern, rest, flags, is_closed: Vec::new(), in_class: false, keeps_tree };
     let root = parser.alternatives(0)?;
     if parser.next().is_some() {
         return parser.fail("a ) has no ( before it");
@@ -128,6 +137,8 @@ struct Parser<'a> {
     is_closed: Vec<bool>,
     /// The flag `x` does not remove whitespace between square brackets.
     in_class: bool,
+    /// If not, each part is dropped as soon as it has been read.
+    keeps_tree: bool,
 }
 
 impl Parser<'_> {
@@ -162,9 +173,10 @@ impl Parser<'_> {
             let mut pieces = Vec::new();
             while !matches!(self.peek(), None | Some('|' | ')')) {
                 let atom = self.atom(depth)?;
-                pieces.push(self.quantified(atom)?);
+                let piece = self.quantified(atom)?;
+                pieces.extend(self.keeps_tree.then_some(piece));
             }
-            branches.push(combined(pieces, Node::Sequence));
+            branches.extend(self.keeps_tree.then(|| combined(pieces, Node::Sequence)));
             if !self.eat('|') {
                 return Ok(combined(branches, Node::Alternatives));
             }
@@ -287,6 +299,9 @@ impl Parser<'_> {
                 if self.eat(']') {
                     return Ok(class);
                 }
+            }
+            if !self.keeps_tree {
+                class.members.clear();
             }
             let member = self.class_member()?;
             class.members.push(match member {
