@@ -20,10 +20,17 @@ const RETRY_GAP_MAX: Duration = Duration::from_secs(2);
 
 pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: Option<Folder>) {
     let shard = replica.shard;
-    if next.is_none() && replica.role() == Role::Assigned {
-        // An empty store is right as of commit 0. The feed either goes on from there, or says that it cannot.
+    // An empty store is right as of commit 0. The feed either goes on from there, or says that it cannot. This is
+    // tried until it works, because in a new cluster there may be no other replica to copy instead.
+    while next.is_none() && replica.role() == Role::Assigned {
         let fresh = shared.new_folder(shard);
-        next = shared.finish(fresh, shared.create(fresh).await).await.ok().map(|()| fresh);
+        match shared.finish(fresh, shared.create(fresh).await).await {
+            Ok(()) => next = Some(fresh),
+            Err(error) => {
+                replica.note_failed_build(&error);
+                sleep(RETRY_GAP_MAX).await;
+            }
+        }
     }
     let mut stores = Stores::default();
     let mut gap = RETRY_GAP_MIN;

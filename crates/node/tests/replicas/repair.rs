@@ -25,6 +25,23 @@ fn has_problem(node: &Node) -> bool {
 }
 
 #[test]
+fn the_only_replica_of_a_shard_is_created_although_its_disk_was_full_at_first() {
+    for_each_seed(async |world| {
+        let fill_for_a_while = async {
+            while !world.disk(2).files().contains(&"identity.json".into()) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            world.disk(2).set_capacity(Some(0));
+            sleep(Duration::from_secs(5)).await;
+            world.disk(2).set_capacity(None);
+        };
+        let start = TestCluster::start_with(world, TestConfig { zones: 1, ..TestConfig::new(3) });
+        let (cluster, ()) = futures::join!(start, fill_for_a_while);
+        assert!(!shard_files(world, 2).is_empty() && !has_problem(&cluster.node(2)));
+    });
+}
+
+#[test]
 fn a_node_with_an_old_disk_is_copied_once_the_log_has_moved_on() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 6).await;
