@@ -92,7 +92,7 @@ declare -A tests=(
     [failed_read_cuts_the_log]=files_cannot_be_read
     [unknown_format_cuts_the_log]=files_cannot_be_read
     [replay_a_deposed_leader]=recovery_from_one_zone
-    [found_on_an_empty_folder]=an_operator_loses_only
+    [found_on_an_empty_folder]=changes_and_mistakes
     [trust_empty_folders]=an_operator
     [accept_a_stale_report]=an_operator_loses_only
 )

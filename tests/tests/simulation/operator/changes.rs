@@ -110,6 +110,19 @@ impl Operator<'_> {
         join_all((0..2).map(keep_changing)).await.into_iter().collect()
     }
 
+    /// Half of the time, begins changes that what comes next will interrupt.
+    pub(super) async fn perhaps_begin_changes(&self) -> Verdict {
+        use Change::*;
+        let random = &self.cluster.random;
+        for _ in 0..random.below(4).saturating_sub(1) {
+            let change =
+                *random.choose(&[AddNode, AddZones, RetireFounders, RetireZone]).expect("there are some");
+            self.cluster.count("changes that were interrupted", usize::from(self.make(change).await?));
+            self.wait(1500).await;
+        }
+        Ok(())
+    }
+
     /// Whether the change was made.
     async fn make(&self, change: Change) -> Result<bool, String> {
         let cluster @ Cluster { random, .. } = self.cluster;

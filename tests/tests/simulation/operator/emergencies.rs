@@ -108,18 +108,24 @@ impl Operator<'_> {
         }
 
         let leader = cluster.leader().unwrap_or_else(|| cluster.any_id());
-        let zone = cluster.zone_of(if random.chance(0.5) { leader } else { cluster.any_id() });
+        let in_zone = if random.chance(0.5) { leader } else { cluster.any_id() };
         let (survivors, last_kept) = match random.below(4) {
             // Every write is in two zones, so losing one loses nothing, whatever faults there were.
             kind @ (0 | 1) => {
-                self.under_load(self.harmless_faults(), self.wait(2000)).await;
                 let is_one_lost = kind == 0 && self.zone_count() > 1;
-                (if is_one_lost { self.all_but(&zone) } else { cluster.ids() }, None)
+                let stop = async {
+                    self.wait(4000).await;
+                    self.perhaps_begin_changes().await.map(|()| self.switch_off(&cluster.ids()))
+                };
+                self.under_load(self.harmless_faults(), stop).await?;
+                (if is_one_lost { self.all_but(&cluster.zone_of(in_zone)) } else { cluster.ids() }, None)
             }
             _ => {
-                (zone.clone(), Some(self.lose_all_but(&zone, leader).await).filter(|_| self.zone_count() > 1))
+                let kept = self.lose_all_but_zone_of(in_zone, leader).await?;
+                (cluster.zone_of(in_zone), Some(kept).filter(|_| self.zone_count() > 1))
             }
         };
+        // Again, to end what the last faults have left on the disks.
         self.switch_off(&cluster.ids());
         let moment = cluster.history.borrow_mut().tick();
         world.heal();
@@ -152,10 +158,11 @@ impl Operator<'_> {
     }
 
     /// Runs clients until the power fails everywhere. The leader may be cut off first, with writes that only it has.
-    async fn lose_all_but(&self, zone: &[NodeId], leader: NodeId) -> Kept {
+    async fn lose_all_but_zone_of(&self, survivor: NodeId, leader: NodeId) -> Result<Kept, String> {
         let cluster @ Cluster { world, random, .. } = self.cluster;
         let lose = async {
             self.wait(3000).await;
+            self.perhaps_begin_changes().await?;
             let mut agreed = Commit::MAX;
             if random.chance(0.5) {
                 agreed = cluster.node(leader).map_or(0, |node| node.status().commit);
@@ -163,9 +170,9 @@ impl Operator<'_> {
                 let doomed = join_all((0..4).map(|_| ledger::write(cluster, leader)));
                 futures::join!(doomed, self.wait(3000));
             }
-            let synced = self.synced_by(zone);
+            let synced = self.synced_by(&cluster.zone_of(survivor));
             self.switch_off(&cluster.ids());
-            Kept { synced, agreed }
+            Ok(Kept { synced, agreed })
         };
         self.under_load(None, lose).await
     }

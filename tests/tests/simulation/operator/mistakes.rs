@@ -55,9 +55,11 @@ impl Operator<'_> {
     pub(super) async fn unmount_all_disks(&self) -> Verdict {
         let cluster @ Cluster { world, random, .. } = self.cluster;
         self.wait(3000).await;
+        self.perhaps_begin_changes().await?;
         let mut ids = cluster.ids();
         self.switch_off(&ids);
         let disks: BTreeMap<NodeId, DiskImage> = ids.iter().map(|&id| (id, world.disk(id).image())).collect();
+        let mut unused: Vec<NodeId> = ids.iter().copied().filter(|&id| self.identity(id).is_none()).collect();
         ids.iter().for_each(|&id| world.disk(id).wipe());
         self.switch_on(&ids).await;
 
@@ -88,6 +90,15 @@ impl Operator<'_> {
             world.disk(id).restore(&disks[&id]);
             self.switch_on(&[id]).await;
             self.wait(3000).await;
+        }
+
+        // A machine whose own disk was still empty may have joined the second cluster again. All such folders are
+        // emptied at once, so that none is left to join it from.
+        if founds_another {
+            self.switch_off(&unused);
+            unused.retain(|&id| self.identity(id).is_some_and(|it| Some(it.epoch) != self.epoch.get()));
+            unused.iter().for_each(|&id| world.disk(id).wipe());
+            self.switch_on(&cluster.ids()).await;
         }
         Ok(())
     }
