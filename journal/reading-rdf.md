@@ -54,6 +54,18 @@ Parsing alone, in a release build on one core of a busy machine, 1.5 million tri
 Turtle took 40% longer than the library until the scanner learned to skip the insides of tokens. What is left is spread over the scanner and a second check of
 each IRI, which the library does not make for all that it builds from a prefix. N-Triples and N-Quads, which large loads use, are parsed as before.
 
+## The memory of a bulk load's readers
+
+Each reader could take 64 MiB whatever its thread's share was, each zstd window all of `--memory`, and in a restore each reader all of it too. With
+`--memory 320MiB --threads 8`, eight files with lines of 24 MiB took 810 MiB to load and 731 to restore, and eight with windows of 128 MiB took 796.
+
+Holding every reader to its share would refuse, on a machine with many cores, a backup that a smaller machine restores. A common pool can deadlock, since
+readers grow while they hold what they have. So each has a small share, and one at a time may take half of `--memory`
+([allowance.rs](../crates/load/src/input/allowance.rs)). The same inputs now take 233, 256 and 156 MiB. Only a file's first zstd frame is looked at, and one
+window may still be as large as `--memory`, so that files made with `--long=31` load.
+
+An export held the terms of a whole page of 32,768 quads, however long they were. It now writes such a page in parts: 117 MiB instead of 1,070 for the same data.
+
 ## Valid terms
 
 `TermParts::check` is the definition: N-Quads can spell the term, and a strict parser reads it back. Documents, SPARQL's literals,

@@ -197,3 +197,61 @@ fn a_backup_whose_manifest_is_edited_is_refused_in_either_version() {
     restore(&[0, 1, 2], 3, 0);
     assert_eq!(cluster.select(1, "SELECT ?o { <urn:a> <urn:p>/<urn:p> ?o }"), [["<urn:b>"]]);
 }
+
+#[test]
+fn of_restores_that_run_at_once_only_one_commits() {
+    let cluster = Cluster::builder().nodes(1).start();
+    let places = [0, 1, 2].map(|n| {
+        let place = cluster.dir().join(format!("backup{n}"));
+        cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> {n} }}")).ok();
+        run(&cluster, &["backup", place.to_str().unwrap()], 0);
+        cluster.update(1, "DROP ALL").ok();
+        place
+    });
+    let restore =
+        |place| hexad().args(["restore", "-q", "--endpoint", cluster.url(1)]).arg(place).spawn().unwrap();
+    let mut statuses = places.map(restore).map(|mut restore| restore.wait().unwrap().code().unwrap());
+    statuses.sort_unstable();
+    assert_eq!(statuses, [0, 1, 1]);
+    assert_eq!(dump(&cluster).len(), 1);
+}
+
+/// Runs a command, and returns the most anonymous memory that it was seen to hold.
+#[cfg(target_os = "linux")]
+fn peak_mib(cluster: &Cluster, args: &[&str]) -> u64 {
+    let mut command = hexad().args(args).args(["-q", "--endpoint", cluster.url(1)]).spawn().unwrap();
+    let mut peak_kib = 0;
+    while command.try_wait().unwrap().is_none() {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", command.id())).unwrap_or_default();
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("RssAnon:")?.trim_end_matches("kB").trim().parse().ok());
+        peak_kib = peak_kib.max(kib.unwrap_or(0));
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    assert!(command.wait().unwrap().success(), "{args:?}");
+    peak_kib >> 10
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn long_lines_in_many_files_are_loaded_backed_up_and_restored_in_bounded_memory() {
+    let cluster = Cluster::builder().nodes(1).start();
+    let files = (0..16).map(|n| {
+        let path = cluster.dir().join(format!("{n}.{}.zst", ["nt", "nt", "ttl"][n % 3]));
+        let escapes = if n % 3 == 2 { 1 << 20 } else { 4 << 20 };
+        let text = format!("<urn:s> <urn:p> \"{n}{}\" .\n", "\\u0001".repeat(escapes));
+        std::fs::write(&path, zstd::encode_all(text.as_bytes(), 1).unwrap()).unwrap();
+        path.to_str().unwrap().to_owned()
+    });
+    let files: Vec<_> = files.collect();
+    let place = cluster.dir().join("backup");
+    let place = place.to_str().unwrap();
+    let load = ["load", "--memory=320MiB", "--threads=8"].into_iter().chain(files.iter().map(String::as_str));
+    let load = peak_mib(&cluster, &load.collect::<Vec<_>>());
+    let backup = peak_mib(&cluster, &["backup", "--threads=1", place]);
+    cluster.update(1, "DROP ALL").ok();
+    let restore = peak_mib(&cluster, &["restore", "--memory=320MiB", "--threads=8", place]);
+    assert!(load.max(backup).max(restore) < 320, "{load}, {backup} and {restore} MiB");
+    assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["16"]]);
+}

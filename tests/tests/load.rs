@@ -368,3 +368,12 @@ fn a_load_that_misses_the_answer_to_its_commit_finds_out_or_exits_with_3() {
         assert_eq!(count(&cluster, 1, "?s ?p ?o"), 1000, "so 1, for nothing changed, would have been a lie");
     }
 }
+
+#[test]
+fn a_files_own_url_does_not_depend_on_the_path_that_leads_to_it() {
+    let cluster = Cluster::builder().nodes(1).start();
+    let direct = file(&cluster, "relative.ttl", "<#s> <urn:p> <o> .");
+    std::fs::create_dir(cluster.dir().join("below")).unwrap();
+    finish(start_load(&cluster, 1, &[&direct, &cluster.dir().join("below/../relative.ttl")]), 0);
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 1);
+}

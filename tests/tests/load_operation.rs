@@ -92,3 +92,16 @@ fn the_documents_of_one_request_share_its_memory() {
     assert_eq!(status, 422);
     cluster.update(1, &loads(20)).ok();
 }
+
+#[test]
+fn downloaded_xml_is_read_in_the_charset_that_its_server_declares() {
+    let web = web_server(|Visit { mut socket, .. }| {
+        let head = "HTTP/1.0 200 OK\r\nContent-Type: application/rdf+xml; charset=ISO-8859-1\r\n\r\n";
+        // The two bytes of this letter in UTF-8 are two letters in Latin-1.
+        let body = "<r:Description xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' r:value='é'/>";
+        write!(socket, "{head}{body}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    cluster.update(1, &format!("LOAD <{web}/genes.rdf> ; LOAD <{web}/genes>")).ok();
+    assert_eq!(cluster.select(1, "SELECT ?o { ?s ?p ?o }").concat(), ["\"Ã©\""; 2]);
+}

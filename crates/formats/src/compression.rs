@@ -9,6 +9,7 @@ const ZSTD_MAGIC: &[u8] = &[0x28, 0xb5, 0x2f, 0xfd];
 /// `pzstd` begins its files with a skippable frame.
 const ZSTD_SKIPPABLE_MAGIC: &[u8] = &[0x50, 0x2a, 0x4d, 0x18];
 const COMPRESSED_SUFFIXES: [&str; 3] = [".gz", ".zst", ".zstd"];
+const ZSTD_HEADER_BYTES_MAX: u64 = 18;
 const BUFFER_BYTES: usize = 64 << 10;
 
 type Text<'a> = Box<dyn Read + Send + 'a>;
@@ -23,7 +24,21 @@ pub fn decompress<'a>(
     stored: impl Read + Send + 'a,
     window_bytes_max: usize,
 ) -> io::Result<Text<'a>> {
-    let (magic, stored) = peek(Box::new(stored))?;
+    decompress_reserving(name, stored, window_bytes_max, |_| ())
+}
+
+/// As [`decompress`], but `reserve` is told the window of the first zstd frame before that is allocated.
+pub fn decompress_reserving<'a>(
+    name: &str,
+    stored: impl Read + Send + 'a,
+    window_bytes_max: usize,
+    reserve: impl FnOnce(usize),
+) -> io::Result<Text<'a>> {
+    let (header, stored) = peek(Box::new(stored))?;
+    let magic = &header[..header.len().min(ZSTD_MAGIC.len())];
+    if let Some(window_bytes) = zstd_window_bytes(&header) {
+        reserve(window_bytes);
+    }
     let buffered = |bytes| BufReader::with_capacity(BUFFER_BYTES, bytes);
     let text: Text<'a> = if magic.starts_with(GZIP_MAGIC) {
         Box::new(flate2::bufread::MultiGzDecoder::new(buffered(stored)))
@@ -67,9 +82,19 @@ fn without_compression_suffix(name: &str) -> Option<&str> {
     COMPRESSED_SUFFIXES.iter().any(|known| known.eq_ignore_ascii_case(suffix)).then_some(stem)
 }
 
-/// The first four bytes, and a reader that still starts with them.
+/// The window that a [frame's header](https://www.rfc-editor.org/rfc/rfc8878#section-3.1.1.1) asks for.
+fn zstd_window_bytes(header: &[u8]) -> Option<usize> {
+    const SINGLE_SEGMENT: u8 = 1 << 5;
+    let &[flags, window, ..] = header.strip_prefix(ZSTD_MAGIC)? else { return None };
+    let base = 1_u64 << (10 + (window >> 3));
+    let declared = (flags & SINGLE_SEGMENT == 0).then_some(base + base / 8 * u64::from(window & 7));
+    let content_bytes = zstd::zstd_safe::get_frame_content_size(header).ok().flatten();
+    declared.into_iter().chain(content_bytes).min()?.try_into().ok()
+}
+
+/// The first bytes, and a reader that still starts with them.
 fn peek(mut bytes: Text<'_>) -> io::Result<(Vec<u8>, Text<'_>)> {
     let mut start = Vec::new();
-    bytes.by_ref().take(4).read_to_end(&mut start)?;
+    bytes.by_ref().take(ZSTD_HEADER_BYTES_MAX).read_to_end(&mut start)?;
     Ok((start.clone(), Box::new(io::Cursor::new(start).chain(bytes))))
 }

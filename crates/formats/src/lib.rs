@@ -25,7 +25,7 @@ mod rdf_xml;
 mod turtle;
 mod xml;
 
-pub use compression::{decompress, format_of_name, is_compressed};
+pub use compression::{decompress, decompress_reserving, format_of_name, is_compressed};
 pub use document::{BlankNodes, Document, Sink};
 pub use lines::{Block, Blocks};
 pub use xml::in_declared_charset;

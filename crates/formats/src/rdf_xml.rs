@@ -23,6 +23,7 @@ use crate::xml::{ENTRY_BYTES, Element, Event, Name, XML_NAMESPACE, XmlReader, is
 /// missed means what it appears to mean.
 const IDS_REMEMBERED_MAX: usize = 100_000;
 const REMEMBERED_ID_BYTES: usize = 48;
+const XSI_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 
 /// What an element inherits from those around it.
 #[derive(Clone)]
@@ -73,6 +74,16 @@ struct Attributes {
     datatype: Option<String>,
     parse_type: Option<String>,
     properties: Vec<(Name, String)>,
+}
+
+impl Attributes {
+    /// Whether these would name or describe a node. Documents in use put hints for XML's own tools on `rdf:RDF`,
+    /// such as `xsi:schemaLocation`, and those say nothing about the graph.
+    fn has_meaning_in_rdf(&self) -> bool {
+        let Self { id, node_id, about, resource, datatype, parse_type, properties } = self;
+        [id, node_id, about, resource, datatype, parse_type].iter().any(|value| value.is_some())
+            || properties.iter().any(|(name, _)| !matches!(&*name.namespace, "" | XSI_NAMESPACE))
+    }
 }
 
 struct Parser<'a, R> {
@@ -131,7 +142,12 @@ impl<R: Read> Parser<'_, R> {
         let attributes = self.classify(element.attributes, &mut scope)?;
         let name = self.iri_of(&element.name)?;
         let content = match &mut parent.content {
-            Content::Root if rdf_name(&name) == Some("RDF") => Content::Nodes,
+            Content::Root if rdf_name(&name) == Some("RDF") => {
+                if attributes.has_meaning_in_rdf() {
+                    return Err(self.xml.error("rdf:RDF cannot have attributes that describe a node"));
+                }
+                Content::Nodes
+            }
             Content::Properties { subject, members } => {
                 let predicate = match rdf_name(&name) {
                     Some("li") => {

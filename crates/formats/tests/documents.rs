@@ -142,6 +142,9 @@ fn what_has_no_meaning_is_refused_and_not_dropped() {
         xml(&dtd("<!ENTITY a '&a;'>"), "<e:p e:q='&a;'/>"),
         xml(&dtd("<!ENTITY a '<e:p>'>"), "&a;</e:p>"),
         xml(&dtd("<!ATTLIST e:p xml:lang CDATA 'en'>"), "<e:p>x</e:p>"),
+        xml("", "<e:p xmlns:e='a:' xmlns:e='b:'/>"),
+        xml("", "").replace("xmlns:e=", "e:p='lost' xmlns:e="),
+        xml("", "").replace("xmlns:e=", "rdf:about='e:s' xmlns:e="),
         xml("", "").repeat(2),
         xml("", "") + "text",
     ] {

@@ -76,7 +76,10 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         0 | 1 => sources.collect(),
         _ => Err(Error::Invalid("standard input can be read only once".into())),
     };
-    run(connection, settings, |_| sources.map(|sources| Inputs { sources, expected_quads: None })).await
+    run(connection, settings, |_| {
+        sources.map(|sources| Inputs { sources, expected_quads: None, empty_at: None })
+    })
+    .await
 }
 
 pub(crate) async fn run(

@@ -33,6 +33,8 @@ pub(crate) struct Inputs {
     pub sources: Vec<Source>,
     /// How many quads the sources must hold, if a backup's manifest says.
     pub expected_quads: Option<u64>,
+    /// For a restore, a commit at which the store was empty. No other load may commit after it.
+    pub empty_at: Option<Commit>,
 }
 
 pub(crate) struct Report {
@@ -82,7 +84,11 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
 }
 
 fn build(job: &Job<'_>, inputs: &Inputs, steps: &mut Steps) -> Result<Built> {
-    let Inputs { sources, expected_quads } = inputs;
+    let Inputs { sources, expected_quads, empty_at } = inputs;
+    if let Some(commit) = *empty_at {
+        // If the load has been aborted, its next step says so.
+        job.session.try_step(LoadStep::RequireNoLoadAfter(commit))?;
+    }
     let cluster = job.session.cluster;
     let input_bytes = sources.iter().map(|source| source.size_bytes).sum();
     let parsed = steps.run("parse", Amount::Bytes(input_bytes), |progress| {

@@ -1,5 +1,7 @@
 //! Questions to a shard's dictionary, in requests of bounded size.
 
+use std::ops::ControlFlow;
+
 use hexad_model::{Commit, Error, Id, Result, ShardId, TermList, TermRef};
 use hexad_node::load::{IdsOf, TermsOf};
 
@@ -28,13 +30,13 @@ pub(crate) fn ids_of<'a>(
     Ok(ids)
 }
 
-/// Calls `each` with the term of each of `ids`, which are sorted.
+/// Calls `each` with the term of each of `ids`, which are sorted, until it breaks.
 pub(crate) fn terms_of(
     cluster: &Cluster,
     shard: ShardId,
     at: Commit,
     mut ids: &[Id],
-    mut each: impl FnMut(Id, TermRef<'_>),
+    mut each: impl FnMut(Id, TermRef<'_>) -> ControlFlow<()>,
 ) -> Result<()> {
     while !ids.is_empty() {
         let batch = ids[..ids.len().min(BATCH_IDS)].to_vec();
@@ -42,7 +44,9 @@ pub(crate) fn terms_of(
         if terms.is_empty() {
             return Err(Error::Internal(format!("shard {shard} gave no term for {:?}", ids[0])));
         }
-        ids.iter().zip(terms.iter()).for_each(|(&id, term)| each(id, term));
+        if ids.iter().zip(terms.iter()).try_for_each(|(&id, term)| each(id, term)).is_break() {
+            break;
+        }
         ids = &ids[terms.len()..];
     }
     Ok(())

@@ -100,6 +100,7 @@ pub(crate) fn unexpected(outcome: LoadOutcome) -> Error {
             Error::Timeout("the cluster heard nothing from this load, and aborted it".into())
         }
         LoadOutcome::Wait(reason) => Error::Timeout(reason),
+        LoadOutcome::Refused(reason) => Error::Invalid(reason),
         other => Error::Internal(format!("the log answered a step of the load with {other:?}")),
     }
 }

@@ -12,8 +12,8 @@ const CHUNK_BYTES_MIN: usize = 2 << 20;
 /// Larger chunks gain little, and their tables miss the processor's caches more.
 const CHUNK_BYTES_MAX: usize = 256 << 20;
 
-/// A reader may use this much even if its thread's share is less, so that terms of megabytes can be read.
-const READER_BYTES_MIN: usize = 64 << 20;
+/// The command needs this much, whatever it is given.
+const MEMORY_BYTES_MIN: usize = 64 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -40,13 +40,14 @@ impl Settings {
         Self { threads, memory_bytes, quiet: false, temp_dir, graph: None, origin: Origin::Documents }
     }
 
-    /// The most that the reader of one document may hold.
-    pub fn reader_bytes(&self) -> usize {
-        match self.origin {
-            Origin::Documents => (self.memory_bytes / self.threads / 2).max(READER_BYTES_MIN),
-            // Whatever a store once took must restore, and its terms may be long.
-            Origin::Backup => self.memory_bytes.max(READER_BYTES_MIN),
-        }
+    /// What the readers of all threads may each hold at once.
+    pub fn reader_share_bytes(&self) -> usize {
+        self.memory_bytes.max(MEMORY_BYTES_MIN) / self.threads / 8
+    }
+
+    /// What one reader at a time may hold.
+    pub fn reader_bytes_max(&self) -> usize {
+        self.memory_bytes.max(MEMORY_BYTES_MIN) / 2
     }
 
     /// The most that one thread holds of the data. The rest of its share is for buffers, and for arrays

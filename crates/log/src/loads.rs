@@ -55,6 +55,8 @@ pub enum LoadStep {
     PinHubs(Vec<Id>),
     Commit(Vec<Staged>),
     Abort,
+    /// The load may commit only if no other has since this commit. A restore found the store empty then.
+    RequireNoLoadAfter(Commit),
 }
 
 /// Files of one shard, and the nodes that have synced all of them.
@@ -141,6 +143,7 @@ struct OpenLoad {
     token: u64,
     last_step: Commit,
     has_pinned_hubs: bool,
+    requires_no_load_after: Option<Commit>,
     numberings: BTreeMap<ShardId, Numbering>,
 }
 
@@ -222,6 +225,10 @@ impl Loads {
                 LoadOutcome::Done(context.commit)
             }
             LoadStep::Commit(staged) => self.commit(load, staged, context),
+            LoadStep::RequireNoLoadAfter(commit) => {
+                open.requires_no_load_after = Some(commit);
+                LoadOutcome::Done(context.commit)
+            }
             LoadStep::Abort => {
                 self.open.remove(&load);
                 LoadOutcome::Aborted
@@ -274,6 +281,13 @@ impl Loads {
         if !self.open[&load].has_pinned_hubs || !staged.is_sorted_by(|a, b| a.shard < b.shard) {
             return LoadOutcome::Refused(
                 "a load pins the hubs, and then names each shard once, in order".into(),
+            );
+        }
+        if let Some(empty_at) = self.open[&load].requires_no_load_after
+            && self.committed.values().any(|&commit| commit > empty_at)
+        {
+            return LoadOutcome::Refused(
+                "the cluster is no longer empty: another load or restore has committed".into(),
             );
         }
         if let Some(short) = staged.iter().find(|staged| !staged.is_durable(&context.layout.placement)) {

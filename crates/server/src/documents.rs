@@ -64,7 +64,7 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat,
 }
 
 /// Only XML may be in another encoding than UTF-8.
-fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<&str> {
+pub fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<&str> {
     let mut parts = header_text(headers, header::CONTENT_TYPE)?.split(';').map(str::trim);
     (RdfFormat::from_media_type(parts.next()?)? == RdfFormat::RdfXml).then_some(())?;
     let (_, charset) = parts

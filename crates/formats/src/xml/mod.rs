@@ -8,7 +8,7 @@ pub(crate) mod canonical;
 mod entities;
 mod input;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{Cursor, Read};
 use std::rc::Rc;
 
@@ -226,7 +226,7 @@ impl<'a, R: Read> XmlReader<'a, R> {
         // The tokenizer keeps the name, to match the end tag.
         let mut open_bytes = 2 * tag.name().0.len() + ENTRY_BYTES;
         self.meter().hold(open_bytes)?;
-        let mut written = Vec::new();
+        let (mut written, mut declared) = (Vec::new(), HashSet::new());
         // The tokenizer's own check for repeated attributes is left to the sort below.
         for attribute in tag.attributes().with_checks(false) {
             let attribute = attribute.map_err(|error| self.error(error))?;
@@ -234,6 +234,9 @@ impl<'a, R: Read> XmlReader<'a, R> {
             self.entities.expand_attribute(&attribute.value, 0, &mut value, self.tokens.get_mut())?;
             self.hold_for_event(name.len() + value.capacity() + ENTRY_BYTES)?;
             match name.strip_prefix("xmlns:").or((name == "xmlns").then_some("")) {
+                Some(prefix) if !declared.insert(prefix) => {
+                    return Err(self.error(format!("the attribute {name} is given twice")));
+                }
                 Some(prefix) => {
                     let bytes = 2 * prefix.len() + value.len() + ENTRY_BYTES;
                     open_bytes += bytes;

@@ -10,6 +10,8 @@ pub(crate) mod backup;
 pub(crate) mod dump;
 
 use std::fmt::Write;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use hexad_log::LoadStep;
 use hexad_model::{Commit, Error, Id, Inline, Placement, Quad, Result, ShardId, TermRef};
@@ -24,6 +26,8 @@ use crate::{lookup, parallel};
 
 /// Text is handed on in pieces of about this size.
 const PIECE_BYTES: usize = 4 << 20;
+/// About the most text of terms that one thread holds. A page with more is written in parts.
+const TERMS_BYTES_MAX: usize = 16 << 20;
 /// How many shards one thread asks for terms at once.
 const LOOKUPS_AT_ONCE: usize = 8;
 
@@ -101,6 +105,31 @@ fn write_page(
     page: &[Quad],
     sink: &impl Fn(&str) -> Result<()>,
 ) -> Result<()> {
+    let (mut rest, mut step) = (page, page.len());
+    while let Some(quads) = rest.get(..step.min(rest.len())).filter(|quads| !quads.is_empty()) {
+        let bytes_max = if quads.len() == 1 { usize::MAX } else { TERMS_BYTES_MAX };
+        match write_within(cluster, placement, at, quads, bytes_max, sink)? {
+            None => step = quads.len().div_ceil(8),
+            Some(terms_bytes) => {
+                rest = &rest[quads.len()..];
+                if terms_bytes < TERMS_BYTES_MAX / 4 {
+                    step = page.len().min(2 * step);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Writes the quads, and returns the size of their terms. If that is more than `bytes_max`, it writes nothing.
+fn write_within(
+    cluster: &Cluster,
+    placement: &Placement,
+    at: Commit,
+    page: &[Quad],
+    bytes_max: usize,
+    sink: &impl Fn(&str) -> Result<()>,
+) -> Result<Option<usize>> {
     let columns = |quad: &Quad| {
         [quad.subject, quad.predicate, quad.object, quad.graph]
             .into_iter()
@@ -118,11 +147,25 @@ fn write_page(
             None => stored[placement.index_of(id.bucket())].push(id),
         }
     }
+    let terms_bytes = AtomicUsize::new(0);
     let stored = parallel::map(placement.shards().iter().zip(stored), LOOKUPS_AT_ONCE, |(shard, ids)| {
         let mut spellings = Spellings::default();
-        lookup::terms_of(cluster, shard.id, at, &ids, |id, term| spellings.push(id, term))?;
+        lookup::terms_of(cluster, shard.id, at, &ids, |id, term| {
+            let before = spellings.text.len();
+            spellings.push(id, term);
+            let added = spellings.text.len() - before;
+            if terms_bytes.fetch_add(added, Relaxed) + added > bytes_max {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })?;
         Ok(spellings)
     })?;
+    let terms_bytes = terms_bytes.into_inner();
+    if terms_bytes > bytes_max {
+        return Ok(None);
+    }
     let spelling: FxHashMap<Id, &str> = stored.iter().chain([&inline]).flat_map(Spellings::iter).collect();
 
     let mut text = String::new();
@@ -134,7 +177,10 @@ fn write_page(
             text.clear();
         }
     }
-    if text.is_empty() { Ok(()) } else { sink(&text) }
+    if !text.is_empty() {
+        sink(&text)?;
+    }
+    Ok(Some(terms_bytes))
 }
 
 /// Terms as N-Quads spells them, each followed by a space.

@@ -18,6 +18,7 @@ pub(crate) type LocalQuad = [u32; 4];
 const QUAD_BYTES: usize = 2 * size_of::<LocalQuad>();
 /// Terms wait until there are this many bytes of them, because the table is faster with a batch.
 const PENDING_BYTES: usize = 16 << 10;
+const PENDING_BYTES_KEPT: usize = 1 << 20;
 /// Stands for the default graph in the table. No real term is empty.
 const DEFAULT_GRAPH: &str = "";
 
@@ -107,6 +108,10 @@ impl<'a> ChunkBuilder<'a> {
 
     fn number_pending(&mut self) {
         self.table.number(self.pending.iter(), &mut self.quads);
+        // The room that a long term took is given back, or every thread would keep as much.
+        if self.pending.size_bytes() > PENDING_BYTES_KEPT {
+            self.pending = TermList::default();
+        }
         self.pending.clear();
     }
 
@@ -157,6 +162,9 @@ impl<'a> ChunkBuilder<'a> {
         parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
         parsed.hub_counts.add(quad_count, terms.iter().zip(object_counts));
         drop(parsed);
+        if self.table.size_bytes() > self.budget_bytes + PENDING_BYTES_KEPT {
+            self.table = TermTable::default();
+        }
         self.table.clear();
         self.quads.clear();
         Ok(())

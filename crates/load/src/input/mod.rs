@@ -3,6 +3,7 @@
 //! Reader threads decompress, and cut the line-based syntaxes into blocks. Parser threads take a block or a
 //! whole document at a time, and each fills a chunk of its own.
 
+mod allowance;
 pub(crate) mod chunk;
 pub(crate) mod source;
 
@@ -14,6 +15,7 @@ use hexad_model::{Error, Result, TermParts};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
+use self::allowance::Allowance;
 use self::chunk::{ChunkBuilder, Parsed};
 use self::source::Source;
 use crate::parallel;
@@ -27,9 +29,19 @@ const BLOCK_BYTES: usize = 512 << 10;
 /// A document's position among the inputs, and the lines before a block of it.
 type Place = (usize, u64);
 
-enum Work {
+/// A buffer grows by doubling, so only a long line takes it beyond this. It is then freed as soon as it is parsed.
+const BUFFER_BYTES_KEPT: usize = 4 * BLOCK_BYTES;
+
+enum Text {
     Block(Block),
     WholeDocument,
+}
+
+struct Work {
+    place: Place,
+    text: Text,
+    /// Dropped once the text has been parsed, for a reader thread that waits for that.
+    _unfinished: Option<Sender<()>>,
 }
 
 struct Input<'a> {
@@ -42,6 +54,7 @@ struct Input<'a> {
     /// The earliest error so far. Blocks are parsed out of order, and a user wants the first bad line.
     error: Mutex<Option<(Place, Error)>>,
     spare_buffers: Mutex<Vec<Vec<u8>>>,
+    large_allowance: Mutex<()>,
 }
 
 pub(crate) fn parse(
@@ -60,8 +73,8 @@ pub(crate) fn parse(
         Document::new(source.format, source.base_iri.as_deref(), blank_nodes)
     };
     let documents = sources.iter().map(document).collect::<Result<_>>()?;
-    let (error, spare_buffers) = Default::default();
-    let input = Input { sources, documents, settings, progress, stop, error, spare_buffers };
+    let (error, spare_buffers, large_allowance) = Default::default();
+    let input = Input { sources, documents, settings, progress, stop, error, spare_buffers, large_allowance };
     let parsed = Mutex::new(Parsed::new(partitions));
     let chunks = (0..settings.threads)
         .map(|_| ChunkBuilder::new(settings.chunk_bytes(), partitions, space, &parsed))
@@ -103,7 +116,8 @@ fn naming(source: &Source, error: Error) -> Error {
 /// Puts the quads of documents into a chunk.
 struct ChunkSink<'a, 'c> {
     input: &'a Input<'a>,
-    chunk: ChunkBuilder<'c>,
+    chunk: &'a mut ChunkBuilder<'c>,
+    allowance: Allowance<'a>,
 }
 
 impl Sink for ChunkSink<'_, '_> {
@@ -114,37 +128,46 @@ impl Sink for ChunkSink<'_, '_> {
     }
 
     fn reserve(&mut self, bytes: usize) -> Result<()> {
-        self.input.reserve(bytes)
+        self.allowance.reserve(bytes)?;
+        self.input.stop.check()
     }
 }
 
 impl Input<'_> {
-    fn reserve(&self, bytes: usize) -> Result<()> {
-        let bytes_max = self.settings.reader_bytes();
-        if bytes > bytes_max {
-            return Err(Error::OverBudget(format!(
-                "a term, a line or a nest needs more than {} MiB to read; raise --memory, or lower --threads",
-                bytes_max >> 20
-            )));
-        }
-        self.stop.check()
+    fn allowance(&self) -> Allowance<'_> {
+        Allowance::new(self.settings, &self.large_allowance)
     }
 
-    fn read(&self, index: usize, parsers: &Sender<(Place, Work)>) {
-        let send = |place, work| !self.is_moot(place) && parsers.send((place, work)).is_ok();
+    /// Gives `text` to a parser thread, and returns whether to go on reading.
+    ///
+    /// A long block is waited for, so that there is only one at a time. So is a whole document, whose parser may
+    /// itself wait for the large allowance. There are as many parsers as readers, so the reader that holds the
+    /// allowance then always finds a parser that is free.
+    fn send(&self, parsers: &Sender<Work>, place: Place, text: Text) -> bool {
+        let is_short = matches!(&text, Text::Block(block) if block.text.capacity() <= BUFFER_BYTES_KEPT);
+        let (_unfinished, finished) = (!is_short).then(|| crossbeam_channel::bounded(0)).unzip();
+        let is_sent = !self.is_moot(place) && parsers.send(Work { place, text, _unfinished }).is_ok();
+        if let Some(finished) = finished.filter(|_| is_sent) {
+            let _ = finished.recv();
+        }
+        is_sent
+    }
+
+    fn read(&self, index: usize, parsers: &Sender<Work>) {
         if !self.documents[index].is_line_based() {
-            send((index, 0), Work::WholeDocument);
+            self.send(parsers, (index, 0), Text::WholeDocument);
             return;
         }
-        let mut blocks = match self.sources[index].read(self.progress, self.settings) {
+        let mut allowance = self.allowance();
+        let mut blocks = match self.sources[index].read(self.progress, self.settings, &mut allowance) {
             Ok(text) => Blocks::new(text, BLOCK_BYTES),
             Err(error) => return self.fail((index, 0), error),
         };
         loop {
             let buffer = self.spare_buffers.lock().pop().unwrap_or_default();
-            match blocks.next(buffer, |bytes| self.reserve(bytes)) {
+            match blocks.next(buffer, |bytes| allowance.reserve(bytes).and_then(|()| self.stop.check())) {
                 Ok(Some(block)) => {
-                    if !send((index, block.lines_before), Work::Block(block)) {
+                    if !self.send(parsers, (index, block.lines_before), Text::Block(block)) {
                         return;
                     }
                 }
@@ -157,23 +180,25 @@ impl Input<'_> {
         }
     }
 
-    fn parse_all(&self, work: &Receiver<(Place, Work)>, chunk: ChunkBuilder<'_>) {
-        let mut sink = ChunkSink { input: self, chunk };
-        for (place, work) in work.iter().filter(|(place, _)| !self.is_moot(*place)) {
+    fn parse_all(&self, work: &Receiver<Work>, mut chunk: ChunkBuilder<'_>) {
+        for Work { place, text, _unfinished } in work.iter().filter(|work| !self.is_moot(work.place)) {
             let document = &self.documents[place.0];
-            let parsed = match work {
-                Work::Block(block) => {
+            let mut sink = ChunkSink { input: self, chunk: &mut chunk, allowance: self.allowance() };
+            let parsed = match text {
+                Text::Block(block) => {
                     let parsed = document.read_block(&block, &mut sink);
-                    self.spare_buffers.lock().push(block.text);
+                    if block.text.capacity() <= BUFFER_BYTES_KEPT {
+                        self.spare_buffers.lock().push(block.text);
+                    }
                     parsed
                 }
-                Work::WholeDocument => self.sources[place.0]
-                    .read(self.progress, self.settings)
+                Text::WholeDocument => self.sources[place.0]
+                    .read(self.progress, self.settings, &mut sink.allowance)
                     .and_then(|text| document.read(text, &mut sink)),
             };
             parsed.unwrap_or_else(|error| self.fail(place, error));
         }
-        sink.chunk.spill().unwrap_or_else(|error| self.fail((usize::MAX, 0), error));
+        chunk.spill().unwrap_or_else(|error| self.fail((usize::MAX, 0), error));
     }
 
     /// Whether the load fails whatever is at `place`.

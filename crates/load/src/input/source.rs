@@ -4,11 +4,12 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use hexad_formats::{decompress, format_of_name};
+use hexad_formats::{decompress_reserving, format_of_name};
 use hexad_model::{Error, Result};
 use indicatif::ProgressBar;
 use oxrdfio::RdfFormat;
 
+use super::allowance::Allowance;
 use crate::settings::Settings;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
@@ -45,6 +46,8 @@ impl Source {
             .ok_or_else(|| Error::Invalid(format!("{name}: the name gives no syntax; use --format")))?;
         let base_iri = base_iri.or_else(|| {
             let url = reqwest::Url::from_file_path(std::path::absolute(path).ok()?).ok()?;
+            // Parsing it again removes `..`, so the IRIs do not depend on the folder that the command is run in.
+            let url = reqwest::Url::parse(url.as_str()).ok()?;
             oxrdf::NamedNode::new(url).ok().map(oxrdf::NamedNode::into_string)
         });
         let path = path.to_owned();
@@ -53,10 +56,17 @@ impl Source {
     }
 
     /// The document's text. `progress` counts its stored bytes.
-    pub fn read(&self, progress: &ProgressBar, settings: &Settings) -> Result<Reader> {
+    pub fn read(
+        &self,
+        progress: &ProgressBar,
+        settings: &Settings,
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Reader> {
         // Large dumps are often made with `zstd --long=31`, whose window is as large as the default memory.
-        let text = (self.open)()
-            .and_then(|stored| decompress(&self.name, progress.wrap_read(stored), settings.memory_bytes));
+        let text = (self.open)().and_then(|stored| {
+            let reserve = |window_bytes| allowance.wait_for(window_bytes);
+            decompress_reserving(&self.name, progress.wrap_read(stored), settings.memory_bytes, reserve)
+        });
         text.map_err(|error| Error::Invalid(error.to_string()))
     }
 }

@@ -4,6 +4,8 @@
 //! new terms of its kind and bucket. Ranks follow the text, so the dictionary compresses well, and IRIs of
 //! one family get ids that are close together.
 
+use std::ops::ControlFlow;
+
 use hexad_log::ShardCounters;
 use hexad_model::{Bucket, Commit, Id, Result, ShardId, TermKind, TermRef};
 use rustc_hash::FxHashMap;
@@ -128,6 +130,7 @@ pub(super) fn find_lost_races(new_terms: &[NewTerms], reserved: &Reserved<'_>) -
         &rivals,
         |id, term| {
             rival_ids.insert(term.encoded().into(), id);
+            ControlFlow::Continue(())
         },
     )?;
     let mut lost = Vec::new();

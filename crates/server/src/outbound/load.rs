@@ -127,7 +127,17 @@ impl Document<'_> {
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }
-        let media_type = header_text(response.headers(), header::CONTENT_TYPE);
+        if let Some(charset) = documents::charset_of_rdf_xml(response.headers())
+            && !hexad_formats::is_compressed(&self.bytes)
+        {
+            // The bytes, their text in UTF-8, which may be three times as long, and a copy of that.
+            let copies = if charset.eq_ignore_ascii_case("utf-8") { 3 } else { 8 };
+            self.room.cover(copies * self.bytes.len())?;
+            self.bytes = hexad_formats::in_declared_charset(&self.bytes, charset)?;
+        }
+        // Without its parameters, since the library does not know a type that has another charset than UTF-8.
+        let content_type = header_text(response.headers(), header::CONTENT_TYPE);
+        let media_type = content_type.and_then(|text| text.split(';').next());
         Ok(media_type.filter(|name| !name.starts_with("text/plain")).and_then(RdfFormat::from_media_type))
     }
 

@@ -13,7 +13,7 @@ mod manifest;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Commit, Error, Result};
 use hexad_node::load::QuadsAfter;
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
@@ -115,9 +115,9 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
     command::run(connection, settings, move |cluster| {
         let location = Arc::new(Location::open(&args.place)?);
         let Manifest { quads, parts, .. } = cluster.runtime.block_on(read_manifest(&location))?;
-        check_empty(cluster)?;
+        let empty_at = Some(check_empty(cluster)?);
         let sources = parts.into_iter().map(|part| source(cluster, location.clone(), part)).collect();
-        Ok(Inputs { sources, expected_quads: Some(quads) })
+        Ok(Inputs { sources, expected_quads: Some(quads), empty_at })
     })
     .await
 }
@@ -133,8 +133,9 @@ async fn read_manifest(location: &Location) -> Result<Manifest> {
     Manifest::read(&json, &files).map_err(invalid)
 }
 
-/// Restoring on top of data would give neither the backup's graph nor the old one.
-fn check_empty(cluster: &Cluster) -> Result<()> {
+/// Restoring on top of data would give neither the backup's graph nor the old one. Returns the commit that
+/// was found empty.
+fn check_empty(cluster: &Cluster) -> Result<Commit> {
     let at = cluster.ask_anyone(&hexad_node::load::ReadCommit)?;
     for shard in cluster.fetch_layout(at)?.placement.shards() {
         if !cluster.ask_shard(shard.id, &QuadsAfter { shard: shard.id, at, after: None })?.is_empty() {
@@ -143,7 +144,7 @@ fn check_empty(cluster: &Cluster) -> Result<()> {
             ));
         }
     }
-    Ok(())
+    Ok(at)
 }
 
 fn source(cluster: &Cluster, location: Arc<Location>, part: Part) -> Source {
