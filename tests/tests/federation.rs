@@ -99,4 +99,10 @@ fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
         let reply = cluster.query(1, &query(test));
         assert!(reply.status == 400 && reply.text().contains(variable), "{test}: {}", reply.text());
     }
+
+    // With `?n` unbound at the endpoint, this would delete every number.
+    let service = format!("SERVICE <{}/sparql> {{ ?s <p> ?k FILTER(?k > ?n) }}", cluster.url(1));
+    let update = format!("DELETE {{ ?s <n> ?n }} WHERE {{ ?s <n> ?n FILTER NOT EXISTS {{ {service} }} }}");
+    assert_eq!(cluster.update(1, &update).status, 400);
+    assert_eq!(cluster.select(1, &query("")).concat(), ["1", "3", "5"]);
 }
