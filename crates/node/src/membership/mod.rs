@@ -9,6 +9,7 @@
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
 //! - `founding` is `hexad cluster init`.
 //! - `resumption` is `hexad cluster resume`, and the return of a node that it went on without.
+//! - `survivors` holds a recovered folder back until the recovery has reached every machine.
 //! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
 //! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
 
@@ -17,6 +18,7 @@ mod founding;
 mod identity;
 mod resumption;
 mod supervision;
+mod survivors;
 
 use std::future::ready;
 use std::sync::{Arc, OnceLock};
@@ -90,9 +92,12 @@ impl Bootstrap {
     /// be reached. It fails, without changing the folder's files, if they are from another cluster or epoch.
     pub async fn start(&self) -> Result<Arc<Node>> {
         let Shared { env, config, .. } = &*self.0;
-        env.retry_io(crate::recovery::check_finished).await?;
+        let survivors = env.retry_io(crate::recovery::check_finished).await?;
         let own = config.clone();
-        if let Some(identity) = env.retry_io(move |disk| Identity::read_own(disk, &own)).await? {
+        let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
+        self.answer_survivors(found.as_ref().map(|identity| identity.epoch));
+        if let Some(identity) = found {
+            self.wait_for_survivors(identity.epoch, &survivors).await;
             self.adopt(identity);
         }
         self.load_resumptions().await?;

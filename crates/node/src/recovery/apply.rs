@@ -11,7 +11,7 @@
 //! go on from. A node refuses a folder whose recovery has not finished.
 
 use hexad_log::recovery as log;
-use hexad_model::{Error, RaftTerms, Result};
+use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ struct Progress {
     /// The folder that holds the files from before the recovery.
     original: String,
     is_finished: bool,
+    /// Every node whose report the plan was made from.
+    survivors: Vec<NodeId>,
 }
 
 impl Progress {
@@ -47,7 +49,7 @@ impl Progress {
 
 /// Where the folder's files from before a recovery are, unless its node has started since.
 pub(super) fn original_files(disk: &Disk) -> Result<Option<String>> {
-    let Some(Progress { original, is_finished }) = Progress::read(disk)? else { return Ok(None) };
+    let Some(Progress { original, is_finished, .. }) = Progress::read(disk)? else { return Ok(None) };
     if disk.exists(&original)? {
         Ok(Some(original))
     } else if is_finished {
@@ -58,14 +60,15 @@ pub(super) fn original_files(disk: &Disk) -> Result<Option<String>> {
     }
 }
 
-/// Refuses a folder whose recovery was cut short.
-pub(crate) fn check_finished(disk: &Disk) -> Result<()> {
-    if Progress::read(disk)?.is_some_and(|progress| !progress.is_finished) {
+/// Refuses a folder whose recovery was cut short. Gives the survivors of one that its node has yet to start from.
+pub(crate) fn check_finished(disk: &Disk) -> Result<Vec<NodeId>> {
+    let Some(progress) = Progress::read(disk)? else { return Ok(Vec::new()) };
+    if !progress.is_finished {
         return Err(Error::Invalid(
             "a recovery of this folder was cut short; run `hexad recover` again".into(),
         ));
     }
-    Ok(())
+    Ok(progress.survivors)
 }
 
 /// Called before a node first uses its files. From then on, a recovery starts from those and not from the former.
@@ -100,7 +103,8 @@ impl Plan {
         self.build(env, current, original.as_deref().unwrap_or("."))?;
         let original = original.map_or_else(|| keep_original(disk), Ok)?;
 
-        let progress = Progress { original, is_finished: false };
+        let progress =
+            Progress { original, is_finished: false, survivors: self.reports.keys().copied().collect() };
         progress.write(disk)?;
         for name in REPLACED {
             disk.remove_dir(name)?;

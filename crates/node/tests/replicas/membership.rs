@@ -164,6 +164,23 @@ fn nodes_that_run_on_behind_a_cut_stop_when_they_meet_the_recovered_cluster() {
 }
 
 #[test]
+fn a_recovery_that_only_one_of_its_survivors_took_does_not_stop_the_others() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        write(&cluster, 1, "kept").await.unwrap();
+        let reports = [3, 6].map(|id| recovery::inspect(&world.start(id)).unwrap().unwrap());
+        recovery::Plan::new(&reports).unwrap().apply(&world.start(3), &reports[0]).unwrap();
+        cluster.restart(6).await.unwrap();
+
+        let recovered = cluster.boot(3);
+        assert!(timeout(LONG, cluster.start_node(&recovered)).await.is_err());
+        assert!(recovered.obstacle().await.contains("waits for nodes [6]"));
+        write(&cluster, 6, "later").await.unwrap();
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
 fn two_recoveries_from_different_zones_do_not_both_serve() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 3).await;

@@ -244,11 +244,8 @@ impl Zone {
     }
 
     async fn start_and_read(&self) -> BTreeSet<Triple> {
-        let mut nodes = Vec::new();
-        for node in self.survivors {
-            let config = self.cluster.config.node(node);
-            nodes.push(Node::start(self.cluster.world.start(node), config).await.unwrap());
-        }
+        let start = |node| Node::start(self.cluster.world.start(node), self.cluster.config.node(node));
+        let nodes = futures::future::try_join_all(self.survivors.map(start)).await.unwrap();
         self.cluster.wait_until("the survivors are ready", || nodes.iter().all(|node| node.is_ready())).await;
         let (layout, at) = (nodes[0].log().layout(), nodes[0].log().read_commit().await.unwrap().commit);
         let mut snapshots = Vec::new();
