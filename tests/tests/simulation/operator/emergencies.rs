@@ -132,6 +132,7 @@ impl Operator<'_> {
 
         let before: Vec<Files> = survivors.iter().map(|&id| world.disk(id).contents()).collect();
         let fresh = self.write_reports(&survivors)?;
+        let images: Vec<DiskImage> = survivors.iter().map(|&id| world.disk(id).image()).collect();
         self.try_stale_reports(&stale, &fresh)?;
         let plan = match Plan::new(&self.write_reports(&survivors)?) {
             Ok(plan) => plan,
@@ -139,6 +140,7 @@ impl Operator<'_> {
             Err(refusal) if last_kept.is_some() => {
                 tracing::info!(%refusal, "not recovered");
                 cluster.count("recoveries refused", 1);
+                self.give_up_recovering(&survivors, &images).await;
                 return Ok(());
             }
             Err(refusal) => return Err(format!("nodes {survivors:?} hold every write, but: {refusal}")),
@@ -155,6 +157,17 @@ impl Operator<'_> {
         cluster.count(&format!("recoveries from {from}"), 1);
         self.bring_back_the_lost(&survivors).await;
         Ok(())
+    }
+
+    /// Starts everything again. Folders that took a plan from stale reports then get their former files back.
+    async fn give_up_recovering(&self, survivors: &[NodeId], images: &[DiskImage]) {
+        self.under_load(None, self.switch_on(&self.cluster.ids())).await;
+        for (&id, image) in survivors.iter().zip(images) {
+            if self.cluster.world.disk(id).files().iter().any(|file| file == "recovery.json") {
+                self.switch_off(&[id]);
+                self.cluster.world.disk(id).restore(image);
+            }
+        }
     }
 
     /// Runs clients until the power fails everywhere. The leader may be cut off first, with writes that only it has.
