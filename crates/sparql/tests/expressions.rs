@@ -441,6 +441,11 @@ fn limits_end_the_query_even_where_errors_are_absorbed() {
     }
     let long_sum = format!("COALESCE({} + 1, 1)", "9".repeat(1001));
     assert!(matches!(evaluate(&long_sum), Err(Error::OverBudget(_))));
+    let long_number = format!("1.{}", "9".repeat(1000));
+    for operation in ["'P1D'^^xsd:duration *", "'P1D'^^xsd:duration /"] {
+        let text = format!("COALESCE({operation} {long_number}, 1)");
+        assert!(matches!(evaluate(&text), Err(Error::OverBudget(_))), "{operation}");
+    }
 }
 
 #[test]

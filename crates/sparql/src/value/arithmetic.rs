@@ -2,7 +2,7 @@
 
 use hexad_model::Result;
 
-use super::long_number::Exact;
+use super::long_number::{Exact, check_digits};
 use super::{Arithmetic, Meaning, Number, Value};
 
 /// The operators and functions that take one number and give another of its type.
@@ -56,6 +56,8 @@ impl Arithmetic {
         }
         match (left, right) {
             (Meaning::Moment(_) | Meaning::Duration(_), _) | (_, Meaning::Duration(_)) => {
+                // A duration is scaled by arithmetic on its factor, which has the usual limit.
+                check_digits(left).and(check_digits(right))?;
                 Ok(self.apply_to_times(left, right))
             }
             _ => self.apply_to_long_numbers(left, right),
