@@ -20,7 +20,7 @@ use super::outbox::Outbox;
 use super::{Lane, Shared, Stream, handshake};
 use crate::Task;
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer that waits for a reply pings every second, so one that is silent for a whole tick is gone.
 const TICK: Duration = Duration::from_secs(4);
 /// Requests beyond this many, on one connection, are refused as overload.

@@ -19,6 +19,7 @@ mod inbound;
 mod outbound;
 mod outbox;
 mod read_ahead;
+mod strangers;
 mod tcp;
 
 use std::io;

@@ -1,5 +1,6 @@
 //! Real sockets, with or without TLS.
 
+use std::future::ready;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -8,10 +9,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use hexad_model::{Error, NodeId, Result};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::inbound::GREETING_TIMEOUT;
+use super::strangers::Strangers;
 use super::{Dialer, Network, Stream};
 use crate::{EnvConfig, Tasks};
 
@@ -45,14 +49,27 @@ impl Network {
             Tcp { own_address: address.ip(), tls: config.tls.clone() },
         );
         network.set_address(config.node, &address.to_string());
-        tasks.spawn(network.clone().accept_from(listener, config.tls.clone())).detach();
+        let strangers = Strangers::new(config.memory_bytes);
+        tasks.spawn(network.clone().accept_from(listener, config.tls.clone(), strangers)).detach();
         Ok(network)
     }
 
-    async fn accept_from(self, listener: TcpListener, tls: Option<PeerTls>) {
+    async fn accept_from(self, listener: TcpListener, tls: Option<PeerTls>, mut strangers: Strangers) {
         loop {
             match listener.accept().await {
-                Ok((socket, _)) => self.accept(accepted(socket, tls.clone())),
+                // Without TLS there are no strangers: whoever reaches the port is trusted.
+                Ok((socket, _)) if tls.is_none() => self.accept(accepted(socket, None)),
+                Ok((socket, from)) => {
+                    let (network, stream) = (self.clone(), accepted(socket, tls.clone()));
+                    let handshake = async move {
+                        if let Ok(stream) = timeout(GREETING_TIMEOUT, stream).await {
+                            network.accept(ready(stream));
+                        }
+                    };
+                    strangers.add(from.ip(), self.0.tasks.spawn(handshake));
+                    // A burst of real peers gets on with its handshakes before more are let in.
+                    tokio::task::yield_now().await;
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

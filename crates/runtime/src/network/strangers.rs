@@ -1,0 +1,48 @@
+//! The connections to the peer port that have yet to show a certificate.
+//!
+//! Anybody who can reach the port can open these, and each holds a file descriptor and up to 64 KiB of TLS
+//! handshake. Refusing new ones at a limit would let a stranger shut out real peers, so an old one makes way instead.
+
+use std::net::IpAddr;
+
+use rustc_hash::FxHashMap;
+use rustix::process::{Resource, getrlimit};
+
+use crate::Task;
+
+/// One handshake is allowed for each so much of the memory budget.
+const BUDGET_BYTES_PER_HANDSHAKE: usize = 1 << 20;
+/// Even a small node may be dialled by many peers at once.
+const HANDSHAKES_MIN: usize = 256;
+/// The rest of the descriptors are for clients, peers and the store.
+const FILES_PER_HANDSHAKE: u64 = 8;
+
+/// The tasks that run TLS handshakes, oldest first, each with the address that it came from.
+pub(super) struct Strangers {
+    handshakes: Vec<(IpAddr, Task<()>)>,
+    handshakes_max: usize,
+}
+
+impl Strangers {
+    pub fn new(budget_bytes: usize) -> Self {
+        let for_memory = (budget_bytes / BUDGET_BYTES_PER_HANDSHAKE).max(HANDSHAKES_MIN);
+        let for_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / FILES_PER_HANDSHAKE;
+        Self { handshakes: Vec::new(), handshakes_max: for_files.min(for_memory as u64) as usize }
+    }
+
+    /// Adds a handshake. If that makes too many, it ends the oldest of the address that has the most.
+    pub fn add(&mut self, address: IpAddr, handshake: Task<()>) {
+        self.handshakes.retain(|(_, task)| !task.is_finished());
+        self.handshakes.push((address, handshake));
+        if self.handshakes.len() <= self.handshakes_max {
+            return;
+        }
+        let mut counts = FxHashMap::<IpAddr, usize>::default();
+        for (address, _) in &self.handshakes {
+            *counts.entry(*address).or_default() += 1;
+        }
+        let most = counts.values().max();
+        let oldest = self.handshakes.iter().position(|(address, _)| counts.get(address) == most);
+        drop(self.handshakes.remove(oldest.expect("some address has the most")));
+    }
+}
