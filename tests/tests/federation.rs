@@ -35,14 +35,24 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
     assert_eq!(ask(&Cluster::start(1), "", "/open").status, 400);
     assert!(paths.try_recv().is_err());
 
+    let allowed = ["", "/moved", "/cut", "/endless"].map(|path| format!("{web}/open{path}"));
     let cluster =
-        Cluster::builder().nodes(1).memory("128MiB").set("http.services", &format!("['{web}/open']")).start();
+        Cluster::builder().nodes(1).memory("128MiB").set("http.services", &format!("{allowed:?}")).start();
     for path in ["/private", "/open/../private", "/open/moved", "/open/cut"] {
         assert_eq!(ask(&cluster, "", path).status, 400, "{path}");
         assert_eq!(ask(&cluster, "SILENT", path).ok().rows().len(), 1, "{path}");
     }
     assert_eq!(ask(&cluster, "SILENT", "/open/endless").status, 422);
     assert!(paths.try_iter().all(|path| path.starts_with("/open/")));
+
+    // Through these a reader could write to the remote store.
+    for path in
+        ["/open/statements", "/open?update=DROP%20ALL", "/open?named-graph-uri=urn:g;update=DROP%20ALL"]
+    {
+        assert_eq!(ask(&cluster, "", path).status, 400, "{path}");
+        assert!(paths.try_recv().is_err(), "{path}");
+    }
+    ask(&cluster, "", "/open?default-graph-uri=urn:g").ok();
 
     // Each answer has blank nodes of its own.
     let call = format!("{{ SERVICE <{web}/open> {{ ?b ?p ?o }} }}");

@@ -6,6 +6,7 @@
 mod load;
 mod service;
 
+use std::borrow::Cow;
 use std::path::PathBuf;
 
 pub use load::load_documents;
@@ -13,7 +14,9 @@ use reqwest::{Client, Url, redirect};
 use serde::Deserialize;
 pub use service::Endpoints;
 
-/// A place allows itself and all that is below it.
+const DATASET_PARAMETERS: [&str; 2] = ["default-graph-uri", "named-graph-uri"];
+
+/// URLs that an operator has allowed. `LOAD` may also read all that is below them.
 #[derive(Debug, Clone, Default, PartialEq, Deserialize)]
 #[serde(try_from = "Vec<String>")]
 pub struct Places(Vec<Url>);
@@ -34,6 +37,25 @@ impl Places {
     /// Its URL, if `iri` is allowed.
     fn admit(&self, iri: &str) -> Option<Url> {
         iri.parse().ok().filter(|url| self.contain(url))
+    }
+
+    /// Its URL, if `iri` is one of the places itself, with at most a dataset added to its parameters.
+    ///
+    /// A `SERVICE` is a POST that any reader can cause. Stores take updates at paths below their query endpoints,
+    /// or from an `update` parameter, so neither the path nor other parameters are the client's to choose.
+    fn admit_endpoint(&self, iri: &str) -> Option<Url> {
+        let url: Url = iri.parse().ok()?;
+        let is_endpoint = |place: &Url| {
+            let is_allowed = |pair: (Cow<str>, Cow<str>)| {
+                DATASET_PARAMETERS.contains(&&*pair.0) || place.query_pairs().any(|listed| listed == pair)
+            };
+            (url.scheme(), url.authority()) == (place.scheme(), place.authority())
+                && url.path().trim_end_matches('/') == place.path().trim_end_matches('/')
+                && url.query_pairs().all(is_allowed)
+        };
+        // Some servers take a semicolon to begin another parameter.
+        let hides_a_parameter = url.query().is_some_and(|query| query.contains(';'));
+        (!hides_a_parameter && self.0.iter().any(is_endpoint)).then_some(url)
     }
 
     /// Parsing has resolved any `..`.

@@ -45,7 +45,7 @@ impl Federation for Endpoints {
         Box::pin(async move {
             let failed =
                 |why: &dyn std::fmt::Display| Error::Invalid(format!("SERVICE <{endpoint}> failed: {why}"));
-            let url = self.allowed.admit(endpoint);
+            let url = self.allowed.admit_endpoint(endpoint);
             let url = url.ok_or_else(|| failed(&"it is not an endpoint that `http.services` allows"))?;
             // More endpoints take a form than take the bare query.
             let form = format!(
