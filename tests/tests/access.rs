@@ -1,6 +1,8 @@
 //! Each door is shut: no token, the wrong role, a revoked token, a page from another origin, a stranger on
 //! the peer port, and listening beyond loopback by mistake.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -196,6 +198,90 @@ fn one_clients_limit_does_not_touch_another() {
         reply.status == 429 && reply.header("Retry-After").is_some()
     });
     with(&modest, cluster.query_request(1, ANYTHING)).send().ok();
+}
+
+#[test]
+fn a_reader_cannot_take_the_memory_or_the_disk_that_writers_wait_in() {
+    let (builder, admin) = locked();
+    let builder = builder.nodes(1).memory("128MiB").set("http.anonymous_role", "'read'");
+    let cluster = builder.set("http.spool_bytes_max", "16000000").start();
+    let update = |token: &str, text: &str, padding_bytes| {
+        let request = cluster.request(1, "POST", "/sparql?timeout=20");
+        let text = text.to_owned() + &" ".repeat(padding_bytes);
+        with(token, request.body("application/sparql-update", text)).send()
+    };
+    let numbers: String = (0..3_000).map(|n| format!("<n{n}> <v> {n} . ")).collect();
+    update(&admin, &format!("INSERT DATA {{ {numbers} }}"), 0).ok();
+
+    // The first holds the reader's memory while it runs, so the others wait on disk.
+    let endless = "ASK { ?a <v> ?x . ?b <v> ?y . ?c <v> ?z FILTER(?x + ?y + ?z = -1) }";
+    let text = endless.to_owned() + &" ".repeat(1_000_000);
+    let send_query = || {
+        let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+        let head = "POST /sparql?timeout=600 HTTP/1.1\r\nContent-Type: application/sparql-query";
+        let _ =
+            socket.write_all(format!("{head}\r\nContent-Length: {}\r\n\r\n{text}", text.len()).as_bytes());
+        socket
+    };
+    let mut crowd = vec![send_query()];
+    wait_until("the query runs", || cluster.metric(1, "hexad_tasks_running") > 0.0);
+    assert_eq!(update("", INSERT, 2_900_000).status, 401, "without waiting for memory");
+
+    wait_until("the reader's queries are refused", || {
+        crowd.push(send_query());
+        let request = cluster.request(1, "POST", "/sparql?timeout=0.1");
+        let reply = request.body("application/sparql-query", text.clone()).send();
+        cluster.metric(1, "hexad_spool_bytes") > 10e6
+            && !reply.text().contains("no memory came free")
+            && reply.status == 429
+    });
+    update(&admin, INSERT, 2_000_000).ok();
+}
+
+#[test]
+fn guessed_tokens_do_not_keep_the_operator_out_during_an_outage() {
+    let (builder, admin) = locked();
+    let cluster = builder.memory("128MiB").start();
+    [2, 3].into_iter().for_each(|id| cluster.pause(id));
+    let guess = |_| {
+        let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+        let _ = socket.write_all(b"GET /metrics HTTP/1.1\r\nAuthorization: Bearer guess\r\n\r\n");
+        socket.set_nonblocking(true).unwrap();
+        socket
+    };
+    let mut crowd = Vec::new();
+    wait_until("the node is full of requests that wait for the log", || {
+        // Guesses that have been answered are replaced.
+        crowd.retain(|socket: &TcpStream| socket.peek(&mut [0]).is_err());
+        crowd.extend((crowd.len()..480).map(guess));
+        with(&admin, cluster.request(1, "GET", "/metrics")).send().status == 429
+    });
+    with(&admin, cluster.request(1, "GET", "/admin/cluster")).send().ok();
+    [2, 3].into_iter().for_each(|id| cluster.resume(id));
+}
+
+#[test]
+fn strangers_on_the_peer_port_do_not_fill_a_nodes_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let certificates = format!("--certificates={}", folder.path().display());
+    let cluster = Cluster::builder().memory("128MiB").flag(&certificates).start();
+    let port = cluster.url(1).rsplit(':').next().unwrap();
+    let peer_address = format!("{}:{port}", cluster.status()[0].address);
+    // Three TLS records with the start of a greeting that is announced as 65,280 bytes.
+    let record = [&[0x16, 3, 1, 0x40, 0][..], &[1, 0, 0xff, 0], &[0; 0x4000 - 4]].concat();
+    let stall = |_| {
+        let mut socket = TcpStream::connect(&peer_address).unwrap();
+        let _ = socket.write_all(&record.repeat(3));
+        socket
+    };
+    let before_mib = cluster.peak_mib(1);
+    let _crowd: Vec<_> = (0..900).map(stall).collect();
+
+    cluster.kill(2);
+    cluster.up();
+    let ca = folder.path().join("ca.pem");
+    assert!(cluster.hexad(&["update", INSERT, "--ca", ca.to_str().unwrap()]).status.success());
+    assert!(cluster.peak_mib(1) < before_mib + 32, "from {before_mib} to {} MiB", cluster.peak_mib(1));
 }
 
 #[test]

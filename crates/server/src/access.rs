@@ -42,7 +42,7 @@ impl Client {
     pub async fn identify(server: &Server, head: &Parts, address: IpAddr) -> Result<Self, Problem> {
         let (settings, headers, arrived) = (&server.settings, &head.headers, Instant::now());
         let anonymous = |role| {
-            let may_be_rebound = !hosts::is_trusted(server, headers);
+            let may_be_rebound = !server.hosts.are_trusted(headers);
             let is_foreign_page =
                 is_foreign(headers) || (may_be_rebound && headers.contains_key(header::ORIGIN));
             Ok(Self {
@@ -66,6 +66,8 @@ impl Client {
         let (name, role) = match hash.eq_ignore_ascii_case(admin_hash) {
             true => (tokens::FIRST_ADMIN.into(), Role::Admin),
             false => {
+                // Anybody can send a token, and looking it up takes long while the log is out of reach.
+                server.connections.refuse_if_saturated()?;
                 let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
                 let found = timeout_at(deadline, tokens::find(server, &hash)).await;
                 let late = |_| Error::Timeout("the commit log did not confirm the token in time".into());

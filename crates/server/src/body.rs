@@ -17,11 +17,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
 use crate::connections::{Connection, Resource};
+use crate::limits::SpoolShare;
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::running::Kind;
 use crate::spool::{SMALL_BYTES, Spool};
-use crate::{Problem, Server};
+use crate::{Problem, Role, Server};
 
 /// Deflate expands at most about 1,000-fold, so this bounds what is inflated before it is counted.
 const INFLATE_STEP_BYTES: usize = 256;
@@ -66,7 +67,8 @@ async fn read_all(
         false => Problem::from(Error::Timeout("before the body was read".into())),
     };
     server.rooms.check_length(usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX))?;
-    let mut text = Text { server, head, spool: None, tail: Vec::new(), len_bytes: 0 };
+    let share = server.limits.spool_share(&Client::of(head).name);
+    let mut text = Text { server, head, share, spool: None, tail: Vec::new(), len_bytes: 0 };
     let next_deadline = || deadline.min(Instant::now() + server.settings.patience);
     while let Some(frame) = timeout_at(next_deadline(), body.frame()).await.map_err(too_slow)? {
         let frame = frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
@@ -91,6 +93,7 @@ struct Text<'a> {
     server: &'a Server,
     head: &'a Parts,
     spool: Option<Spool>,
+    share: SpoolShare<'a>,
     /// What follows the spool. Small pieces are gathered here, so that each does not cost an allocation or a write.
     tail: Vec<u8>,
     len_bytes: usize,
@@ -108,6 +111,7 @@ impl Text<'_> {
                 Error::OverBudget(_) => Error::Overloaded("there is no room to receive the request".into()),
                 other => other,
             })?;
+            self.share.grow_to(spool.file_bytes(), &self.server.settings)?;
         }
         // A little gzip can inflate to a lot of work.
         tokio::task::consume_budget().await;
@@ -115,8 +119,14 @@ impl Text<'_> {
     }
 
     async fn into_room(self, deadline: Instant) -> Result<(Vec<u8>, Room), Problem> {
-        let reserve =
-            |kind| self.server.rooms.reserve(&Client::of(self.head).name, kind, self.len_bytes, deadline);
+        let client = Client::of(self.head);
+        let reserve = async |kind| {
+            // A reader's update would only be refused, but while it waited for memory it would hold up the writers.
+            if kind == Kind::Update {
+                client.require(Role::Write)?;
+            }
+            self.server.rooms.reserve(&client.name, kind, self.len_bytes, deadline).await
+        };
         let Some(mut spool) = self.spool else {
             let room = reserve(kind_of(self.head, &self.tail)).await?;
             return Ok((self.tail, room));
@@ -139,12 +149,12 @@ fn kind_of(head: &Parts, start: &[u8]) -> Kind {
     let is_type = |name: &str| {
         content_type.trim_start().get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name))
     };
-    let is_query = if is_type("application/x-www-form-urlencoded") {
-        !start.split(|&byte| byte == b'&').any(|pair| pair.starts_with(b"update="))
+    let is_update = if is_type("application/x-www-form-urlencoded") {
+        start.split(|&byte| byte == b'&').any(|pair| pair.starts_with(b"update="))
     } else {
-        is_type("application/sparql-query")
+        is_type("application/sparql-update") || head.uri.path().starts_with("/store")
     };
-    if is_query { Kind::Query } else { Kind::Update }
+    if is_update { Kind::Update } else { Kind::Query }
 }
 
 /// Fails if `bytes` are none, unless the client said so. Without a length, HTTP takes a body to be absent whatever

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use axum::http::request::Parts;
+use hexad_model::Error;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -129,10 +130,13 @@ impl Connections {
         Registration { connection, address, id, _socket }
     }
 
-    /// Whether so many requests are being worked on that more must be refused. That leaves some connections which
+    /// Fails if so many requests are being worked on that more must be refused. That leaves some connections which
     /// can make way, so that a new client is always heard, if only by `/health`.
-    pub fn is_saturated(&self) -> bool {
-        self.working.load(Relaxed) as u64 > self.limits[Resource::Sockets as usize] / 8 * 7
+    pub fn refuse_if_saturated(&self) -> Result<(), Error> {
+        if self.working.load(Relaxed) as u64 > self.limits[Resource::Sockets as usize] / 8 * 7 {
+            return Err(Error::Overloaded("too many requests are under way on this node".into()));
+        }
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {

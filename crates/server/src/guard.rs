@@ -10,7 +10,6 @@ use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use hexad_model::Error;
 
 use crate::access::Client;
 use crate::{Problem, Role, Server, body};
@@ -25,8 +24,9 @@ pub async fn admit(
     let (mut head, unread) = request.into_parts();
     let admitted = Client::identify(&server, &head, address.ip()).await.and_then(|client| {
         client.require(role)?;
-        if server.connections.is_saturated() {
-            return Err(Error::Overloaded("too many requests are under way on this node".into()).into());
+        // Waiting clients pile up during an outage, which is when an operator must get through.
+        if role < Role::Admin {
+            server.connections.refuse_if_saturated()?;
         }
         Ok((server.limits.admit(&client.name, &server.settings)?, client))
     });

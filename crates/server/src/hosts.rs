@@ -13,11 +13,19 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-use crate::{Problem, Server, body};
+use crate::{Listener, Problem, Settings, body};
+
+/// The names by which a client without a token may reach this node.
+pub struct Hosts {
+    allowed: Vec<String>,
+    /// Whether only this machine can connect.
+    is_loopback: bool,
+    asks_for_tokens: bool,
+}
 
 /// Stands before every route. A cluster that asks for no tokens answers nothing under a stranger's name.
-pub async fn check(State(server): State<Arc<Server>>, request: Request, next: Next) -> Response {
-    if server.settings.admin_token_sha256.is_some() || is_trusted(&server, request.headers()) {
+pub async fn check(State(hosts): State<Arc<Hosts>>, request: Request, next: Next) -> Response {
+    if hosts.asks_for_tokens || hosts.are_trusted(request.headers()) {
         return next.run(request).await;
     }
     let (head, unread) = request.into_parts();
@@ -31,20 +39,30 @@ pub fn refusal() -> Problem {
     Problem::new(StatusCode::FORBIDDEN, detail)
 }
 
-/// Whether the `Host` header is one of our names. A request without one does not come from a browser.
-pub fn is_trusted(server: &Server, headers: &HeaderMap) -> bool {
-    headers.get_all(header::HOST).iter().all(|host| {
-        Authority::try_from(host.as_bytes()).is_ok_and(|authority| is_our_name(server, authority.host()))
-    })
-}
+impl Hosts {
+    pub fn new(settings: &Settings, listener: &Listener) -> Arc<Self> {
+        Arc::new(Self {
+            allowed: settings.allowed_hosts.clone(),
+            is_loopback: listener.is_loopback(),
+            asks_for_tokens: settings.admin_token_sha256.is_some(),
+        })
+    }
 
-fn is_our_name(server: &Server, name: &str) -> bool {
-    let is_address = name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    // Nobody can register a name without a dot, and that is how containers and neighbours call each other.
-    let is_neighbours_name = !server.is_loopback && !name.contains('.');
-    let is_allowed = |allowed: &String| allowed == "*" || allowed.eq_ignore_ascii_case(name);
-    is_address
-        || name.eq_ignore_ascii_case("localhost")
-        || is_neighbours_name
-        || server.settings.allowed_hosts.iter().any(is_allowed)
+    /// Whether the `Host` header is one of our names. A request without one does not come from a browser.
+    pub fn are_trusted(&self, headers: &HeaderMap) -> bool {
+        headers.get_all(header::HOST).iter().all(|host| {
+            Authority::try_from(host.as_bytes()).is_ok_and(|authority| self.is_our_name(authority.host()))
+        })
+    }
+
+    fn is_our_name(&self, name: &str) -> bool {
+        let is_address = name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+        // Nobody can register a name without a dot, and that is how containers and neighbours call each other.
+        let is_neighbours_name = !self.is_loopback && !name.contains('.');
+        let is_allowed = |allowed: &String| allowed == "*" || allowed.eq_ignore_ascii_case(name);
+        is_address
+            || name.eq_ignore_ascii_case("localhost")
+            || is_neighbours_name
+            || self.allowed.iter().any(is_allowed)
+    }
 }

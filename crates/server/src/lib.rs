@@ -61,8 +61,7 @@ pub struct Server {
     settings: Settings,
     /// `http` or `https`.
     scheme: &'static str,
-    /// Whether only this machine can connect.
-    is_loopback: bool,
+    hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
     rooms: room::Rooms,
     spools: Arc<spool::Spools>,
@@ -87,7 +86,7 @@ impl Server {
         let capacity = listen::capacity(&env.memory, &settings);
         let server = Arc::new(Self {
             scheme: listener.scheme(),
-            is_loopback: listener.is_loopback(),
+            hosts: hosts::Hosts::new(&settings, &listener),
             connections: connections::Connections::new(capacity),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,

@@ -1,4 +1,5 @@
-//! Limits for each client, on this node: requests under way, and a token bucket one second deep.
+//! Limits for each client, on this node: requests under way, a token bucket one second deep, and the disk space
+//! in which its requests wait.
 
 use std::collections::HashMap;
 
@@ -21,6 +22,7 @@ struct Usage {
     /// Requests started, less those that time has paid off, as of `debt_at`.
     debt: f64,
     debt_at: Instant,
+    spooled_bytes: u64,
 }
 
 /// One request under way.
@@ -29,15 +31,31 @@ pub struct Admitted<'a> {
     client: String,
 }
 
+/// The disk space that one request's body takes, counted against its client.
+pub struct SpoolShare<'a> {
+    limits: &'a Limits,
+    client: &'a str,
+    bytes: u64,
+}
+
 impl Limits {
+    /// An empty share, for a request of `client` that has been admitted.
+    pub fn spool_share<'a>(&'a self, client: &'a str) -> SpoolShare<'a> {
+        SpoolShare { limits: self, client, bytes: 0 }
+    }
+
     pub fn admit(&self, client: &str, settings: &Settings) -> Result<Admitted<'_>> {
         let now = Instant::now();
         let mut clients = self.clients.lock();
         if clients.len() >= CLIENTS_REMEMBERED {
             clients.retain(|_, usage| usage.under_way > 0);
         }
-        let usage =
-            clients.entry(client.to_owned()).or_insert(Usage { under_way: 0, debt: 0.0, debt_at: now });
+        let usage = clients.entry(client.to_owned()).or_insert(Usage {
+            under_way: 0,
+            debt: 0.0,
+            debt_at: now,
+            spooled_bytes: 0,
+        });
         if let Some(most) = settings.client_requests_max.filter(|&most| usage.under_way >= most) {
             return Err(Error::Overloaded(format!("{client} may have {most} requests under way")));
         }
@@ -58,6 +76,33 @@ impl Drop for Admitted<'_> {
     fn drop(&mut self) {
         if let Some(usage) = self.limits.clients.lock().get_mut(&self.client) {
             usage.under_way -= 1;
+        }
+    }
+}
+
+impl SpoolShare<'_> {
+    /// Fails if its client's bodies then take more than three quarters of the spools. That is more than the half
+    /// at which slow senders make way, so they alone never cause a refusal.
+    pub fn grow_to(&mut self, bytes: u64, settings: &Settings) -> Result<()> {
+        if self.resize(bytes) > settings.spool_bytes_max / 4 * 3 {
+            return Err(Error::Overloaded(format!("{} has too many long requests waiting", self.client)));
+        }
+        Ok(())
+    }
+
+    /// Gives the client's total.
+    fn resize(&mut self, bytes: u64) -> u64 {
+        let mut clients = self.limits.clients.lock();
+        let Some(usage) = clients.get_mut(self.client) else { return 0 };
+        usage.spooled_bytes = usage.spooled_bytes + bytes - std::mem::replace(&mut self.bytes, bytes);
+        usage.spooled_bytes
+    }
+}
+
+impl Drop for SpoolShare<'_> {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.resize(0);
         }
     }
 }

@@ -41,7 +41,7 @@ pub fn router(server: &Arc<Server>) -> Router {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })
         .method_not_allowed_fallback(wrong_method)
-        .layer(from_fn_with_state(server.clone(), hosts::check))
+        .layer(from_fn_with_state(server.hosts.clone(), hosts::check))
         .layer(from_fn_with_state(server.clone(), guard::survive_and_count))
         .with_state(server.clone())
 }

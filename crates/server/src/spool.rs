@@ -178,6 +178,11 @@ impl Spool {
         self.writing.is_some()
     }
 
+    /// How much of it is on disk.
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
     pub fn len_bytes(&self) -> u64 {
         self.len_bytes
     }

@@ -5,22 +5,26 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use hexad_model::{Epoch, Result};
 use hexad_node::{Bootstrap, Node, NodeState};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
+use crate::connections::{Capacity, Connection, Connections};
+use crate::hosts::{self, Hosts};
 use crate::{Listener, Problem, Readiness, Settings, access, probes};
 
-const CONNECTIONS_MAX: usize = 128;
+/// Few enough that their buffers need not be counted. Such a node has no streams and no spools.
+const CAPACITY: Capacity = Capacity { sockets: 128, buffer_bytes: 0, streams: 0, spool_bytes: 0 };
 /// A connection carries one request, and none takes longer than a founding.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(40);
 const CONNECTION_BUFFER_BYTES_MAX: usize = 72 << 10;
@@ -52,33 +56,47 @@ async fn serve<Never>(bootstrap: &Bootstrap, settings: &Settings, listener: &Lis
         .route("/ready", get(ready))
         .route("/admin/init", post(init))
         .fallback(unavailable)
+        .layer(from_fn_with_state(Hosts::new(settings, listener), hosts::check))
         .with_state(Arc::new(Waiting { bootstrap: bootstrap.clone(), settings: settings.clone() }));
-    let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let connections = Connections::new(CAPACITY);
     loop {
-        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let Ok((socket, _)) = listener.socket.accept().await else {
+        let Ok((socket, address)) = listener.socket.accept().await else {
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
         let (router, tls) = (router.clone(), listener.tls.clone());
-        let connection = async move {
-            let _permit = permit;
+        let registration = connections.register(address.ip());
+        let connection = registration.connection.clone();
+        let session = async move {
             match tls {
-                None => answer(socket, router).await,
+                None => answer(socket, router, connection).await,
                 Some(tls) => {
                     if let Ok(stream) = tls.accept(socket).await {
-                        answer(stream, router).await;
+                        answer(stream, router, connection).await;
                     }
                 }
             }
         };
+        let serve = async move {
+            tokio::select! {
+                biased;
+                () = registration.connection.closing() => {}
+                _ = timeout(CONNECTION_TIME_MAX, session) => {}
+            }
+            drop(registration);
+        };
         // It outlives this loop, which ends when the founding that it asked for succeeds.
-        bootstrap.env().tasks.spawn(timeout(CONNECTION_TIME_MAX, connection)).detach();
+        bootstrap.env().tasks.spawn(serve).detach();
+        // A burst of clients is answered before more are let in, or some would have to make way.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
-    let service = service_fn(|request| router.clone().call(request));
+async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, connection: Connection) {
+    let service = service_fn(|mut request: hyper::Request<Incoming>| {
+        request.extensions_mut().insert(connection.clone());
+        router.clone().call(request)
+    });
     let mut builder = http1::Builder::new();
     builder.keep_alive(false).max_buf_size(CONNECTION_BUFFER_BYTES_MAX).title_case_headers(true);
     // An error here is the client's hanging up.
@@ -100,8 +118,14 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
     probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
 }
 
-async fn init(State(waiting): State<Arc<Waiting>>, headers: HeaderMap) -> Result<Json<Epoch>, Problem> {
+async fn init(
+    State(waiting): State<Arc<Waiting>>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+) -> Result<Json<Epoch>, Problem> {
     access::require_first_admin(&waiting.settings, &headers)?;
+    // Nothing else here takes long, so every other connection may be closed to make way.
+    let _busy = connection.busy();
     Ok(Json(waiting.bootstrap.found().await?))
 }
 

@@ -227,6 +227,21 @@ fn a_dump_does_not_take_a_stranger_at_a_dead_members_address_for_that_member() {
 }
 
 #[test]
+fn a_node_that_waits_to_be_founded_is_guarded_like_any_other() {
+    let machines = Machines::new(&["a", "b"]);
+    for id in 1..=2 {
+        machines.up(id, &[&format!("--only={id}")]).unwrap();
+    }
+    let ready = || Request::new("GET", machines.url(1) + "/ready");
+    wait_until("it listens", || ready().send().status == 503);
+    assert_eq!(ready().header("Host", "evil.test").send().status, 403);
+
+    let connect = |_| std::net::TcpStream::connect(machines.url(1).trim_start_matches("http://")).unwrap();
+    let _silent_crowd: Vec<_> = (0..600).map(connect).collect();
+    machines.init(1).unwrap();
+}
+
+#[test]
 fn founding_needs_the_first_token_and_is_not_for_web_pages() {
     let first = hexad().args(["token", "first"]).output().unwrap();
     let hash = String::from_utf8_lossy(&first.stderr).rsplit('"').nth(1).unwrap().to_owned();
