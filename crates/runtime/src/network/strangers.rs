@@ -13,7 +13,7 @@ use crate::Task;
 /// One handshake is allowed for each so much of the memory budget.
 const BUDGET_BYTES_PER_HANDSHAKE: usize = 1 << 20;
 /// Even a small node may be dialled by many peers at once.
-const HANDSHAKES_MIN: usize = 256;
+const HANDSHAKES_MIN: usize = 128;
 /// The rest of the descriptors are for clients, peers and the store.
 const FILES_PER_HANDSHAKE: u64 = 8;
 
