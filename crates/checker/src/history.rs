@@ -26,6 +26,7 @@ pub enum Event {
     Copy(Copy),
     Deadline(Deadline),
     Access(Access),
+    Rivalry(Rivalry),
     /// What one of the main job's writes does to the graph, by its text.
     Effect {
         key: u64,
@@ -158,6 +159,28 @@ pub struct Access {
     pub door: Door,
     /// None if the request failed for some other reason than its token.
     pub opened: Option<bool>,
+}
+
+/// A request of the clients whose writes exclude each other. A write's reply is its commit's number.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Rivalry {
+    /// A `GET` of the register, which is a graph of one triple.
+    Look { call: Call, reply: Result<Revision, Failure> },
+    /// A `PUT` of the register, on condition that it still holds the revision before `new`.
+    Swap { call: Call, new: Revision, reply: Result<u64, Failure> },
+    /// One of two different updates that have the same idempotency key.
+    Claim { call: Call, key: u64, variant: u64, reply: Result<u64, Failure> },
+    /// A query for the updates that were applied with a key.
+    Claimed { call: Call, key: u64, variants: Vec<u64> },
+}
+
+/// What the register holds. The default stands for a graph that does not exist.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// One more than the revision that its writer read.
+    pub number: u64,
+    /// Different for every write.
+    pub writer: u64,
 }
 
 /// Whose token a request had, going by the commands that had ended when it was sent.

@@ -7,6 +7,7 @@ mod exports;
 mod extras;
 pub mod model;
 mod order;
+mod rivals;
 mod service;
 mod shelves;
 
@@ -105,6 +106,7 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
     exports::check(&history, events, &mut verdict);
     shelves::check(&history, &mut verdict);
     extras::check(&history, events, timed, &mut verdict);
+    rivals::check(events, &mut verdict);
     service::check(&history, timed, &mut verdict);
     check_failures(&history, &mut verdict);
     check_memory(events, &mut verdict);

@@ -102,6 +102,15 @@ impl Cluster {
         self.manage("up", &["--only", &ids.join(",")]).map(drop)
     }
 
+    /// As `launch`, but without root's right to open any file.
+    pub fn launch_subject_to_permissions(&self, nodes: &[Node]) -> Result<()> {
+        let ids: Vec<String> = nodes.iter().map(|node| node.id.to_string()).collect();
+        let dropped = "-dac_override,-dac_read_search";
+        let mut command = Command::new("setpriv");
+        command.args(["--bounding-set", dropped, "--inh-caps", dropped]).arg(&self.binary);
+        run(command.args(["cluster", "up", "--only", &ids.join(","), "--dir"]).arg(&self.dir)).map(drop)
+    }
+
     pub fn kill(&self, nodes: &[Node]) -> Result<()> {
         self.end(nodes, Signal::KILL)
     }
@@ -153,12 +162,21 @@ impl Cluster {
     }
 
     pub fn watch_new_processes(&self) -> Result<()> {
+        self.watch(false)
+    }
+
+    /// It is no crash if these end.
+    pub fn watch_new_processes_that_may_end(&self) -> Result<()> {
+        self.watch(true)
+    }
+
+    fn watch(&self, may_end: bool) -> Result<()> {
         for node in self.nodes()? {
             let Some(pid) = node.pid else { continue };
             if self.living.lock().get(&node.id).is_some_and(|process| process.pid == pid) {
                 continue;
             }
-            self.living.lock().insert(node.id, Process { pid, may_end: false });
+            self.living.lock().insert(node.id, Process { pid, may_end });
             let (recorder, living, budget_bytes) =
                 (self.recorder.clone(), self.living.clone(), self.budget_bytes);
             std::thread::spawn(move || {

@@ -64,6 +64,24 @@ pub enum Kind {
     Recover,
     /// Two zones return with empty disks, before the one that holds the data.
     EmptyMajority,
+    /// All nodes restart but one of six voters, while a zone's disks are sound, old and empty in turn.
+    ColdStart,
+    /// One of six voters restarts while a zone is down.
+    RestartInOutage,
+    /// Two zones restart without the third, and go on by `hexad cluster resume`.
+    Resume,
+    /// `hexad cluster resume` where it would drop commits that a running node has seen. Some node must be no voter.
+    UnsafeResume,
+    /// `hexad cluster init` on nodes whose folders have been emptied.
+    FoundAgain,
+    /// The folders of another cluster that has the same name.
+    Namesake,
+    /// Files that cannot be opened for a while.
+    Unreadable,
+    /// Two zones are lost for good, and the third has damaged files.
+    RecoverDamaged,
+    /// Thousands of connections whose requests never end.
+    Flood,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -93,17 +111,23 @@ const DISKS: &str = "wipe:node,wipe:leader,wipe:zone,roll-back:node,roll-back:le
     fail-sync:leader-zone,fail-sync:all,disk-storm:zone,disk-storm:leader-zone";
 const CHANGES: &str =
     "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,empty-majority,storm";
+/// Restarts without a voter, and an operator's mistakes. It needs six voters.
+const OPERATIONS: &str = "cold-start:node,cold-start:leader,restart-in-outage:zone,restart-in-outage:leader-zone,\
+    resume:zone,resume:leader-zone,found-again:zone,namesake:zone,unreadable:leader,unreadable:zone,unreadable:all,\
+    unreadable:all,recover-damaged,flood:leader";
 /// Some of each, for clusters so large that all of them would take too long.
 const LARGE: &str = "kill:leader-zone,pause:node,pause:zone,cut:leader,cut:leader-zone,no-calls-in:zone,mute:node,\
     kill:all,wipe:zone,corrupt:node,hard-case,lose-shard,stormy-split,stormy-move,disk-storm:zone,storm";
 
-/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all` and `large`. The seed shuffles them.
+/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all`, `operations` and `large`.
+/// The seed shuffles them.
 pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
     let sets = names.split(',').flat_map(|name| match name {
         "short" => vec![SHORT],
         "outages" => vec![OUTAGES],
         "disks" => vec![DISKS],
         "changes" => vec![CHANGES],
+        "operations" => vec![OPERATIONS],
         "large" => vec![LARGE],
         "all" => vec![OUTAGES, DISKS, CHANGES],
         _ => vec![name],

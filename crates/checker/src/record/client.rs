@@ -47,7 +47,7 @@ impl Request {
         Self { body: Some(text), ..Self::bare(method, path) }.with("Content-Type", N_TRIPLES)
     }
 
-    fn with(mut self, header: &'static str, value: impl Into<String>) -> Self {
+    pub fn with(mut self, header: &'static str, value: impl Into<String>) -> Self {
         self.headers.push((header, value.into()));
         self
     }
@@ -207,12 +207,12 @@ impl<'a> Client<'a> {
         self.agent.run(self.agent.configure_request(request?).timeout_global(Some(allowed)).build())
     }
 
-    fn call(&self, to: &Endpoint, start_us: u64) -> Call {
+    pub fn call(&self, to: &Endpoint, start_us: u64) -> Call {
         Call { node: to.node, start_us, end_us: self.recorder.now_us() }
     }
 }
 
-fn commit(response: &Response<Body>) -> Result<u64, Failure> {
+pub fn commit(response: &Response<Body>) -> Result<u64, Failure> {
     let commit = response.headers().get("Hexad-Commit").and_then(|value| value.to_str().ok()?.parse().ok());
     commit.ok_or_else(|| Failure::Malformed("no Hexad-Commit".into()))
 }

@@ -11,6 +11,7 @@ mod clocks;
 pub mod copies;
 pub mod load;
 pub mod memory;
+mod rivals;
 mod shelves;
 mod tokens;
 
@@ -88,11 +89,14 @@ pub enum Also {
     LateKeys,
     /// The cluster asks for tokens, and a client tries them. Put any administrator's token in HEXAD_TOKEN
     Tokens,
+    /// Conditional writes to one graph, and different updates with one idempotency key
+    Rivals,
 }
 
 impl Also {
     fn roles(self) -> Vec<fn(&mut User)> {
         let keep: fn(&mut User) = |user| user.keep_small_shelves();
+        let swap: fn(&mut User) = |user| user.swap_register();
         match self {
             Self::Graphs => vec![keep, keep, |user| user.read_shelves(false)],
             Self::Loads => vec![|user| user.keep_large_shelves(), |user| user.read_shelves(true)],
@@ -100,13 +104,14 @@ impl Also {
             Self::Timeouts => vec![|user| user.time_timeouts()],
             Self::LateKeys => vec![|user| user.resend_late()],
             Self::Tokens => vec![|user| user.try_tokens()],
+            Self::Rivals => vec![swap, swap, swap, |user| user.reuse_keys()],
         }
     }
 }
 
 impl Options {
     /// The commands that the clients run find it in the environment too.
-    fn token(&self) -> Option<String> {
+    pub fn token(&self) -> Option<String> {
         std::env::var("HEXAD_TOKEN").ok().filter(|_| self.also.contains(&Also::Tokens))
     }
 

@@ -2,6 +2,7 @@
 //! that it breaks.
 
 mod extras;
+mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
 

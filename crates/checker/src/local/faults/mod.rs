@@ -3,8 +3,11 @@
 //! None destroys more than the promises allow, so every acknowledged write must outlive all of them. An error
 //! here is something that should have come about and did not, and its text says what.
 
+mod absence;
 mod access;
 mod disks;
+mod flood;
+mod mistakes;
 mod storm;
 
 use std::path::PathBuf;
@@ -172,6 +175,15 @@ impl Nemesis<'_> {
             Kind::Split | Kind::StormySplit => self.split_shard(blow),
             Kind::Hogs => self.hogs(blow),
             Kind::Recover | Kind::EmptyMajority => self.lose_two_zones(blow),
+            Kind::ColdStart => self.cold_start(blow),
+            Kind::RestartInOutage => self.restart_in_outage(blow),
+            Kind::Resume => self.resume(blow),
+            Kind::UnsafeResume => self.unsafe_resume(blow),
+            Kind::FoundAgain => self.found_again(blow),
+            Kind::Namesake => self.namesake(blow),
+            Kind::Unreadable => self.unreadable(blow),
+            Kind::RecoverDamaged => self.recover_damaged(blow),
+            Kind::Flood => self.flood(blow),
         }
     }
 
@@ -268,6 +280,11 @@ impl Nemesis<'_> {
         let has_quorum = 2 * voters(holders) < blow.all.iter().filter(|node| node.voter).count();
         let names = lost.into_iter().map(|(name, _)| name.clone()).collect();
         let due = if has_quorum && !kept.is_empty() { Due::Without(names) } else { Due::Nothing };
+        if due == Due::Nothing {
+            let what =
+                "lose-shard leaves no quorum or no other shard, so service without a shard is NOT checked";
+            self.recorder.observe(Promise::Evidence, what, true);
+        }
         let ask: Vec<_> = spared.iter().map(Node::endpoint).collect();
         let questions: Vec<_> = (0..32).map(Question::Point).chain([Question::Everything; 3]).collect();
         self.cluster.kill(&struck)?;
