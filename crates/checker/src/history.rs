@@ -285,6 +285,8 @@ pub enum Due {
     Shunned,
     /// A 503 that names one of these shards, or else an answer that did not need them.
     Without(Vec<String>),
+    /// A 503 that names one of these shards. The log has lost its quorum with them, so no other shard can serve.
+    WithoutQuorum(Vec<String>),
 }
 
 /// A multiset of rows, in a form that does not depend on their order and can be added to and taken from.

@@ -66,7 +66,9 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
                     );
                 }
             }
-            Due::Without(shards) => check_without(history, window, shards, timed, verdict),
+            Due::Without(shards) | Due::WithoutQuorum(shards) => {
+                check_without(history, window, shards, timed, verdict)
+            }
             _ => {}
         }
         verdict.notes.push(note);
@@ -110,7 +112,11 @@ fn check_without(history: &History, window: &Window, shards: &[String], timed: b
     if !was_named {
         verdict.broken(Promise::ExplicitFailure, format!("no 503 named {shards:?}"));
     }
-    if !was_served {
+    if matches!(window.due, Due::WithoutQuorum(_)) {
+        verdict
+            .notes
+            .push(format!("the log's quorum went with {shards:?}, so the other shards could not serve"));
+    } else if !was_served {
         verdict
             .broken(Promise::Available, format!("without {shards:?}, no query of other shards was answered"));
     }

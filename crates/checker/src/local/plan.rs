@@ -72,6 +72,8 @@ pub enum Kind {
     Resume,
     /// `hexad cluster resume` where it would drop commits that a running node has seen. Some node must be no voter.
     UnsafeResume,
+    /// `lose-shard`, and then `hexad cluster resume` if that has stopped the log.
+    ResumeWithoutShard,
     /// `hexad cluster init` on nodes whose folders have been emptied.
     FoundAgain,
     /// The folders of another cluster that has the same name.

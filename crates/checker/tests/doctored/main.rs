@@ -337,6 +337,16 @@ fn a_lost_shard_must_be_named_and_the_others_served() {
 }
 
 #[test]
+fn a_lost_shard_must_be_named_even_if_the_log_went_with_it() {
+    let without = |body: &str| {
+        let due = Due::WithoutQuorum(vec!["0000-2048".into()]);
+        broken(|store| store.during(due, |store| store.tell(Question::Everything, Err(status(503, body)))))
+    };
+    assert_eq!(without("the log, and shard 0000-2048"), []);
+    assert_eq!(without("the log"), [Promise::ExplicitFailure]);
+}
+
+#[test]
 fn an_outage_over_two_seconds_is_caught() {
     let outage = |steps: u64| {
         broken(|store| {

@@ -107,7 +107,7 @@ impl Nemesis<'_> {
         self.cluster.start(&a)
     }
 
-    fn resume_command(&self, at: &Node, away: &[Node]) -> Command {
+    pub(super) fn resume_command(&self, at: &Node, away: &[Node]) -> Command {
         let ids: Vec<_> = away.iter().filter(|node| node.voter).map(|node| node.id.to_string()).collect();
         let mut command = self.cluster.hexad();
         command.args(["cluster", "resume", "--endpoint", &at.http, "--without", &ids.join(",")]);

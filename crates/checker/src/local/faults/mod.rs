@@ -168,7 +168,7 @@ impl Nemesis<'_> {
             Kind::Revoke => self.revoke(blow),
             Kind::Stranger => self.stranger(blow),
             Kind::HardCase | Kind::HardCaseEmpty => self.hard_case(blow),
-            Kind::LoseShard => self.lose_shard(blow),
+            Kind::LoseShard | Kind::ResumeWithoutShard => self.lose_shard(blow),
             Kind::Storm | Kind::DiskStorm => self.storm(blow),
             Kind::StormyMove => self.stormy_move(blow),
             Kind::Grow => self.cluster.grow(1, &[]),
@@ -267,7 +267,7 @@ impl Nemesis<'_> {
         disk::wipe(&leaving.data_dir)
     }
 
-    /// Kills every holder of a shard. If that leaves no quorum or no other shard, only errors will do.
+    /// Kills every holder of a shard. The errors must name it, and if the log keeps its quorum, other shards must serve.
     fn lose_shard(&mut self, blow: &Blow) -> Result<()> {
         let shards = self.cluster.shards(&blow.all[0])?;
         let voters =
@@ -279,15 +279,19 @@ impl Nemesis<'_> {
         let (struck, spared) = split(&blow.all, |node| holders.contains(&node.id));
         let has_quorum = 2 * voters(holders) < blow.all.iter().filter(|node| node.voter).count();
         let names = lost.into_iter().map(|(name, _)| name.clone()).collect();
-        let due = if has_quorum && !kept.is_empty() { Due::Without(names) } else { Due::Nothing };
-        if due == Due::Nothing {
-            let what =
-                "lose-shard leaves no quorum or no other shard, so service without a shard is NOT checked";
-            self.recorder.observe(Promise::Evidence, what, true);
-        }
+        let resumes = !has_quorum && blow.fault.kind == Kind::ResumeWithoutShard;
+        let due = match (kept.is_empty(), has_quorum || resumes) {
+            (true, _) => Due::Nothing,
+            (false, true) => Due::Without(names),
+            (false, false) => Due::WithoutQuorum(names),
+        };
         let ask: Vec<_> = spared.iter().map(Node::endpoint).collect();
         let questions: Vec<_> = (0..32).map(Question::Point).chain([Question::Everything; 3]).collect();
         self.cluster.kill(&struck)?;
+        if resumes {
+            sleep(HOLD);
+            run(&mut self.resume_command(spared.first().context("a node is spared")?, &struck))?;
+        }
         let blow = Blow { struck, spared, all: Vec::new(), fault: blow.fault };
         self.window(&blow, due, || {
             sleep(HOLD);
