@@ -101,7 +101,8 @@ impl Nemesis<'_> {
             self.cluster.start(&[&b[..], &c].concat())?;
             self.hold(&blow, HOLD)?;
             let refusal = run(&mut self.resume_command(&b[0], &a)).err();
-            eprintln!("{}", refusal.context("a resumption that would drop known commits is refused")?);
+            let refusal = refusal.context("a resumption that would drop known commits is refused")?;
+            eprintln!("rightly not so: {refusal}");
             self.hold(&blow, HOLD)
         })?;
         self.cluster.start(&a)

@@ -113,7 +113,7 @@ impl Nemesis<'_> {
                 is_recovered = true;
                 break;
             };
-            eprintln!("{refusal}");
+            eprintln!("rightly not so: {refusal}");
             ensure!(contents(&b)? == before, "a recovery that is refused changes nothing");
             self.restore(node, "whole")?;
         }
