@@ -9,7 +9,7 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Commit, NodeId, Placement, Replica, ShardId};
+use hexad_model::{Commit, NodeId, Placement, Replica, Shard, ShardId};
 
 use super::draft::{Draft, ZONES_WANTED};
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
@@ -50,7 +50,7 @@ impl Review<'_> {
             self.balance(&mut draft, &zone);
         }
         self.split_large_shards(&mut draft);
-        remove_drained(&mut draft, placement);
+        self.remove_drained(&mut draft, placement);
         let changed = |draft: Draft| Some(draft.finish()).filter(|next| next != placement);
         // A vote goes in a record of its own, so that the log's refusing it holds up no repair.
         changed(draft).or_else(|| {
@@ -241,6 +241,28 @@ impl Review<'_> {
         }
     }
 
+    /// A drained node leaves one review after it gave up the last thing, so it is told of that first.
+    fn remove_drained(&self, draft: &mut Draft, placement: &Placement) {
+        let before = Draft::of(placement);
+        let holdings = before.holdings();
+        for &node in &before.draining {
+            let is_needed = placement.shards().iter().any(|shard| self.may_hold_last_copy(node, shard));
+            if holdings[&node].is_empty() && !before.members[&node].voter && !is_needed {
+                draft.members.remove(&node);
+                draft.draining.remove(&node);
+            }
+        }
+    }
+
+    /// Whether `node` has given up a part of `shard`, whose only replica has not yet synced as much. The log may have
+    /// been trimmed on the word of `node`, so after a crash that replica would have to copy from it again.
+    fn may_hold_last_copy(&self, node: NodeId, shard: &Shard) -> bool {
+        let [only] = Vec::from_iter(shard.serving())[..] else { return false };
+        let Some(status) = self.status(node) else { return !self.is_dead(node) };
+        let synced = self.sound_replica(only, shard.id).map_or(0, |replica| replica.durable);
+        status.replicas.iter().any(|given_up| given_up.shard.overlaps(shard.id) && given_up.durable > synced)
+    }
+
     fn split_large_shards(&self, draft: &mut Draft) {
         for shard in draft.shards.keys().copied().collect::<Vec<_>>() {
             if self.size_bytes(draft, shard).is_some_and(|bytes| bytes > self.shard_bytes_max) {
@@ -256,18 +278,6 @@ impl Review<'_> {
         });
         if is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
             draft.splitting.insert(shard);
-        }
-    }
-}
-
-/// A drained node leaves one review after it gave up the last thing, so it is told of that first.
-fn remove_drained(draft: &mut Draft, before: &Placement) {
-    let before = Draft::of(before);
-    let holdings = before.holdings();
-    for node in &before.draining {
-        if holdings[node].is_empty() && !before.members[node].voter {
-            draft.members.remove(node);
-            draft.draining.remove(node);
         }
     }
 }

@@ -234,6 +234,32 @@ fn the_only_voter_retires_although_a_second_zone_is_ready_before_its_heir() {
 }
 
 #[test]
+fn a_drained_node_stays_until_the_only_replica_has_synced_what_it_had() {
+    let mut model = Model::new(&[2], None);
+    let given_up = Draft::of(&model.placement).holdings()[&1][0];
+    let mut draft = Draft::of(&model.placement);
+    draft.draining.insert(1);
+    model.placement = draft.finish();
+    while !Draft::of(&model.placement).holdings()[&1].is_empty() {
+        assert!(model.step());
+    }
+
+    let mut observations = model.observe();
+    let Some(Observation::Answered(status)) = observations.get_mut(&1) else { panic!("it answers") };
+    status.replicas.push(ReplicaStatus {
+        shard: given_up,
+        state: ReplicaState::Retired,
+        applied: 9,
+        durable: 9,
+        disk_bytes: 1,
+        problem: None,
+    });
+    assert_eq!(model.review(&observations), None);
+    model.settle();
+    assert!(model.placement.member(1).is_none());
+}
+
+#[test]
 fn a_voter_that_has_no_heir_takes_its_vote_with_it() {
     let votes = |model: &Model| {
         ["z0", "z1", "z2"].map(|zone| model.voters().iter().filter(|it| it.zone == zone).count())
