@@ -85,6 +85,9 @@ impl Operator<'_> {
             {
                 sleep(SECOND / 10).await;
             }
+            if !founds_another && cluster.is_whole() && self.holds_the_only_copy(id) {
+                continue;
+            }
             tracing::info!(id, "putting a disk back");
             self.switch_off(&[id]);
             world.disk(id).restore(&disks[&id]);
@@ -101,6 +104,14 @@ impl Operator<'_> {
             self.switch_on(&cluster.ids()).await;
         }
         Ok(())
+    }
+
+    /// Whether a node is the only voter, or has a shard's only replica. No promise survives the loss of its folder.
+    fn holds_the_only_copy(&self, id: NodeId) -> bool {
+        self.cluster.layout().is_some_and(|layout| {
+            layout.placement.voters().all(|voter| voter.id == id)
+                || layout.placement.shards().iter().any(|shard| shard.serving().eq([id]))
+        })
     }
 
     /// Two machines get each other's disks. Both nodes must stop, and change nothing.
