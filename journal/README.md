@@ -13,6 +13,7 @@ figures come from a machine that was busy with other work, or from single runs o
 **Commits**
 - [The commit path](commit-path.md), and [which Raft](consensus-library.md)
 - [Files that cannot be read](unreadable-files.md), and a recovery that gives whole writes or refuses
+- [Old copies of a lone voter](old-copies-and-forgotten-resumptions.md), and resumptions that are forgotten
 - [Restarts](restarts.md): a voter that cannot trust its disk
 - [A voter that stays away](absent-voters.md): six voters, and the command for when waiting is the only safe thing
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)

@@ -96,6 +96,11 @@ pub fn run(args: Args) -> Result<()> {
         eprintln!("The former files are in {}, which can be deleted.", path.join(kept).display());
     }
     lost.iter().try_for_each(|path| set_aside(path, plan.epoch))?;
+    if !plan.replays_log() {
+        eprintln!(
+            "warning: no commit log could be used, so any writes that the shards had yet to sync are lost."
+        );
+    }
     println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
     println!("It is now {}.", plan.epoch);
     Ok(())

@@ -33,7 +33,7 @@ mod state;
 mod storage;
 mod voter;
 
-pub use client::{Log, LogStatus};
+pub use client::{Log, LogStatus, saved_layout};
 pub use config::LogConfig;
 pub use feed::Feed;
 pub use loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};

@@ -138,7 +138,11 @@ impl TestCluster {
         let bootstrap = self.boot(id);
         let (cluster, process) = (self.clone(), bootstrap.clone());
         let (sender, started) = oneshot::channel();
-        let start = async move { drop(sender.send(cluster.start_node(&process).await)) };
+        let start = async move {
+            if let Err(Err(error)) = sender.send(cluster.start_node(&process).await) {
+                panic!("node {id} failed to start after it had waited: {error}");
+            }
+        };
         self.launched.lock().insert(id, bootstrap.env().clone());
         bootstrap.env().tasks.spawn(start).detach();
         tokio::select! {

@@ -25,6 +25,8 @@ use crate::scenario::{self, eventually};
 const STORM: Duration = Duration::from_secs(8);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PARTS: usize = 6;
+/// Where the files of a node's replicas are.
+const STORES: &str = "shards/";
 
 /// Reports on the folders of nodes, which are stopped for it. Empty folders are left out.
 pub fn reports(world: &World, ids: &[NodeId]) -> Result<Vec<Report>> {
@@ -80,23 +82,26 @@ impl Disaster<'_> {
         world.heal();
 
         let is_damaged = random.chance(0.4);
+        let mut is_store_damaged = false;
         if is_damaged {
             let disk = world.disk(*random.choose(&survivors).expect("a zone has nodes"));
-            random.choose(&disk.files()).map(|file| disk.corrupt(file));
+            if let Some(file) = random.choose(&disk.files()) {
+                is_store_damaged = disk.corrupt(file) && file.starts_with(STORES);
+            }
         }
         let contents = || Vec::from_iter(survivors.iter().map(|&id| world.disk(id).contents()));
         let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| Plan::new(&it)));
         if contents() != before {
             return Err("a report changed the folder".into());
         }
-        let Ok(mut plan) =
-            planned.inspect_err(|error| tracing::info!(%error, is_damaged, is_deposed, "refused"))
-        else {
-            cluster.count(
-                if is_damaged { "recoveries refused after damage" } else { "recoveries refused otherwise" },
-                1,
-            );
-            return Ok(());
+        let mut plan = match planned {
+            Ok(plan) => plan,
+            Err(error) if is_damaged => {
+                tracing::info!(%error, is_deposed, "refused");
+                cluster.count("recoveries refused after damage", 1);
+                return Ok(());
+            }
+            Err(error) => return Err(format!("a recovery from sound folders was refused: {error}")),
         };
         let cut_short = random.choose(&survivors).map(|&id| (id, random.below(200)));
         if apply(world, &plan, &survivors, cut_short).is_err() {
@@ -111,8 +116,9 @@ impl Disaster<'_> {
             1,
         );
         // If a store is damaged, all that is left of its shard may be an older one. The plan must then say so.
-        if is_damaged && !plan.keeps_everything() {
-            must_keep = must_keep.min(plan.commit);
+        if is_store_damaged && plan.commit < must_keep && plan.newest_seen >= must_keep {
+            cluster.count("recoveries from an older store", 1);
+            must_keep = plan.commit;
         }
         // A deposed leader's last entries may stand in for commits of which no survivor has heard.
         if !is_deposed {
@@ -122,7 +128,8 @@ impl Disaster<'_> {
         cluster.ids().into_iter().filter(|id| !survivors.contains(id)).for_each(|id| world.disk(id).wipe());
         cluster.ids().into_iter().for_each(|id| cluster.start(id));
         // Some seeds copy only a few kilobytes a second, and two zones need all of the data.
-        let bytes: u64 = survivors.iter().map(|&id| world.disk(id).used_bytes()).sum();
+        let files = survivors.iter().flat_map(|&id| world.disk(id).contents());
+        let bytes: u64 = files.filter(|(name, _)| name.starts_with(STORES)).map(|it| it.1.len() as u64).sum();
         let copied_by = Instant::now() + Duration::from_secs(2 * bytes / copy_bytes_per_second);
         while !cluster.is_whole() && Instant::now() < copied_by {
             sleep(Duration::from_millis(100)).await;

@@ -227,8 +227,9 @@ fn check_epochs(folder: &Folder, here: &[&Entry<'_>], starting: &[&Member]) -> R
     for (id, own) in starting.iter().filter_map(|member| epochs.get_key_value(&member.id)) {
         if let Some((other, later)) = epochs.iter().find(|(_, epoch)| epoch.supersedes(*own)) {
             bail!(
-                "{} belongs to {own}, and node {other} has since been recovered into epoch {}. Move the folder \
-                 aside, and the node joins again",
+                "{} belongs to {own}, and node {other} has since been recovered into epoch {}. If that \
+                 recovery was cut short, run `hexad recover` again. Otherwise move the folder aside, and the node \
+                 joins again",
                 folder.data_dir(*id).display(),
                 later.number
             );

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result};
-use hexad_runtime::{Env, Lane, Message};
+use hexad_runtime::{Disk, Env, Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -64,17 +64,20 @@ struct History {
     voters: Vec<NodeId>,
 }
 
+/// The layout that a node's folder holds, unless it has none or that is damaged. This blocks.
+pub fn saved_layout(disk: &Disk) -> Result<Option<Arc<Layout>>> {
+    match read_checked(disk, LAYOUT_FILE) {
+        Err(error @ Error::Corrupt(_)) => {
+            tracing::error!("{error}; asking the founders for the layout instead");
+            Ok(None)
+        }
+        saved => saved,
+    }
+}
+
 impl Layouts {
     pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
-        let saved =
-            env.retry_io(|disk| disk.create_dir("log").and_then(|()| read_checked(disk, LAYOUT_FILE)));
-        let layout = match saved.await {
-            Err(error @ Error::Corrupt(_)) => {
-                tracing::error!("{error}; asking the founders for the layout instead");
-                None
-            }
-            saved => saved?,
-        };
+        let layout = env.retry_io(|disk| disk.create_dir("log").and_then(|()| saved_layout(disk))).await?;
         let layout = layout.unwrap_or_else(|| founding_layout(founding));
         for member in founding.members().iter().chain(layout.placement.members()) {
             env.net.set_address(member.id, &member.peer_address);

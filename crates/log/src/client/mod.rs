@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
+pub use self::layouts::saved_layout;
 use self::read::Reader;
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};

@@ -44,6 +44,8 @@ struct Fetch {
     wait: bool,
     /// Asks the node to act as the relay of these buckets, rather than as a voter.
     group: Option<ShardId>,
+    /// The newest layout that the caller has.
+    layout_version: Commit,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -41,6 +41,10 @@ async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<Fe
         return Err(shared.unreachable("its voter has stopped"));
     }
     let view = voter.view.borrow().clone();
+    // Only an old copy of a lone voter can lack a layout, and it may have gone on alone. It is about to stop.
+    if view.is_alone && fetch.layout_version > view.news.layout_version {
+        return Err(shared.unreachable("its copy of the commit log is from before other voters joined"));
+    }
     let last = view.news.commit;
     let mut batch = Batch {
         through: fetch.after,

@@ -86,7 +86,8 @@ impl Upstream {
         let sources = self.sources(shared);
         let (range, wait) = (self.range, self.is_current);
         let ask = |(rank, source): (usize, Source)| async move {
-            let fetch = Fetch { range, after, wait, group: source.group };
+            let layout_version = shared.layouts.current().version;
+            let fetch = Fetch { range, after, wait, group: source.group, layout_version };
             (rank, shared.env.net.call(source.node, fetch).await)
         };
         let mut untried = sources.iter().copied().enumerate();
@@ -186,8 +187,9 @@ async fn catches_up(shared: Arc<Shared>, source: Source, range: ShardId, patienc
     loop {
         sleep(shared.env.random.duration(gap / 2, gap)).await;
         let (after, asked_at) = (*shared.known_commit.borrow(), Instant::now());
-        let reply =
-            shared.env.net.call(source.node, Fetch { range, after, wait: false, group: source.group });
+        let layout_version = shared.layouts.current().version;
+        let fetch = Fetch { range, after, wait: false, group: source.group, layout_version };
+        let reply = shared.env.net.call(source.node, fetch);
         if let Ok(FetchReply::Batch(batch)) = reply.await
             && batch.is_fresh
             && batch.news.commit >= after

@@ -10,13 +10,16 @@
 
 use std::sync::atomic::Ordering;
 
-use hexad_model::{Commit, Error};
+use hexad_model::{Commit, Error, Result};
 use raft::prelude::{EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::messages::{Survey, SurveyReply};
 use super::{IN_FLIGHT_MAX, LEASE_TICKS, Voter};
 use crate::storage::Position;
+
+/// A lone voter skips up to this many terms at each start.
+const SKIPPED_TERMS_MAX: u64 = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Abstention {
@@ -76,8 +79,12 @@ impl Voter {
         self.abstention.problem = None;
         match self.abstention.stage {
             Stage::Surveying => {
+                // Nothing keeps two copies of a lone voter's folder from going on separately. With terms of their
+                // own, their entries can at least be told apart when they meet.
+                let is_alone = self.shared.layouts.voters() == [self.shared.env.node];
+                let skipped = if is_alone { self.shared.env.random.below(SKIPPED_TERMS_MAX) } else { 0 };
                 let raft = &mut self.raw.raft;
-                raft.become_follower(term.max(raft.term), INVALID_ID);
+                raft.become_follower(term.max(raft.term) + skipped, INVALID_ID);
                 // It may have voted in this term, so it does not vote in it again.
                 raft.vote = raft.id;
                 self.abstention.stage = Stage::Below(floor);
@@ -104,6 +111,29 @@ impl Voter {
                 let _ = self.raw.campaign();
             }
         }
+    }
+
+    /// Stops the node if it has gone on alone from an old copy of its folder. No layout can be committed without a
+    /// lone voter, so one that it does not have is from another history.
+    pub(super) fn check_is_not_forked(&self) -> Result<()> {
+        let (layouts, Some(state)) = (&self.shared.layouts, &self.state) else { return Ok(()) };
+        let newest = layouts.rumoured_version().max(layouts.current().version);
+        let is_forked = newest > state.layout.version
+            && self.abstention.is_over()
+            && self.applied == self.last().index
+            && self.dismissed.is_empty()
+            && self.raft_voters() == [self.shared.env.node];
+        if !is_forked {
+            return Ok(());
+        }
+        let error = Error::Invalid(
+            "this folder is an old copy from when the cluster had one voter, and has gone on alone while the cluster \
+             went another way. Stop every node, move this folder aside, and start them again. Keep the folder, since it \
+             holds the only copy of what was written here"
+                .into(),
+        );
+        self.shared.env.halt(error.clone());
+        Err(error)
     }
 
     /// Whether Raft may see `message`, which this corrects for what either side may have forgotten.

@@ -1,6 +1,6 @@
 //! What a voter does only while it leads: taking records, and answering when they are committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use hexad_model::{Commit, Error, NodeId, Placement, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::messages::{Append, AppendReply};
+use super::messages::{Append, AppendReply, DiskHealth};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
 use crate::record::{Outcome, Record};
@@ -51,9 +51,11 @@ pub(super) struct Leader {
     /// Answers that hold once their commit is applied.
     waiting: BTreeMap<Commit, Vec<(Outcome, Reply)>>,
     pub durability: Durability,
-    /// The Raft ids of the followers whose disks take writes, since when, and when each last said so.
-    writable: BTreeMap<u64, (Instant, Instant)>,
-    /// For how long its own disk has not.
+    /// By Raft id: how each follower's disk is, since when, and when it last said so.
+    disks: BTreeMap<u64, (DiskHealth, Instant, Instant)>,
+    /// The Raft ids of the followers whose last word was that their disk is failing.
+    failing: BTreeSet<u64>,
+    /// For how long its own disk has been failing.
     failed_ticks: usize,
     /// Whether a change of voters has yet to be followed by an entry that records it as committed.
     owes_entry: bool,
@@ -66,20 +68,29 @@ impl Leader {
         self.since_ms + self.since.elapsed().as_millis() as u64
     }
 
-    pub fn note_disk(&mut self, follower: u64, can_write: bool) {
+    pub fn note_disk(&mut self, follower: u64, health: DiskHealth) {
         let now = Instant::now();
-        if can_write {
-            self.writable.entry(follower).or_insert((now, now)).1 = now;
-        } else {
-            self.writable.remove(&follower);
-        }
+        let since = self.disks.get(&follower).filter(|old| old.0 == health).map_or(now, |old| old.1);
+        self.disks.insert(follower, (health, since, now));
+        match health {
+            DiskHealth::Failing => self.failing.insert(follower),
+            DiskHealth::Prompt | DiskHealth::Slow => self.failing.remove(&follower),
+        };
+    }
+
+    pub fn note_disk_problem(&mut self, follower: NodeId) {
+        self.failing.insert(raft_id(follower));
+    }
+
+    /// What the follower has lately said of its disk, and for how long that has been so.
+    fn disk_of(&self, follower: u64) -> Option<(DiskHealth, Duration)> {
+        let &(health, since, said) = self.disks.get(&follower)?;
+        (said.elapsed() < TICK * FRESH_TICKS as u32).then(|| (health, since.elapsed()))
     }
 
     /// Whether the follower's disk works, and has for at least `ticks`.
     fn is_writable(&self, follower: u64, ticks: usize) -> bool {
-        self.writable.get(&follower).is_some_and(|(since, said)| {
-            since.elapsed() >= TICK * ticks as u32 && said.elapsed() < TICK * FRESH_TICKS as u32
-        })
+        matches!(self.disk_of(follower), Some((DiskHealth::Prompt, time)) if time >= TICK * ticks as u32)
     }
 
     /// A cluster of one zone keeps a single copy, and says so. From the moment that a second zone has a
@@ -125,7 +136,8 @@ impl Voter {
                 since_ms: state.time_ms,
                 waiting: BTreeMap::new(),
                 durability: Durability::default(),
-                writable: BTreeMap::new(),
+                disks: BTreeMap::new(),
+                failing: BTreeSet::new(),
                 failed_ticks: 0,
                 owes_entry: false,
                 one_sided: (0, None),
@@ -260,11 +272,29 @@ impl Voter {
             return Err(Error::Unavailable(problem));
         }
         let is_bulky = matches!(record, Record::Write(_) | Record::MoveHubEntries { .. });
+        if is_bulky || matches!(record, Record::Load(_)) {
+            self.check_followers_disks()?;
+        }
         if is_bulky && self.store.disk_bytes() >= self.shared.config.full_bytes {
             let reason = "the commit log is full, since some shard has not been synced in two zones";
             return Err(Error::Unavailable(reason.into()));
         }
         Ok(())
+    }
+
+    /// A record that no majority can sync is refused. Once proposed, its outcome would be unknown until they can.
+    fn check_followers_disks(&self) -> Result<()> {
+        let Some(leader) = self.leader.as_ref().filter(|it| !it.failing.is_empty()) else { return Ok(()) };
+        let voters = self.raft_voters();
+        let heard = voters.iter().filter(|&&node| leader.disk_of(raft_id(node)).is_some());
+        let (failing, working): (Vec<NodeId>, Vec<NodeId>) =
+            heard.partition(|&&node| leader.failing.contains(&raft_id(node)));
+        if failing.is_empty() || working.len() + 1 >= majority(voters.len()) {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "the commit log cannot be written: the disks of nodes {failing:?} are full or failing"
+        )))
     }
 
     /// Only after [`Voter::can_propose`], and for a change of voters, while no other is pending.

@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Canvass, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable, Seen, Survey,
-    Surveying, Waiver,
+    Append, AppendReply, Canvass, DiskHealth, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal,
+    ReportDurable, Seen, Survey, Surveying, Waiver,
 };
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
@@ -179,10 +179,10 @@ fn serve(shared: &Arc<Shared>) {
         if !node.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
             node.layouts.hear_of(signal.layout_version, from);
         }
-        std::future::ready(
-            parse(&signal.message).and_then(|it| pass_to_raft(&node, it, Some(signal.can_write))),
-        )
+        std::future::ready(parse(&signal.message).and_then(|it| pass_to_raft(&node, it, Some(signal.disk))))
     });
+    let node = shared.clone();
+    net.handle(move |from, DiskProblem| std::future::ready(pass(&node, Input::DiskProblem(from))));
     let (node, receiver) = (shared.clone(), keys.clone());
     net.handle(move |from, RaftData(bytes)| match parse(&bytes) {
         Ok(snapshot) if snapshot.get_msg_type() == MessageType::MsgSnapshot => {
@@ -253,8 +253,8 @@ fn parse(bytes: &Bytes) -> Result<Message> {
         .map_err(|error| Error::Corrupt(format!("a Raft message: {error}")))
 }
 
-fn pass_to_raft(shared: &Shared, message: Message, can_write: Option<bool>) -> Result<()> {
-    pass(shared, Input::Raft { message: Box::new(message), can_write })
+fn pass_to_raft(shared: &Shared, message: Message, disk: Option<DiskHealth>) -> Result<()> {
+    pass(shared, Input::Raft { message: Box::new(message), disk })
 }
 
 async fn answer_probe(shared: Arc<Shared>, probe: Probe) -> Result<Result<ProbeReply, Surveying>> {

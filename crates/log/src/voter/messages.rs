@@ -15,14 +15,32 @@ use crate::storage::Position;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftSignal {
     pub message: Bytes,
-    /// Whether the sender's disk takes writes, and promptly.
-    pub can_write: bool,
+    pub disk: DiskHealth,
     /// The sender's layout, for a receiver whose disk is older than the sender's membership.
     pub layout_version: Commit,
 }
 
+/// Whether a voter's disk takes writes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DiskHealth {
+    Prompt,
+    Slow,
+    /// It is full, or its last write failed.
+    Failing,
+}
+
 impl Message for RaftSignal {
     const NAME: &'static str = "log.raft-signal";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+/// Tells the leader that the sender's disk is [failing](DiskHealth::Failing).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DiskProblem;
+
+impl Message for DiskProblem {
+    const NAME: &'static str = "log.disk-problem";
     const LANE: Lane = Lane::Control;
     type Reply = ();
 }

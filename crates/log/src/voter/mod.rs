@@ -41,7 +41,7 @@ use self::abstention::Abstention;
 use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
-use self::messages::{News, Survey, SurveyReply};
+use self::messages::{DiskHealth, News, Survey, SurveyReply};
 use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
@@ -85,6 +85,8 @@ pub(crate) struct View {
     /// Whether its term is at least any that it promised before it restarted.
     pub has_surveyed: bool,
     pub is_voting: bool,
+    /// Whether its log makes it the only voter.
+    pub is_alone: bool,
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
     pub problem: Option<String>,
@@ -93,7 +95,7 @@ pub(crate) struct View {
 enum Input {
     Raft {
         message: Box<Message>,
-        can_write: Option<bool>,
+        disk: Option<DiskHealth>,
     },
     Append(Request),
     Pin(NodeId, messages::Pin),
@@ -110,6 +112,8 @@ enum Input {
     Synced(Result<()>),
     HardStateDamaged,
     FreeBytes(u64),
+    /// This follower's disk is full or failing.
+    DiskProblem(NodeId),
     SnapshotAdvanced(Result<Commit>),
 }
 
@@ -241,7 +245,7 @@ impl Voter {
     /// Records go to `held`, for the next round.
     fn take(&mut self, input: Input, held: &mut Vec<Request>) -> Result<(), Stop> {
         match input {
-            Input::Raft { message, can_write } => self.step(*message, can_write),
+            Input::Raft { message, disk } => self.step(*message, disk),
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
@@ -258,7 +262,11 @@ impl Voter {
             Input::HardStateDamaged => {
                 self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() })
             }
-            Input::FreeBytes(bytes) => self.is_short_of_room = bytes < self.shared.config.free_bytes_min,
+            Input::FreeBytes(bytes) => {
+                self.is_short_of_room = bytes < self.shared.config.free_bytes_min;
+                self.report_disk_problem();
+            }
+            Input::DiskProblem(node) => self.leader.iter_mut().for_each(|it| it.note_disk_problem(node)),
             Input::SnapshotAdvanced(result) => self.snapshot_advanced(result),
         }
         Ok(())
@@ -280,9 +288,9 @@ impl Voter {
         Ok(())
     }
 
-    fn step(&mut self, mut message: Message, can_write: Option<bool>) {
-        if let (Some(leader), Some(can_write)) = (&mut self.leader, can_write) {
-            leader.note_disk(message.from, can_write);
+    fn step(&mut self, mut message: Message, disk: Option<DiskHealth>) {
+        if let (Some(leader), Some(disk)) = (&mut self.leader, disk) {
+            leader.note_disk(message.from, disk);
         }
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
         let is_flooded = self.syncs.queued_bytes() > self.shared.limits.pending_bytes;
@@ -331,6 +339,7 @@ impl Voter {
             leads: self.leader.as_ref().map(|_| self.raft_voters()),
             has_surveyed: self.abstention.has_surveyed(),
             is_voting: self.abstention.is_over() && self.state.is_some(),
+            is_alone: self.raft_voters() == [self.shared.env.node],
             is_fresh: self.abstention.is_over()
                 && (hears_leader || self.leader.is_some())
                 && self.syncs.busy_ticks() < FRESH_TICKS

@@ -14,7 +14,7 @@ use raft::prelude::{ConfChange, ConfChangeType, Entry, Message, MessageType};
 use raft::{SnapshotStatus, StateRole};
 use tokio::sync::mpsc;
 
-use super::messages::{RaftData, RaftSignal};
+use super::messages::{DiskHealth, DiskProblem, RaftData, RaftSignal};
 use super::{FRESH_TICKS, Input, Voter};
 use crate::client::Shared;
 use crate::entry::{decode, effect_of, size_bytes};
@@ -149,6 +149,7 @@ impl Voter {
         loop {
             self.discount_dismissed()?;
             self.end_abstention_if_due();
+            self.check_is_not_forked()?;
             self.follow_role()?;
             if self.raw.has_ready() {
                 self.take_ready()?;
@@ -252,10 +253,19 @@ impl Voter {
             tracing::error!("the commit log cannot be written, and will try again: {error}");
         }
         self.syncs.failure = result.err();
+        self.report_disk_problem();
         if self.syncs.failure.is_none() {
             let batch = self.syncs.running.take().expect("a job was running");
             self.syncs.busy_ticks = 0;
             self.release(batch);
+        }
+    }
+
+    /// Tells the leader without waiting for its heartbeat, so that it takes no more writes which cannot be synced.
+    pub(super) fn report_disk_problem(&self) {
+        let leader = node_id(self.raw.raft.leader_id).filter(|_| !self.is_leader());
+        if let Some(leader) = leader.filter(|_| self.disk_problem().is_some()) {
+            self.shared.env.net.send(leader, DiskProblem);
         }
     }
 
@@ -281,9 +291,13 @@ impl Voter {
                 self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
             }
             _ => {
-                let can_write = self.disk_problem().is_none() && self.syncs.busy_ticks < FRESH_TICKS;
+                let disk = match self.disk_problem() {
+                    Some(_) => DiskHealth::Failing,
+                    None if self.syncs.busy_ticks >= FRESH_TICKS => DiskHealth::Slow,
+                    None => DiskHealth::Prompt,
+                };
                 let layout_version = self.shared.layouts.current().version;
-                net.send(to, RaftSignal { message: bytes, can_write, layout_version });
+                net.send(to, RaftSignal { message: bytes, disk, layout_version });
             }
         }
     }

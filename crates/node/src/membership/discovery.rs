@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Commit, Epoch, Error, NodeId, Result};
+use hexad_model::{Commit, Epoch, Error, Layout, Member, NodeId, Result};
 use hexad_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -223,12 +223,15 @@ impl Bootstrap {
 
     /// The seeds that must be heard before this node may start.
     ///
-    /// A cluster that was founded in one zone needed no other for a majority. Old folders of that zone still say
-    /// so, and would go on from where they were. Once the cluster has grown, it needs another zone anyway.
-    pub(super) fn witnesses(&self, identity: &Identity) -> Vec<NodeId> {
+    /// A cluster that was founded in one zone, or shrank to one, needed no other for a majority. Old folders of that
+    /// zone still say so, and would go on from where they were. Once the cluster has grown, it needs another zone anyway.
+    pub(super) fn witnesses(&self, identity: &Identity, saved: Option<&Layout>) -> Vec<NodeId> {
         let zone = &identity.zone;
+        let are_all_here = |members: &[Member]| members.iter().all(|member| member.zone == *zone);
+        let was_alone = are_all_here(&identity.founding.members)
+            || saved.is_some_and(|layout| are_all_here(layout.placement.members()));
         // After a recovery the other zones are known to be gone, and one zone has to work by itself.
-        if identity.epoch.is_recovered() || identity.founding.members.iter().any(|it| it.zone != *zone) {
+        if identity.epoch.is_recovered() || !was_alone {
             return Vec::new();
         }
         self.0.config.seeds.iter().filter(|seed| seed.zone != *zone).map(|seed| seed.id).collect()

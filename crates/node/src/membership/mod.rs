@@ -33,6 +33,7 @@ use self::discovery::{AskFounding, AskPresence, Census};
 use self::founding::Found;
 pub(crate) use self::identity::FILE as IDENTITY_FILE;
 pub use self::identity::{Founding, Identity};
+pub(crate) use self::resumption::FILE as RESUMPTIONS_FILE;
 pub use self::resumption::Resumed;
 use self::resumption::Resumption;
 use crate::{Node, NodeConfig};
@@ -191,8 +192,9 @@ impl Bootstrap {
 
     /// Asks the listed nodes whether this folder belongs among them, before anything in it is opened.
     async fn check_against_peers(&self, identity: &Identity) -> Result<Census> {
+        let saved = self.env().retry_io(hexad_log::saved_layout).await?;
         loop {
-            let witnesses = self.witnesses(identity);
+            let witnesses = self.witnesses(identity, saved.as_deref());
             let census = match witnesses.is_empty() {
                 true => Census::of_sample(self).await,
                 false => Census::until_vouched(self, identity.epoch, &witnesses).await,
@@ -202,7 +204,7 @@ impl Bootstrap {
                 return Ok(census);
             }
             self.report_obstacle(format!(
-                "the cluster was founded in this zone alone, and this folder may be from before other zones \
+                "the cluster was once in this zone alone, and this folder may be from before other zones \
                  joined. It waits for nodes {witnesses:?}: start them, or if they are gone for good, list them \
                  as `retired` in the cluster's file"
             ));

@@ -24,7 +24,7 @@ use super::{Bootstrap, Identity};
 use crate::Node;
 use crate::replicas::folders;
 
-const FILE: &str = "resumptions";
+pub(crate) const FILE: &str = "resumptions";
 /// Holds a numbered folder for each time that this node has set data aside. Only an operator removes them.
 const SET_ASIDE_FOLDER: &str = "set-aside";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -273,23 +273,31 @@ fn set_aside(env: &Env, last_commit: Commit) -> Result<()> {
     Ok(())
 }
 
-/// A damaged file counts as none. The node then sets aside more than it need have, and loses nothing.
+/// The file holds its list twice, and a damaged half is mended from the other. No peer could stand in for it: a node
+/// that forgot a resumption would set aside every write since, and it may hold their last copy.
 fn read(disk: &Disk) -> Result<Vec<Resumption>> {
     let Some(bytes) = disk.read(FILE)? else { return Ok(Vec::new()) };
-    match bytes.split_last_chunk() {
-        Some((json, checksum)) if xxh3_64(json) == u64::from_le_bytes(*checksum) => {
-            serde_json::from_slice(json)
-                .map_err(|error| Error::UnknownFormat(format!("the file {FILE}: {error}")))
-        }
-        _ => {
-            tracing::error!("the file {FILE} fails its checksum; asking the other nodes instead");
-            Ok(Vec::new())
-        }
+    let (first, second) = bytes.split_at(bytes.len() / 2);
+    let intact = [first, second].into_iter().find_map(|half| {
+        let (json, checksum) = half.split_last_chunk()?;
+        (xxh3_64(json) == u64::from_le_bytes(*checksum)).then_some(json)
+    });
+    let json = intact.ok_or_else(|| {
+        Error::Corrupt(format!(
+            "the file {FILE} fails its checksum; move the folder aside and keep it, and the node rebuilds it"
+        ))
+    })?;
+    let resumptions: Vec<Resumption> = serde_json::from_slice(json)
+        .map_err(|error| Error::UnknownFormat(format!("the file {FILE}: {error}")))?;
+    if first != second {
+        tracing::error!("half of the file {FILE} fails its checksum; writing it again");
+        let _ = write(disk, &resumptions);
     }
+    Ok(resumptions)
 }
 
 fn write(disk: &Disk, resumptions: &[Resumption]) -> Result<()> {
     let mut bytes = serde_json::to_vec(resumptions).expect("it is plain data");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    disk.write_atomically(FILE, &bytes)
+    disk.write_atomically(FILE, &bytes.repeat(2))
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::IDENTITY_FILE;
+use crate::membership::{IDENTITY_FILE, RESUMPTIONS_FILE};
 use crate::replicas::folders::{self, Folder};
 
 const KEPT_FOLDER: &str = "before-recovery";
@@ -83,6 +83,9 @@ impl Plan {
     /// machine's folders before applying the plan to any.
     pub fn check(&self, current: &Report) -> Result<()> {
         let node = current.identity.node;
+        // A survivor that was started before its turn has met this very recovery, and changed nothing else.
+        let superseded_by = current.superseded_by.filter(|&later| later != self.epoch);
+        let current = &Report { superseded_by, ..current.clone() };
         match self.reports.get(&node) {
             Some(report) if report.is_same_as(current) => Ok(()),
             Some(_) => Err(Error::Invalid(format!(
@@ -160,7 +163,7 @@ impl Plan {
 fn keep_original(disk: &Disk) -> Result<String> {
     let unfinished = format!("{WORK_FOLDER}/original");
     disk.create_dir(&unfinished)?;
-    for name in REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE]) {
+    for name in REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE, RESUMPTIONS_FILE]) {
         if disk.exists(name)? {
             disk.hard_link_all(name, format!("{unfinished}/{name}"))?;
         }

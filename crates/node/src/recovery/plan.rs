@@ -113,6 +113,9 @@ impl Plan {
         for (node, report) in &reports {
             let damage = report.log.damage.iter().chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
+            let later = report.superseded_by;
+            doubts
+                .extend(later.map(|it| format!("node {node}: the cluster has gone on without it, as {it}")));
         }
         let committed = histories.iter().map(|history| history.through);
         let committed =
@@ -142,6 +145,11 @@ impl Plan {
     /// Whether the plan is sure to keep every write of which the survivors hold any part.
     pub fn keeps_everything(&self) -> bool {
         self.newest_seen == self.commit && self.doubts.is_empty()
+    }
+
+    /// Whether a survivor's log is replayed. If not, the writes that the shards had yet to sync are lost.
+    pub fn replays_log(&self) -> bool {
+        self.restart.keeps_entries
     }
 
     /// The node whose folder holds the log from now on.

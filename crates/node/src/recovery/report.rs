@@ -2,7 +2,7 @@
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Error, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
 use hexad_runtime::Env;
 use hexad_store::{Cache, Lineage, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,10 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check.
     pub(super) stores: Vec<StoreReport>,
-    /// What is wrong with the others, and any other reason to doubt the folder.
+    /// What is wrong with the others.
     pub(super) damage: Vec<String>,
+    /// The later epoch that the folder's node has met, if any.
+    pub(super) superseded_by: Option<Epoch>,
     /// The staged files of bulk loads that pass every check.
     pub(super) staged: Vec<(LoadId, ShardId, String)>,
 }
@@ -66,10 +68,17 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
             store => stores.push(store?),
         }
     }
-    let later = identity.superseded_by(root)?;
-    damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
+    let superseded_by = identity.superseded_by(root)?;
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
-    Ok(Some(Report { identity, nonce: RandomId(env.random.u128()), log, stores, damage, staged }))
+    Ok(Some(Report {
+        identity,
+        nonce: RandomId(env.random.u128()),
+        log,
+        stores,
+        damage,
+        superseded_by,
+        staged,
+    }))
 }
 
 fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {

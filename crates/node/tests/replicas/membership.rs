@@ -50,6 +50,113 @@ fn a_founders_folder_from_before_the_other_zones_waits_for_them() {
     });
 }
 
+#[test]
+fn a_folder_from_when_the_cluster_had_shrunk_to_one_zone_waits_for_the_zones_that_joined_since() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let shrink = PlacementOrder::DrainAll { nodes: vec![2, 3], allows_fewer_zones: true };
+        cluster.node(1).order(&shrink, Instant::now() + LONG).await.unwrap();
+        cluster.wait_until("it has shrunk", || cluster.layout().placement.members().len() == 1).await;
+        sleep(LONG).await;
+        (2..=3).for_each(|id| world.crash(id));
+        let old = world.disk(1).image();
+        for id in 5..=6 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        write(&cluster, 1, "late").await.unwrap();
+        [1, 5, 6].into_iter().for_each(|id| world.crash(id));
+        world.disk(1).restore(&old);
+
+        let first = cluster.boot(1);
+        let mut starting = std::pin::pin!(cluster.start_node(&first));
+        assert!(timeout(LONG, &mut starting).await.is_err(), "alone, it would answer from the old folder");
+        for id in 5..=6 {
+            cluster.restart(id).await.unwrap();
+        }
+        let first = starting.await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&first, "?s <p> ?o").await, 2);
+    });
+}
+
+/// It cannot be kept from serving, since the folder is just what a recovered zone that is still alone would have.
+#[test]
+fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_others() {
+    for (stray_writes, is_stopped_first) in [(2, false), (2, true), (40, false), (40, true)] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            (1..=3).for_each(|id| world.crash(id));
+            recover_from(world, 1);
+            let old = world.disk(1).image();
+            (2..=3).for_each(|id| world.disk(id).wipe());
+            for id in 1..=3 {
+                cluster.restart(id).await.unwrap();
+            }
+            cluster.wait_ready().await;
+            for number in 0..10 {
+                write(&cluster, 1, &format!("kept{number}")).await.unwrap();
+            }
+            (1..=3).for_each(|id| world.crash(id));
+
+            world.disk(1).restore(&old);
+            let mut stray = cluster.restart(1).await.unwrap();
+            cluster.wait_ready().await;
+            for number in 0..stray_writes {
+                write(&cluster, 1, &format!("stray{number}")).await.unwrap();
+            }
+            if is_stopped_first {
+                world.crash(1);
+            }
+            for id in 2..=3 {
+                cluster.restart(id).await.unwrap();
+            }
+            if is_stopped_first {
+                stray = cluster.restart(1).await.unwrap();
+            }
+            sleep(LONG).await;
+            // If it was stopped first, the others may only find that it knows of commits which they lack.
+            let all_wait = || cluster.running().iter().all(|node| !node.is_ready());
+            assert!(stray.env().tasks.is_shut_down() || (is_stopped_first && all_wait()));
+
+            (1..=3).for_each(|id| world.crash(id));
+            world.disk(1).wipe();
+            for id in [2, 3, 1] {
+                cluster.restart(id).await.unwrap();
+            }
+            cluster.wait_ready().await;
+            for node in cluster.running() {
+                assert_eq!(count_rows(&node, "?s <p> ?o").await, 10);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_survivor_that_was_started_before_its_recovery_can_still_be_recovered() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        write(&cluster, 1, "kept").await.unwrap();
+        sleep(LONG).await;
+        (1..=6).for_each(|id| world.crash(id));
+        let report = |id| recovery::inspect(&world.start(id)).unwrap().unwrap();
+        let plan = recovery::Plan::new(&[report(1), report(4)]).unwrap();
+        let recover = |id| {
+            let current = report(id);
+            plan.apply(&world.start(id), &current).unwrap();
+        };
+        recover(1);
+        cluster.restart(1).await.unwrap();
+        let refusal = cluster.restart(4).await.err().expect("it is refused");
+        assert!(refusal.to_string().contains("with the same reports"), "{refusal}");
+        recover(4);
+        let second = cluster.restart(4).await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&second, "?s <p> ?o").await, 1);
+    });
+}
+
 /// The three voters lose their disks. They get the cluster's id from a node that holds no log, and which then goes.
 #[test]
 fn voters_that_have_all_lost_their_logs_do_not_begin_the_log_again() {

@@ -145,6 +145,19 @@ fn a_failed_read_fails_the_report_rather_than_leave_something_out() {
 }
 
 #[test]
+fn a_recovery_without_any_log_says_so() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        cluster.insert(1, &triples("synced")).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        cluster.insert(1, &triples("logged")).await.unwrap();
+        let env = world.start(1);
+        env.disk.remove_dir("log/voter").unwrap();
+        assert!(!Plan::new(&[inspect(&env).unwrap().unwrap()]).unwrap().replays_log());
+    });
+}
+
+#[test]
 fn a_stale_report_is_refused_before_anything_changes() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 3).await;

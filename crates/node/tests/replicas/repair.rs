@@ -217,9 +217,14 @@ fn a_false_alarm_on_the_only_copy_passes() {
 
 #[test]
 fn full_or_failing_disks_refuse_writes_serve_reads_and_recover() {
+    // The disks that fail are first those of half of the voters, and then those of replicas alone.
+    break_half_of_the_disks(&TestConfig::new(6));
+    break_half_of_the_disks(&TestConfig::with_three_voters(6));
+}
+
+fn break_half_of_the_disks(config: &TestConfig) {
     for_each_seed(async |world| {
-        // The disks that fail hold no vote, so commits go on until their replicas have something to fail at.
-        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        let cluster = TestCluster::start_with(world, config.clone()).await;
         let traffic = Traffic::start(&cluster);
         for is_full in [true, false] {
             let set_broken = |is_broken: bool| {
@@ -230,12 +235,13 @@ fn full_or_failing_disks_refuse_writes_serve_reads_and_recover() {
             };
             traffic.writes(50).await;
             set_broken(true);
-            cluster
-                .wait_until("it is noticed", || (4..=6).all(|node| has_problem(&cluster.node(node))))
-                .await;
+            // If the log stops first, a replica may have nothing left to fail at.
+            let has_noticed = |node: &Node| has_problem(node) || node.status().log_problem.is_some();
+            cluster.wait_until("it is noticed", || (4..=6).all(|id| has_noticed(&cluster.node(id)))).await;
             let triples: Vec<_> =
                 (0..20).map(|number| [format!("<x{number}"), "<p".into(), "<o".into()]).collect();
-            assert!(matches!(cluster.insert(1, &triples).await, Err(Error::Unavailable(_))));
+            let outcome = cluster.insert(1, &triples).await;
+            assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
             let (_, reads) = traffic.progress();
             cluster.wait_until("reads go on", || traffic.progress().1 > reads + 5).await;
 

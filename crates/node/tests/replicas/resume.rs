@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hexad_model::{Error, NodeId, Result};
-use hexad_node::Resumed;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::{Resumed, recovery};
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep};
 
@@ -106,6 +106,52 @@ fn it_is_refused_if_a_replica_has_seen_writes_that_would_be_lost() {
         cluster.wait_ready().await;
         assert_everywhere(&cluster, [5, 20, 0]).await;
         assert_eq!(set_aside(world, 1), [""; 0]);
+    });
+}
+
+/// After a resumption, nodes 2 and 3 acknowledge writes that node 1 lacks. Then `mishap` befalls each of the two.
+async fn restart_after(world: &World, mishap: impl Fn(NodeId)) {
+    let cluster = leave_writes_on_node_one(world, 3).await;
+    resume(&cluster, 3, &[1]).await.unwrap();
+    world.crash(1);
+    world.heal();
+    cluster.restart(1).await.unwrap();
+    cluster.wait_ready().await;
+    world.crash(1);
+    sleep(3 * SECOND).await;
+    insert(&cluster, 2, "new", 3).await;
+    (2..=3).for_each(|node| world.crash(node));
+    (2..=3).for_each(mishap);
+    for node in 1..=3 {
+        cluster.restart(node).await.unwrap();
+    }
+    cluster.wait_ready().await;
+    assert_everywhere(&cluster, [5, 0, 3]).await;
+}
+
+#[test]
+fn a_damaged_record_of_a_resumption_costs_no_later_write() {
+    for_each_seed(async |world| {
+        restart_after(world, |node| assert!(world.disk(node).corrupt("resumptions"))).await;
+    });
+}
+
+#[test]
+fn undoing_a_recovery_of_a_cluster_that_was_resumed_costs_no_later_write() {
+    for_each_seed(async |world| {
+        let recover_and_undo = |node| {
+            let env = world.start(node);
+            let report = recovery::inspect(&env).unwrap().unwrap();
+            let plan = recovery::Plan::new(std::slice::from_ref(&report)).unwrap();
+            let kept = plan.apply(&env, &report).unwrap();
+            for name in env.disk.list("").unwrap().iter().filter(|name| !kept.starts_with(*name)) {
+                env.disk.rename(name, format!("before-recovery/{name}")).unwrap();
+            }
+            for name in env.disk.list(&kept).unwrap() {
+                env.disk.rename(format!("{kept}/{name}"), name).unwrap();
+            }
+        };
+        restart_after(world, recover_and_undo).await;
     });
 }
 

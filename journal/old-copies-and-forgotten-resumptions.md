@@ -1,0 +1,21 @@
+# Old copies of a lone voter, and resumptions that are forgotten
+
+Each of these was found by running real processes as a careless operator would.
+
+**A copy of a lone voter mixed two histories.** A recovered zone was copied, the other zones rejoined and took 13 writes, and the
+copy was then started alone and took 41. When the others returned, every node answered with the 41 and without the 13. After shrinking
+to one zone and growing again, the answer held writes of both sides. The two sides had used the same Raft terms, so Raft saw one log.
+
+- After shrinking, the cluster's file names zones that the folder's layout lacks. The node now waits for them, as a founder did already.
+- After a recovery that is not possible: the copy, the file and the silent peers are just those of a zone that must work alone.
+- Fencing the growth like a resumption was rejected. A node of the first zone that was down meanwhile would set aside a shard's only copy.
+- So the copy serves, and is stopped when it meets the others. A lone voter skips a random number of terms at each start, stops when it
+  hears of a layout that it did not commit, and feeds nobody who has one. The last was missed at first: a replica took the copy's
+  entries in the moment before it stopped. What is still not caught is in docs/promises.md.
+
+**Forgetting a resumption lost every write since.** A folder without its record of `hexad cluster resume` takes itself for one that was
+absent, and sets aside its log. The record was left out of `before-recovery`, so undoing a recovery lost 10 of 20 writes, and a damaged
+record counted as none. It is now kept with the rest, and holds its list twice. If both halves are damaged the node does not start.
+
+**A leader took writes that no majority could sync.** With the disks of three of six voters full, a write got a 504. Followers now
+report a failing disk at once, and the leader refuses. Waiting for the next heartbeat left a gap that the test found.
