@@ -8,7 +8,7 @@ use crate::{Hubs, Id, Quad, Side, TermList};
 pub type Commit = u64;
 
 /// The graphs that a `CLEAR` or `DROP` empties.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GraphTarget {
     /// One graph, which may be [`Id::DEFAULT_GRAPH`].
     One(Id),

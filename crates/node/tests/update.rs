@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use hexad_log::IdempotencyKey;
-use hexad_model::{Commit, Error, Result};
+use hexad_log::{IdempotencyKey, ShardEvent};
+use hexad_model::{Commit, Error, Result, ShardId};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{Node, UpdateRequest};
 use hexad_runtime::{Pool, sim};
@@ -127,6 +127,26 @@ fn an_update_too_large_for_memory_is_refused_but_a_drop_is_never_too_large() {
         update(cluster.node(1), "DROP GRAPH <g>").await.unwrap();
         assert_eq!(count_rows(&cluster.node(1), "GRAPH ?g { ?s ?p ?o }").await, 0);
         cluster.wait_until("memory is given back", || used() == standing).await;
+    });
+}
+
+#[test]
+fn shards_are_sent_each_clear_once_and_none_of_a_graph_that_never_existed() {
+    sim::run(7, async |world| {
+        let cluster = TestCluster::start(&world, 1).await;
+        let node = || cluster.node(1);
+        let before = update(node(), "INSERT DATA { GRAPH <old> { <a> <p> <b> } }").await.unwrap();
+        let mut feed = node().log().follow(ShardId::ALL, before);
+        let text = "DROP GRAPH <old> ; DROP GRAPH <new> ; INSERT DATA { GRAPH <new> { <a> <p> <c> } } ; DROP GRAPH <old>";
+        update(node(), text).await.unwrap();
+        let clears = loop {
+            if let [(_, ShardEvent::Changes(changes))] = &feed.next().await.unwrap().events[..] {
+                break changes.clears.len();
+            }
+        };
+        assert_eq!(clears, 1);
+        assert_eq!(count_rows(&node(), "GRAPH <old> { ?s ?p ?o }").await, 0);
+        assert_eq!(count_rows(&node(), "GRAPH <new> { ?s ?p ?o }").await, 1);
     });
 }
 

@@ -21,6 +21,8 @@ use crate::{Cache, Snapshot};
 const DELTA_SIZE_RATIO: usize = 4;
 /// Bounds the time that one commit spends on merging deltas, and that a flush takes.
 const FLUSH_BYTES: usize = 16 << 20;
+/// Every snapshot pays for each clear, and only a flush finds those that hide nothing.
+const FLUSH_CLEARS: usize = 1000;
 /// With more runs than this in one list, writers should wait for compaction.
 const BACKLOG_RUNS: usize = 24;
 
@@ -293,9 +295,15 @@ impl ShardStore {
         })))
     }
 
-    /// Whether the deltas are large enough to be worth a flush, or memory for them is getting short.
+    /// Whether the deltas or the new clears are enough to be worth a flush, or memory for deltas is getting short.
     pub fn needs_flush(&self) -> bool {
-        let bytes = self.layers().delta_bytes();
+        let (layers, durable) = (self.layers(), self.durable());
+        let old_clears = layers.clears.partition_point(|(commit, _)| *commit <= durable);
+        // A flush writes all the clears that it keeps, so it waits until they have doubled.
+        if layers.clears.len() - old_clears >= FLUSH_CLEARS.max(old_clears) {
+            return true;
+        }
+        let bytes = layers.delta_bytes();
         let (used, limit) = (self.memory.used(Pool::Delta), self.memory.limit(Pool::Delta));
         // Merging deltas needs room for a copy, and commits keep coming during the flush.
         bytes >= FLUSH_BYTES.min(limit / 3) || (used > limit / 2 && bytes >= limit / 32)

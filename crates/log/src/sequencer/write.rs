@@ -1,6 +1,6 @@
 //! Records that change quads: numbering their terms, checking their reads, and cutting them by shard.
 
-use hexad_model::{Commit, Error, HubState, Id, Inline, Quad, Result, ShardChanges};
+use hexad_model::{Commit, Error, GraphTarget, HubState, Id, Inline, Quad, Result, ShardChanges};
 
 use super::{Draft, Sequencer, Verdict};
 use crate::record::{Outcome, ShardEvent, Write};
@@ -41,6 +41,11 @@ impl Sequencer {
             }
         }
 
+        // A graph whose name has no id yet holds nothing. Every shard would keep its clear, and every snapshot
+        // pay for it, although most `PUT`s are of new graphs.
+        let is_new_graph = |target: &&GraphTarget| matches!(target, GraphTarget::One(id) if id.is_temporary() && known.get(id.counter() as usize) == Some(&None));
+        let clears: Vec<_> = write.clears.iter().filter(|target| !is_new_graph(target)).collect();
+
         let mut new_terms = Vec::new();
         let mut ids = Vec::with_capacity(known.len());
         for (term, known) in write.terms.iter().zip(known) {
@@ -61,7 +66,7 @@ impl Sequencer {
             |id: Id| if id.is_temporary() { ids.get(id.counter() as usize).map_or(id, |&id| id) } else { id };
         let resolve_all = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).collect::<Vec<_>>();
         let (deletes, inserts) = (resolve_all(&write.deletes), resolve_all(&write.inserts));
-        let clears: Vec<_> = write.clears.iter().map(|target| target.map_ids(resolve)).collect();
+        let clears: Vec<_> = clears.iter().map(|target| target.map_ids(resolve)).collect();
 
         let layout = &self.state.layout;
         let mut slices =

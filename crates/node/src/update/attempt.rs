@@ -118,7 +118,7 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
     let write = WriteRequest {
         key: request.key,
         terms,
-        clears,
+        clears: clears.into_iter().collect(),
         deletes: deletes.into_iter().collect(),
         inserts: inserts.into_iter().collect(),
         reads: seen.snapshot.map(|snapshot| Reads { snapshot, patterns: seen.patterns }),

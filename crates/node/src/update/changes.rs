@@ -21,7 +21,7 @@ const RESERVATION_STEP_BYTES: usize = 64 << 10;
 
 pub(super) struct Changes {
     pub terms: Placeholders,
-    pub clears: Vec<GraphTarget>,
+    pub clears: FxHashSet<GraphTarget>,
     pub deletes: FxHashSet<Quad>,
     pub inserts: FxHashSet<Quad>,
     pub allowance: Allowance,
@@ -36,7 +36,7 @@ impl Changes {
     pub fn new(allowance: Allowance, blank_prefix: u128) -> Self {
         Self {
             terms: Placeholders::default(),
-            clears: Vec::new(),
+            clears: FxHashSet::default(),
             deletes: FxHashSet::default(),
             inserts: FxHashSet::default(),
             allowance,
@@ -91,7 +91,7 @@ impl Changes {
     pub fn clear(&mut self, target: GraphTarget) {
         self.deletes.retain(|quad| !target.contains(quad.graph));
         self.inserts.retain(|quad| !target.contains(quad.graph));
-        self.clears.push(target);
+        self.clears.insert(target);
     }
 
     pub fn delete(&mut self, quad: Quad) -> Result<()> {

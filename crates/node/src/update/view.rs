@@ -192,7 +192,7 @@ async fn overlay(
     let is_plain = reads.len() <= FILTERED_READS_MAX && reads.iter().all(|read| read.is_written);
     let is_seen = |quad: &&Quad| !is_plain || patterns.iter().any(|read| matches(read, quad));
     let mut overlay = Overlay {
-        clears: changes.clears.clone(),
+        clears: changes.clears.iter().copied().collect(),
         deletes: changes.deletes.iter().filter(is_seen).copied().collect(),
         inserts: changes.inserts.iter().filter(is_seen).copied().collect(),
     };

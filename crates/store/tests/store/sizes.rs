@@ -113,6 +113,18 @@ fn clears_of_many_small_graphs_do_not_pile_up() {
 }
 
 #[test]
+fn many_clears_call_for_a_flush_even_without_any_quads() {
+    sim::run(0, async |world| {
+        let store = open(&world.start(1));
+        let clears = numbered_commit(1, 3000).term_ids.into_iter().map(GraphTarget::One).collect();
+        store.apply(1, &ShardChanges { clears, ..ShardChanges::default() }).unwrap();
+        assert!(store.needs_flush());
+        store.flush().unwrap();
+        assert!(!store.needs_flush());
+    });
+}
+
+#[test]
 fn versions_on_either_side_of_a_block_boundary_show_once() {
     // Each quad count puts the boundary somewhere else; one of them falls between two uniform blocks.
     for count in 1020..1028 {
