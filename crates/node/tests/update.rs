@@ -150,6 +150,27 @@ fn shards_are_sent_each_clear_once_and_none_of_a_graph_that_never_existed() {
     });
 }
 
+#[test]
+fn quads_that_are_left_out_and_values_that_are_only_read_do_not_make_an_update_too_large() {
+    sim::run(8, async |world| {
+        let config = TestConfig { memory_bytes: 128 << 20, ..TestConfig::new(1) };
+        let cluster = TestCluster::start_with(&world, config).await;
+        let values: String = (0..1000).map(|number| format!("<s{number}> ")).collect();
+        let triples: String = (0..1000).map(|number| format!("<s{number}> <p> {number} . ")).collect();
+        update(cluster.node(1), &format!("INSERT DATA {{ {triples} }}")).await.unwrap();
+
+        let left_out = "[] <q> ?unbound . ?o <q> [] . ".repeat(50);
+        let text = format!("INSERT {{ ?s <q> ?o . {left_out} }} WHERE {{ ?s <p> ?o }}");
+        update(cluster.node(1), &text).await.unwrap();
+        assert_eq!(count_rows(&cluster.node(1), "?s <q> ?o").await, 1000);
+
+        let operation =
+            format!("INSERT {{ ?s <r> 1 }} WHERE {{ VALUES ?s {{ {values} }} ?s <p> 7 ; <q> 7 }} ;");
+        update(cluster.node(1), &operation.repeat(20)).await.unwrap();
+        assert_eq!(count_rows(&cluster.node(1), "?s <r> ?o").await, 1);
+    });
+}
+
 /// The clock is the simulation's.
 #[test]
 fn an_update_whose_key_the_log_has_no_room_for_is_refused_at_once() {

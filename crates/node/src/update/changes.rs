@@ -25,6 +25,8 @@ pub(super) struct Changes {
     pub deletes: FxHashSet<Quad>,
     pub inserts: FxHashSet<Quad>,
     pub allowance: Allowance,
+    /// How much the narrowed reads of all operations add to the commit, at most.
+    pub narrowed_bytes: usize,
     /// Makes this request's blank nodes differ from all others.
     blank_prefix: u128,
     blank_count: u64,
@@ -40,6 +42,7 @@ impl Changes {
             deletes: FxHashSet::default(),
             inserts: FxHashSet::default(),
             allowance,
+            narrowed_bytes: 0,
             blank_prefix,
             blank_count: 0,
             read_count: 0,

@@ -168,21 +168,29 @@ fn instantiate(
                 return Err(Error::Timeout("the update ran out of time".into()));
             }
             let cells = &batch.cells[row * batch.width..][..batch.width];
+            let term = |column: usize| {
+                (cells[column] != AnswerRows::UNBOUND).then(|| batch.terms.get(cells[column] as usize))
+            };
             let first_blank = changes.new_blank_nodes(blank_nodes).start;
             for slots in template {
-                let ids = slots.map(|slot| match slot {
-                    Slot::Fixed(id) => Some(id),
-                    Slot::Column(column) if cells[column] == AnswerRows::UNBOUND => None,
-                    Slot::Column(column) => Some(changes.terms.id(batch.terms.get(cells[column] as usize))),
-                    Slot::Blank(offset) => Some(changes.blank_node(first_blank + offset)),
+                // This is decided first, since a term that has been given an id is held and committed.
+                let kinds = slots.map(|slot| match slot {
+                    Slot::Fixed(id) => Some(id.kind()),
+                    Slot::Column(column) => term(column).map(|term| Some(term.kind())),
+                    Slot::Blank(_) => Some(Some(TermKind::Blank)),
                 });
-                if let [Some(subject), Some(predicate), Some(object), Some(graph)] = ids
-                    && subject.kind() != Some(TermKind::Literal)
-                    && predicate.kind() == Some(TermKind::Iri)
-                    && graph.kind() != Some(TermKind::Literal)
-                {
-                    change(changes, Quad { subject, predicate, object, graph })?;
+                let [Some(subject), Some(Some(TermKind::Iri)), Some(_), Some(graph)] = kinds else {
+                    continue;
+                };
+                if subject == Some(TermKind::Literal) || graph == Some(TermKind::Literal) {
+                    continue;
                 }
+                let [subject, predicate, object, graph] = slots.map(|slot| match slot {
+                    Slot::Fixed(id) => id,
+                    Slot::Column(column) => changes.terms.id(term(column).expect("it is bound")),
+                    Slot::Blank(offset) => changes.blank_node(first_blank + offset),
+                });
+                change(changes, Quad { subject, predicate, object, graph })?;
             }
         }
     }

@@ -23,6 +23,9 @@ const FILTERED_READS_MAX: usize = 32;
 /// others that were narrowed.
 const DOMAIN_VALUES_MAX: usize = 1000;
 const NARROWED_READS_MAX: usize = 64;
+/// Narrowed reads may fill one part in this many of a commit. The rest stay wide, so that they never make an update
+/// too large.
+const NARROWED_SHARE_INVERSE: usize = 4;
 /// How many domains are asked for at once.
 const PROBES_AT_ONCE: usize = 4;
 
@@ -130,17 +133,22 @@ impl<'a> View<'a> {
 
         let mut patterns = Vec::new();
         let mut narrowed_count = 0;
+        let narrowed_bytes_max = self.node.log().record_bytes_max() / NARROWED_SHARE_INVERSE;
+        let bytes_of = |terms: &TermList| terms.size_bytes() + terms.len() * size_of::<ReadPattern>();
         for read in reads {
             let wide = changes.pattern(read);
             let narrowing = read.narrowed.as_ref().filter(|_| narrowed_count < NARROWED_READS_MAX);
             let narrowing = narrowing.and_then(|(end, domain)| {
                 Some((*end, values[*positions.get(&Arc::as_ptr(domain).addr())?].as_ref()?))
             });
-            let Some((end, terms)) = narrowing else {
+            let fits =
+                |(_, terms): &(_, &TermList)| changes.narrowed_bytes + bytes_of(terms) <= narrowed_bytes_max;
+            let Some((end, terms)) = narrowing.filter(fits) else {
                 patterns.push(wide);
                 continue;
             };
             narrowed_count += 1;
+            changes.narrowed_bytes += bytes_of(terms);
             patterns.extend(terms.iter().map(|term| match (end, Some(changes.terms.id(term))) {
                 (End::Subject, subject) => ReadPattern { subject, ..wide },
                 (End::Object, object) => ReadPattern { object, ..wide },
