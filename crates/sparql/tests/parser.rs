@@ -127,6 +127,13 @@ const HOSTILE: &[[&str; 5]] = &[
     ["ASK ", "{", "", "}", ""],
     ["ASK { ", "SERVICE <a> {", "?s ?p '\\\\'", "}", " }"],
     ["ASK ", "{SELECT*", "{}", "}", ""],
+    // The longest ways through the parser from one open bracket to the next.
+    ["ASK ", "{SELECT*{} ORDER BY NOT EXISTS", "{}", "}", ""],
+    ["ASK ", "{SELECT*{} HAVING NOT EXISTS", "{}", "}", ""],
+    ["ASK ", "{SELECT?a{} GROUP BY?a NOT EXISTS", "{}", "}", ""],
+    ["ASK ", "{FILTER NOT EXISTS", "{}", "}", ""],
+    ["ASK ", "{{}UNION", "{}", "}", ""],
+    ["ASK { FILTER(", "1||1&&1=1+1*-IF(", "1", ",1,1)", ") }"],
     ["ASK { {}", "UNION{}", "", "", "}"],
     ["ASK { ", "OPTIONAL{}", "", "", "}"],
     ["ASK { ", "FILTER(1)", "", "", "}"],
@@ -151,17 +158,19 @@ fn nothing_overflows_a_small_stack_or_runs_for_ever() {
     let attack = || {
         for [start, open, middle, close, end] in HOSTILE {
             // Sizes on both sides of every limit.
-            for count in [9, 15, 20, 31, 62, 126, 500, 1190, 2000, 4000, 100_000] {
+            for count in [9, 15, 20, 31, 62, 120, 126, 500, 1000, 1190, 2000, 4000, 100_000] {
                 let text = [*start, &open.repeat(count), middle, &close.repeat(count), end].concat();
                 println!("{start}{open}… {count} times");
                 let query = parse_query(&text, BASE).map(|query| (query.clone(), query.to_string()));
                 let update = parse_update(&text, BASE).map(|update| (update.clone(), format!("{update:?}")));
-                let is_flat = start.starts_with("DE");
-                assert!(count < 100_000 || is_flat || query.is_err() && update.is_err(), "{start}{open}…");
+                // Only these two make lists, which may be of any length.
+                let is_list = start.starts_with("DESCRIBE") || start.starts_with("DELETE WHERE");
+                let is_accepted = query.is_ok() || update.is_ok();
+                assert!(count < 100_000 || is_accepted == is_list, "{start}{open}…");
             }
         }
     };
-    std::thread::Builder::new().stack_size(4 << 20).spawn(attack).unwrap().join().unwrap();
+    std::thread::Builder::new().stack_size(1 << 20).spawn(attack).unwrap().join().unwrap();
 }
 
 #[test]

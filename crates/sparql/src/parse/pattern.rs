@@ -84,17 +84,23 @@ impl<'a> Parser<'a, '_> {
             if parser.tokens.take("SELECT")? {
                 return Ok((parser.subquery()?, None));
             }
-            let mut group = Group::default();
-            parser.triples_block(&mut group)?;
-            while !parser.tokens.peek()?.is("}") {
-                parser.element(&mut group)?;
-                parser.tokens.take(".")?;
-                parser.triples_block(&mut group)?;
-            }
-            Ok((group.pattern, parser.conjunction(group.filters)?))
+            parser.elements()
         })?;
         (self.block, self.level.allows_aggregates) = (outer_block, allowed_aggregates);
         Ok(group)
+    }
+
+    /// Reads the inside of a group that is not a subquery. Not inlined, so that nested subqueries take less stack.
+    #[inline(never)]
+    fn elements(&mut self) -> Result<(GraphPattern, Option<Expression>)> {
+        let mut group = Group::default();
+        self.triples_block(&mut group)?;
+        while !self.tokens.peek()?.is("}") {
+            self.element(&mut group)?;
+            self.tokens.take(".")?;
+            self.triples_block(&mut group)?;
+        }
+        Ok((group.pattern, self.conjunction(group.filters)?))
     }
 
     /// Joins conditions with `&&`, if there are any.

@@ -219,8 +219,9 @@ impl<'a> Parser<'a, '_> {
         self.solutions(selection, pattern)
     }
 
-    fn clauses(&mut self) -> Result<Clauses<'a>> {
-        let mut clauses = Clauses::default();
+    /// The result is boxed, because a subquery in a clause would otherwise keep several copies of it on the stack.
+    fn clauses(&mut self) -> Result<Box<Clauses<'a>>> {
+        let mut clauses = Box::<Clauses<'a>>::default();
         if self.tokens.take("GROUP")? {
             self.tokens.require("BY")?;
             clauses.keys = self.conditions(Self::key)?;
@@ -303,8 +304,19 @@ impl<'a> Parser<'a, '_> {
     }
 
     /// Reads the clauses that follow `pattern`, and applies them and the selection to it.
-    fn solutions(&mut self, mut selection: Selection<'a>, mut pattern: GraphPattern) -> Result<GraphPattern> {
+    fn solutions(&mut self, selection: Selection<'a>, pattern: GraphPattern) -> Result<GraphPattern> {
         let clauses = self.clauses()?;
+        self.apply_clauses(selection, pattern, clauses)
+    }
+
+    /// Not inlined, so that its large frame is not on the stack while a subquery in a clause is read.
+    #[inline(never)]
+    fn apply_clauses(
+        &mut self,
+        mut selection: Selection<'a>,
+        mut pattern: GraphPattern,
+        clauses: Box<Clauses<'a>>,
+    ) -> Result<GraphPattern> {
         let is_grouped = !clauses.keys.is_empty() || !self.level.aggregates.is_empty();
         if is_grouped {
             if let Some(star) = selection.star {
