@@ -81,3 +81,8 @@ a colon, which would have made it a prefix; the tokeniser now remembers that the
 Raising the depth from 128 was more than changing a number. The coordinator recursed through about 10 KiB of stack for
 each `OPTIONAL` or `BIND` in a row (in a debug build), so 900 of them ended a node; it now walks such a chain in a
 loop. `explain` copied the whole description below each operator, and took 16 s for a chain of 1,190.
+
+The test of hostile texts runs on 1 MiB of stack, an eighth of what a node's threads have. For a while it allowed 4 MiB, on the guess that
+chains of 1,200 needed it. Measured in the dev profile, cloning or printing such a chain takes only 431 KiB. What passed 1 MiB was a shape that the
+test did not have: 126 subqueries, each in an `EXISTS` in the `ORDER BY` of the one before, took 1,165 KiB to parse. Keeping the frames that
+apply clauses and read a group's elements out of that recursion brought it to 846 KiB, and no limit had to be lowered.

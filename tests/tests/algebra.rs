@@ -17,6 +17,12 @@ fn keys_and_aliases_are_visible_where_users_expect_them() {
         ("SELECT (COUNT(*) AS ?n) (?n * 2 AS ?m) { ?s <p> ?o } GROUP BY ?s HAVING(?m = 2)", "1 2"),
         ("SELECT (SUM(?o) AS ?n) { ?s <p> ?o } GROUP BY ?s HAVING EXISTS { <b> <p> ?n }", "4"),
         ("SELECT (?o + 1 AS ?n) { ?s <p> ?o } HAVING(?n > 4)", "5"),
+        (
+            "SELECT (?v + 1 AS ?k) (COUNT(*) AS ?n) { ?s <p> ?o } GROUP BY ?s HAVING(?n > 1) VALUES ?v { 1 }",
+            "2 3",
+        ),
+        // This `HAVING` names no alias, so it comes before `VALUES`, as the standard says.
+        ("SELECT (?v + 1 AS ?o) { <b> <p> ?o } HAVING(SUM((1) * ?o) = 4 && !BOUND(?v)) VALUES ?v { 1 }", "2"),
         // The subquery projects its result, and not the `?o` that it reads.
         ("SELECT ?o { ?s <p> ?o FILTER EXISTS { SELECT (MAX(?o) AS ?o) { ?t <p> ?o } } }", "4"),
     ] {

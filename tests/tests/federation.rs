@@ -79,6 +79,22 @@ fn bindings_are_passed_along() {
 }
 
 #[test]
+fn the_limit_of_a_service_is_filled_once_for_all_rows() {
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    let triples: String = (0..1000).map(|n| format!("<urn:{n}> <n> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    // Each request would draw a `?draw` of its own.
+    let sample = "SELECT ?s ?draw { ?s <n> ?m { BIND(STRUUID() AS ?draw) } } LIMIT 900";
+    let service = format!("SERVICE <{}/sparql> {{ {sample} }}", cluster.url(1));
+    for pattern in [service.clone(), format!("OPTIONAL {{ {service} }}")] {
+        let query =
+            format!("SELECT (COUNT(?draw) AS ?a) (COUNT(DISTINCT ?draw) AS ?b) {{ ?s <n> ?n {pattern} }}");
+        assert_eq!(cluster.select(1, &query), [["900", "1"]], "{pattern}");
+    }
+}
+
+#[test]
 fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
     let cluster =
         Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();

@@ -1,13 +1,15 @@
 //! Lowers [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/). Its pattern is the endpoint's business,
 //! and is only looked at for its variables.
 
+use std::collections::HashSet;
+
 use hexad_model::Result;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::NamedNodePattern;
 
-use super::{Lowering, in_scope};
-use crate::{Kind, Plan, Remote, RemoteColumn, Service, VarSet};
+use super::{Lowering, in_scope, plain_select, subquery};
+use crate::{Kind, Plan, Remote, RemoteColumn, Select, Service, VarSet};
 
 /// How a pattern uses its variables.
 #[derive(Default)]
@@ -58,7 +60,8 @@ impl Lowering {
     ) -> Result<Plan> {
         let substituted_only =
             if self.tested_row.is_some() { self.uses(inner)?.substituted_only } else { VarSet::default() };
-        let certain = certainly_bound(inner);
+        let mut certain = HashSet::new();
+        add_certainly_bound(inner, &mut certain);
         let column = |name: Variable| RemoteColumn {
             var: self.variable(&name),
             is_certain: certain.contains(&name),
@@ -67,7 +70,17 @@ impl Lowering {
         let columns = in_scope(inner).into_iter().map(column).collect();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
         let endpoint = self.name_slot(name);
-        Ok(Plan::new(Kind::Service(Box::new(Service { endpoint, remote, leads: false, substituted_only }))))
+        let call =
+            Plan::new(Kind::Service(Box::new(Service { endpoint, remote, leads: false, substituted_only })));
+        // Bindings go out in several requests, and an endpoint may fill a `LIMIT` differently for each. Under a
+        // limit of our own, the pattern is sent once and without bindings. A silent failure is one solution.
+        Ok(match limit_of(inner) {
+            Some(limit) if endpoint.var().is_none() => {
+                let columns = call.vars.to_vec();
+                subquery(Select { limit: Some(limit.max(1) as u64), ..plain_select(call, columns) })
+            }
+            _ => call,
+        })
     }
 
     fn numbers(&mut self, variables: &[Variable]) -> VarSet {
@@ -169,16 +182,28 @@ impl Lowering {
     }
 }
 
-/// Some of the variables that every solution binds.
-fn certainly_bound(pattern: &GraphPattern) -> Vec<Variable> {
+/// The `LIMIT` of a pattern that is a subquery, perhaps with filters and `BIND`s after it.
+fn limit_of(pattern: &GraphPattern) -> Option<usize> {
     match pattern {
-        GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => in_scope(pattern),
-        GraphPattern::Join { left, right } => [certainly_bound(left), certainly_bound(right)].concat(),
+        GraphPattern::Slice { length, .. } => *length,
+        GraphPattern::Filter { inner, .. } | GraphPattern::Extend { inner, .. } => limit_of(inner),
+        _ => None,
+    }
+}
+
+/// Adds some of the variables that every solution binds.
+fn add_certainly_bound(pattern: &GraphPattern, certain: &mut HashSet<Variable>) {
+    match pattern {
+        GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => certain.extend(in_scope(pattern)),
+        GraphPattern::Join { left, right } => {
+            add_certainly_bound(left, certain);
+            add_certainly_bound(right, certain);
+        }
         GraphPattern::LeftJoin { left: inner, .. }
         | GraphPattern::Minus { left: inner, .. }
         | GraphPattern::Filter { inner, .. }
         | GraphPattern::Extend { inner, .. }
-        | GraphPattern::Graph { inner, .. } => certainly_bound(inner),
-        _ => Vec::new(),
+        | GraphPattern::Graph { inner, .. } => add_certainly_bound(inner, certain),
+        _ => {}
     }
 }

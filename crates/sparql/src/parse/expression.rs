@@ -74,6 +74,10 @@ const AGGREGATES: &[(&str, AggregateFunction)] = &[
     ("GROUP_CONCAT", AggregateFunction::GroupConcat { separator: None }),
 ];
 
+pub(super) fn is_aggregate(name: Token<'_>) -> bool {
+    AGGREGATES.iter().any(|(known, _)| name.is(known))
+}
+
 impl<'a> Parser<'a, '_> {
     pub(super) fn expression(&mut self) -> Result<Expression> {
         self.chain("||", |parser| parser.chain("&&", Self::comparison, Expression::And), Expression::Or)

@@ -12,6 +12,7 @@ use spargebra::algebra::{AggregateExpression, Expression, GraphPattern, OrderExp
 use spargebra::term::TriplePattern;
 
 use super::Parser;
+use super::expression::is_aggregate;
 use super::limits::NODE_BYTES;
 use super::pattern::{add_to_scope, in_scope};
 use super::token::{Kind, Token, Tokens};
@@ -315,7 +316,7 @@ impl<'a> Parser<'a, '_> {
         &mut self,
         mut selection: Selection<'a>,
         mut pattern: GraphPattern,
-        clauses: Box<Clauses<'a>>,
+        mut clauses: Box<Clauses<'a>>,
     ) -> Result<GraphPattern> {
         let is_grouped = !clauses.keys.is_empty() || !self.level.aggregates.is_empty();
         if is_grouped {
@@ -331,10 +332,14 @@ impl<'a> Parser<'a, '_> {
         // The specification computes aliases after HAVING, which would find them unbound. Like Jena, we let it
         // see them, by computing first the columns up to the last that it names.
         if let Some(expr) = clauses.having {
-            let named = variables_in(clauses.having_text)?;
+            let named = unaggregated_variables(clauses.having_text)?;
             let is_named =
                 |column: &Column<'_>| column.expression.is_some() && named.contains(column.variable.as_str());
             let early = selection.columns.iter().rposition(is_named).map_or(0, |last| last + 1);
+            // Aliases may read the variables of a final `VALUES`, so that moves ahead with them.
+            if let Some(values) = clauses.values.take_if(|_| early > 0) {
+                pattern = self.join(pattern, values)?;
+            }
             pattern = self.with_aliases(pattern, selection.columns.drain(..early))?;
             self.limits.deepen()?;
             pattern = GraphPattern::Filter { expr, inner: Box::new(pattern) };
@@ -475,14 +480,22 @@ impl<'a> Parser<'a, '_> {
     }
 }
 
-/// The names of the variables in a piece of a request, including those inside `EXISTS`.
-fn variables_in(text: &str) -> Result<HashSet<&str>> {
+/// The names of the variables in a piece of a request, including those inside `EXISTS` but not those inside aggregates.
+fn unaggregated_variables(text: &str) -> Result<HashSet<&str>> {
     let (mut tokens, mut names) = (Tokens::new(text), HashSet::new());
+    // The brackets that are open in an aggregate, counting its own.
+    let mut brackets = 0;
     loop {
-        match tokens.next()? {
-            token if token.kind == Kind::End => return Ok(names),
-            token if token.kind == Kind::Variable => names.insert(&token.text[1..]),
-            _ => continue,
-        };
+        let token = tokens.next()?;
+        if token.kind == Kind::End {
+            return Ok(names);
+        } else if brackets > 0 {
+            brackets += i32::from(token.is("(")) - i32::from(token.is(")"));
+        } else if is_aggregate(token) {
+            tokens.require("(")?;
+            brackets = 1;
+        } else if token.kind == Kind::Variable {
+            names.insert(&token.text[1..]);
+        }
     }
 }
