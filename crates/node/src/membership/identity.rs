@@ -144,9 +144,8 @@ impl Identity {
 
     pub(super) fn superseded_error(&self, later: Epoch) -> Error {
         Error::Invalid(format!(
-            "this folder belongs to {}, and the cluster has since been recovered into epoch {}. If that \
-             recovery was given a report on this folder, run `hexad recover` here with the same reports. \
-             Otherwise move the folder aside, and the node joins again",
+            "this folder belongs to {}, and the cluster has since been recovered into epoch {}. Move the folder \
+             aside, and the node joins again",
             self.epoch, later.number
         ))
     }
@@ -159,8 +158,7 @@ impl Identity {
         let first = *folders.first().ok_or_else(|| Error::Invalid("there is no report".into()))?;
         if let Some(other) = folders.iter().find(|folder| folder.epoch != first.epoch) {
             return Err(Error::Invalid(format!(
-                "the folders hold different histories: node {} belongs to {}, and node {} to {}. If a recovery \
-                 reached only some of them, finish it with its own reports, or undo it from `before-recovery`",
+                "the folders hold different histories: node {} belongs to {}, and node {} to {}",
                 first.node, first.epoch, other.node, other.epoch
             )));
         }

@@ -83,9 +83,6 @@ impl Plan {
     /// machine's folders before applying the plan to any.
     pub fn check(&self, current: &Report) -> Result<()> {
         let node = current.identity.node;
-        // A survivor that was started before its turn has met this very recovery, and changed nothing else.
-        let superseded_by = current.superseded_by.filter(|&later| later != self.epoch);
-        let current = &Report { superseded_by, ..current.clone() };
         match self.reports.get(&node) {
             Some(report) if report.is_same_as(current) => Ok(()),
             Some(_) => Err(Error::Invalid(format!(

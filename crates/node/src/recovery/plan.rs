@@ -113,9 +113,6 @@ impl Plan {
         for (node, report) in &reports {
             let damage = report.log.damage.iter().chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
-            let later = report.superseded_by;
-            doubts
-                .extend(later.map(|it| format!("node {node}: the cluster has gone on without it, as {it}")));
         }
         let committed = histories.iter().map(|history| history.through);
         let committed =

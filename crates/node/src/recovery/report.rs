@@ -2,7 +2,7 @@
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Error, Id, RandomId, Result, ShardId};
 use hexad_runtime::Env;
 use hexad_store::{Cache, Lineage, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -20,10 +20,8 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check.
     pub(super) stores: Vec<StoreReport>,
-    /// What is wrong with the others.
+    /// What is wrong with the others, and any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
-    /// The later epoch that the folder's node has met, if any.
-    pub(super) superseded_by: Option<Epoch>,
     /// The staged files of bulk loads that pass every check.
     pub(super) staged: Vec<(LoadId, ShardId, String)>,
 }
@@ -68,17 +66,10 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
             store => stores.push(store?),
         }
     }
-    let superseded_by = identity.superseded_by(root)?;
+    let later = identity.superseded_by(root)?;
+    damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
-    Ok(Some(Report {
-        identity,
-        nonce: RandomId(env.random.u128()),
-        log,
-        stores,
-        damage,
-        superseded_by,
-        staged,
-    }))
+    Ok(Some(Report { identity, nonce: RandomId(env.random.u128()), log, stores, damage, staged }))
 }
 
 fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {

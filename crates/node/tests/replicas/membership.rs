@@ -133,30 +133,6 @@ fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_othe
     }
 }
 
-#[test]
-fn a_survivor_that_was_started_before_its_recovery_can_still_be_recovered() {
-    for_each_seed(async |world| {
-        let cluster = TestCluster::start(world, 6).await;
-        write(&cluster, 1, "kept").await.unwrap();
-        sleep(LONG).await;
-        (1..=6).for_each(|id| world.crash(id));
-        let report = |id| recovery::inspect(&world.start(id)).unwrap().unwrap();
-        let plan = recovery::Plan::new(&[report(1), report(4)]).unwrap();
-        let recover = |id| {
-            let current = report(id);
-            plan.apply(&world.start(id), &current).unwrap();
-        };
-        recover(1);
-        cluster.restart(1).await.unwrap();
-        let refusal = cluster.restart(4).await.err().expect("it is refused");
-        assert!(refusal.to_string().contains("with the same reports"), "{refusal}");
-        recover(4);
-        let second = cluster.restart(4).await.unwrap();
-        cluster.wait_ready().await;
-        assert_eq!(count_rows(&second, "?s <p> ?o").await, 1);
-    });
-}
-
 /// The three voters lose their disks. They get the cluster's id from a node that holds no log, and which then goes.
 #[test]
 fn voters_that_have_all_lost_their_logs_do_not_begin_the_log_again() {
