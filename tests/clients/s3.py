@@ -11,11 +11,12 @@ from moto import settings
 from moto.server import ThreadedMotoServer
 
 hexad, source, target = sys.argv[1:]
-PLACE = "s3://backups/monday"
+PREFIX = "montag~früh"
+PLACE = f"s3://backups/{PREFIX}"
 
 
 def start_s3():
-    """Gives the environment that lets hexad use it."""
+    """Gives a client, and the environment that lets hexad use the server."""
     logging.getLogger("werkzeug").setLevel(logging.ERROR)
     server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
     server.start()
@@ -28,7 +29,10 @@ def start_s3():
     iam.put_user_policy(UserName="operator", PolicyName="all", PolicyDocument=json.dumps(policy))
     key = iam.create_access_key(UserName="operator")["AccessKey"]
     settings.INITIAL_NO_AUTH_ACTION_COUNT = 0  # From here on, every request must be signed.
-    return {
+    client = boto3.client(
+        "s3", "us-east-1", endpoint_url=url, aws_access_key_id=key["AccessKeyId"], aws_secret_access_key=key["SecretAccessKey"]
+    )
+    return client, {
         "AWS_ENDPOINT": url,
         "AWS_ALLOW_HTTP": "true",
         "AWS_REGION": "us-east-1",
@@ -44,9 +48,11 @@ def run(command, endpoint, *arguments, status=0, **changes):
     return done
 
 
-s3 = start_s3()
+client, s3 = start_s3()
+client.put_object(Bucket="backups", Key=f"{PREFIX}/")  # This is how a console creates a folder.
 assert b"403" in run("backup", source, PLACE, status=1, AWS_SECRET_ACCESS_KEY="wrong").stderr
 run("backup", source, PLACE)
+assert f"{PREFIX}/manifest.json" in [file["Key"] for file in client.list_objects_v2(Bucket="backups")["Contents"]]
 assert b"not empty" in run("backup", source, PLACE, status=1).stderr
 assert b"not a whole backup" in run("restore", target, "s3://backups/sunday", status=1).stderr
 run("restore", target, PLACE)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -113,7 +114,7 @@ fn a_slow_dump_keeps_its_snapshot_while_everything_is_dropped_and_its_endpoint_d
 #[test]
 fn a_dump_to_a_file_is_compressed_as_its_name_says_and_loads_again() {
     let cluster = Cluster::start(1);
-    for name in ["dump.nq", "dump.nq.gz", "dump.nq.zst"] {
+    for name in ["dump.nq", "dump.nq.gz", "dump.nq.zst", "dump.nq.zstd", "dump.nq.GZ"] {
         cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'x' GRAPH <urn:g> { <urn:a> <urn:p> 2 } }").ok();
         let (before, path) = (dump(&cluster), cluster.dir().join(name));
         run(&cluster, &["dump", path.to_str().unwrap()], 0);
@@ -122,6 +123,38 @@ fn a_dump_to_a_file_is_compressed_as_its_name_says_and_loads_again() {
         run(&cluster, &["load", path.to_str().unwrap()], 0);
         assert_eq!((before.len(), dump(&cluster)), (2, before));
     }
+}
+
+#[test]
+fn a_dump_does_not_replace_a_link_and_keeps_a_private_file_private() {
+    let cluster = Cluster::start(1);
+    let [file, link] = ["file.nq", "link.nq"].map(|name| cluster.dir().join(name));
+    std::fs::write(&file, "old").unwrap();
+    std::fs::set_permissions(&file, std::fs::Permissions::from_mode(0o600)).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    run(&cluster, &["dump", link.to_str().unwrap()], 1);
+    assert!(link.is_symlink());
+    run(&cluster, &["dump", file.to_str().unwrap()], 0);
+    let metadata = file.metadata().unwrap();
+    assert_eq!((metadata.len(), metadata.permissions().mode() & 0o777), (0, 0o600));
+}
+
+#[test]
+fn the_output_of_an_interrupted_dump_does_not_load() {
+    let cluster = loaded(Cluster::builder());
+    let mut command = hexad();
+    command.args(["dump", "--threads=1", "--endpoint", cluster.url(1)]).stdout(Stdio::piped());
+    let mut dump = command.spawn().unwrap();
+    let mut text = vec![0];
+    dump.stdout.as_mut().unwrap().read_exact(&mut text).unwrap();
+    assert!(std::process::Command::new("kill").arg(dump.id().to_string()).status().unwrap().success());
+    // The dump cannot end while it is not read, so it has this long to take the signal.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    dump.stdout.take().unwrap().read_to_end(&mut text).unwrap();
+    assert_eq!(dump.wait().unwrap().code(), Some(1));
+    let path = cluster.dir().join("interrupted.nq");
+    std::fs::write(&path, text).unwrap();
+    run(&cluster, &["load", path.to_str().unwrap()], 1);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! `hexad dump`.
 
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -10,6 +12,9 @@ use parking_lot::Mutex;
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::interruptibly;
+
+/// Ends the output of a dump that failed, so that a parser at the other end of a pipe fails too.
+const INCOMPLETE: &[u8] = b"\"<< this dump is incomplete\n";
 
 #[derive(Debug, clap::Args)]
 pub struct DumpArgs {
@@ -48,25 +53,37 @@ fn dump_to_standard_output(cluster: &Cluster, options: &ExportOptions) -> Result
         Ok(written
             .inspect_err(|error| is_closed.store(error.kind() == io::ErrorKind::BrokenPipe, Relaxed))?)
     });
-    if is_closed.into_inner() { Ok(None) } else { exported.map(Some) }
+    if is_closed.into_inner() {
+        return Ok(None);
+    }
+    if exported.is_err() {
+        // If this fails too, the exit status still tells.
+        let _ = io::stdout().write_all(INCOMPLETE);
+    }
+    exported.map(Some)
 }
 
 /// The file gets its name only when it is whole. A cut-off dump would be valid N-Quads.
 fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Result<Exported> {
     let failed = |error: io::Error| Error::Disk(format!("{}: {error}", path.display()));
-    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+    // A symbolic link, such as /dev/stdout, would itself be replaced, and its target left as it was.
+    let replaced = path.symlink_metadata().ok();
+    if replaced.as_ref().is_some_and(|metadata| !metadata.is_file()) {
         return Err(Error::Invalid(format!(
             "{} is not a plain file; redirect standard output",
             path.display()
         )));
     }
-    let encode = match path.extension().and_then(|extension| extension.to_str()) {
-        Some("zst") => compress,
+    let extension = path.extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase());
+    let encode = match extension.as_deref() {
+        Some("zst" | "zstd") => compress,
         Some("gz") => gzip,
         _ => |text: &str| Ok(text.as_bytes().to_vec()),
     };
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let create = |path: &Path| std::fs::File::create_new(path);
+    // Nobody may read the new dump who could not read the one that it replaces.
+    let mode = replaced.map_or(0o666, |metadata| metadata.permissions().mode() & 0o777);
+    let create = |path: &Path| File::options().write(true).create_new(true).mode(mode).open(path);
     let file =
         Mutex::new(tempfile::Builder::new().suffix(".partial").make_in(folder, create).map_err(failed)?);
     let append = |text: &str| {
@@ -79,6 +96,10 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     let file = file.into_inner();
     file.as_file().sync_all().map_err(failed)?;
     file.persist(path).map_err(|error| failed(error.error))?;
+    // The new name is durable only once its folder is. A folder that cannot be read cannot be synced.
+    if let Ok(folder) = File::open(folder) {
+        folder.sync_all().map_err(failed)?;
+    }
     Ok(exported)
 }
 

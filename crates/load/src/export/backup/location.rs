@@ -5,9 +5,9 @@ use futures::TryStreamExt;
 use hexad_model::{Error, Result};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
-use object_store::path::Path;
+use object_store::path::{self, Path};
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 
 pub(super) const MANIFEST: &str = "manifest.json";
 /// Exists while a backup is being written, and holds that backup's random id.
@@ -27,10 +27,28 @@ pub(super) struct Claim<'a> {
 
 impl Location {
     pub fn open(name: &str) -> Result<Self> {
+        Self::open_with(name, |prefix| Path::parse(prefix))
+    }
+
+    /// Opens a backup that exists. Early versions percent-encoded characters such as `~` and `ä` in an S3 prefix,
+    /// so that spelling is tried if there is nothing under the prefix as it is written.
+    pub async fn find(name: &str) -> Result<Self> {
+        let encoded = Self::open_with(name, |prefix| Ok(Path::from(prefix)))?;
+        let as_written = Self::open(name);
+        if let Ok(location) = &as_written
+            && !location.files().await?.is_empty()
+        {
+            return as_written;
+        }
+        if encoded.files().await.is_ok_and(|files| !files.is_empty()) { Ok(encoded) } else { as_written }
+    }
+
+    fn open_with(name: &str, path_of: fn(&str) -> Result<Path, path::Error>) -> Result<Self> {
         let failed = |error| Error::Invalid(format!("{name}: {error}"));
         let store: Box<dyn ObjectStore> = match name.split_once("://") {
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let prefix = path_of(prefix).map_err(|error| failed(error.into()))?;
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build().map_err(failed)?;
                 Box::new(PrefixStore::new(bucket, prefix))
             }
@@ -49,12 +67,18 @@ impl Location {
     /// The names and sizes of its files, without those in subfolders.
     pub async fn files(&self) -> Result<Vec<(String, u64)>> {
         let listing = self.store.list_with_delimiter(None).await.map_err(|error| self.unlistable(error))?;
-        Ok(listing.objects.into_iter().map(|file| (file.location.to_string(), file.size)).collect())
+        Ok(listing
+            .objects
+            .into_iter()
+            .filter(is_file)
+            .map(|file| (file.location.to_string(), file.size))
+            .collect())
     }
 
     /// Claims a location that is empty. Of several backups that try at once, at most one succeeds.
     pub async fn claim(&self) -> Result<Claim<'_>> {
-        if self.store.list(None).try_next().await.map_err(|error| self.unlistable(error))?.is_some() {
+        let mut files = self.store.list(None).try_filter(|object| std::future::ready(is_file(object)));
+        if files.try_next().await.map_err(|error| self.unlistable(error))?.is_some() {
             let is_unfinished = self.get(CLAIM).await.is_ok();
             return Err(if is_unfinished { self.claimed_by_another() } else { self.not_empty() });
         }
@@ -95,6 +119,11 @@ impl Location {
             self.not_empty()
         ))
     }
+}
+
+/// S3's consoles and tools create a folder as an empty object that is named for the prefix itself.
+fn is_file(object: &ObjectMeta) -> bool {
+    object.size > 0 || !object.location.as_ref().is_empty()
 }
 
 impl Claim<'_> {

@@ -113,7 +113,7 @@ fn write_backup(
 pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
     let settings = Settings { origin: Origin::Backup, ..args.resources.settings() };
     command::run(connection, settings, move |cluster| {
-        let location = Arc::new(Location::open(&args.place)?);
+        let location = Arc::new(cluster.runtime.block_on(Location::find(&args.place))?);
         let Manifest { quads, parts, .. } = cluster.runtime.block_on(read_manifest(&location))?;
         let empty_at = Some(check_empty(cluster)?);
         let sources = parts.into_iter().map(|part| source(cluster, location.clone(), part)).collect();
