@@ -439,3 +439,17 @@ fn the_changes_of_earlier_operations_are_not_copied_for_every_arm_of_a_union() {
         assert!(cluster.peak_mib(node) < 128, "{} MiB", cluster.peak_mib(node));
     }
 }
+
+#[test]
+fn a_part_of_a_form_is_read_in_its_own_charset_or_refused() {
+    let cluster = Cluster::start(1);
+    let upload = |content_type: &str, document: &str| {
+        let head = format!("Content-Disposition: form-data; name=\"file\"\r\nContent-Type: {content_type}");
+        let body = format!("--b\r\n{head}\r\n\r\n{document}\r\n--b--\r\n");
+        cluster.request(1, "PUT", GRAPH).body("multipart/form-data; boundary=b", body).send()
+    };
+    let xml = "<?xml version='1.0' encoding='ISO-8859-1'?><e:a xmlns:e='e:' e:p='é'/>";
+    upload("application/rdf+xml; charset=utf-8", xml).ok();
+    assert_eq!(upload("text/turtle; charset=iso-8859-1", "<urn:s> <urn:p> 'é' .").status, 415);
+    assert_eq!(cluster.select(1, "SELECT ?s { GRAPH ?g { ?s ?p 'é' } }").len(), 1);
+}

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::io::Read;
 use std::rc::Rc;
 
-use hexad_model::{RDF_NAMESPACE, Result, Term, TermParts, is_rdf_xml_syntax_name, is_xml_name};
+use hexad_model::{RDF_NAMESPACE, Result, Term, TermParts, is_rdf_xml_syntax_name, is_xml_name, resolve_iri};
 use oxiri::Iri;
 use oxrdf::NamedNodeRef;
 use oxrdf::vocab::rdf;
@@ -369,8 +369,8 @@ impl<R: Read> Parser<'_, R> {
         let is_absolute = is_plain_iri(reference) || Iri::parse(reference).is_ok();
         let base = scope.base.as_ref().filter(|_| !is_absolute);
         self.hold(2 * (base.map_or(0, |base| base.as_str().len()) + reference.len()))?;
-        match base.map(|base| base.resolve(reference)) {
-            Some(Ok(iri)) => self.checked(iri.into_inner()),
+        match base.map(|base| resolve_iri(base, reference)) {
+            Some(Ok(iri)) => Ok(iri.into_inner()),
             _ if is_absolute => Ok(reference.to_owned()),
             _ => self.checked(reference.to_owned()),
         }

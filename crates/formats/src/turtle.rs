@@ -3,10 +3,13 @@
 //! The parser does not say what it holds: the expanded prefixes, a subject and a predicate for each open
 //! bracket, and the token that it is in the middle of. So a [`Scanner`] goes over each piece of text first, and
 //! works out an upper bound. The piece is parsed only once that much has been reserved.
+//!
+//! The parser also resolves some relative IRIs with dot segments wrongly. So each IRI that may be relative is
+//! made a piece of its own, and those few are replaced by what they stand for.
 
 use std::io::Read;
 
-use hexad_model::{Error, Result, TermParts};
+use hexad_model::{Error, Result, TermParts, resolve_iri};
 use oxiri::{Iri, IriParseError};
 use oxrdf::{GraphName, Quad};
 use oxttl::trig::LowLevelTriGParser;
@@ -59,13 +62,52 @@ impl Parser {
         }
     }
 
+    fn base(&self) -> Option<&str> {
+        either!(self, parser => parser.base_iri())
+    }
+
     fn base_bytes(&self) -> usize {
-        either!(self, parser => parser.base_iri().map_or(0, str::len))
+        self.base().map_or(0, str::len)
+    }
+
+    /// Takes the rest of an IRI, from after its `<`. All that came before must have been parsed.
+    fn finish_iri(&mut self, rest: &[u8]) {
+        let corrected = self.base().and_then(|base| corrected_iri(base, rest));
+        either!(self, parser => parser.extend_from_slice(corrected.as_ref().map_or(rest, String::as_bytes)));
     }
 
     fn prefix_bytes(&self) -> usize {
         either!(self, parser => parser.prefixes().map(|(name, iri)| name.len() + iri.len() + ENTRY_BYTES).sum())
     }
+}
+
+/// The rest of an IRI in its absolute form, if the parser would resolve it otherwise. Errors are left to the parser.
+fn corrected_iri(base: &str, rest: &[u8]) -> Option<String> {
+    let written = str::from_utf8(rest).ok()?.strip_suffix('>')?;
+    let has_dot_segment = |text: &str| text.split(['/', ':', '?', '#']).any(|it| matches!(it, "." | ".."));
+    if !has_dot_segment(base) && !has_dot_segment(written) && !written.contains('\\') {
+        return None;
+    }
+    let (base, reference) = (Iri::parse_unchecked(base.to_owned()), unescaped(written)?);
+    let iri = resolve_iri(&base, &reference).ok()?;
+    base.resolve(&reference).ok().is_none_or(|other| other != iri).then(|| format!("{iri}>"))
+}
+
+/// Replaces `\u` and `\U` escapes, which are all that an IRI may have.
+fn unescaped(written: &str) -> Option<String> {
+    let mut parts = written.split('\\');
+    let mut text = parts.next()?.to_owned();
+    for part in parts {
+        let (digits, rest) = match part.split_at_checked(1)? {
+            ("u", rest) => rest.split_at_checked(4)?,
+            ("U", rest) => rest.split_at_checked(8)?,
+            _ => return None,
+        };
+        let code = u32::from_str_radix(digits, 16).ok().filter(|_| !digits.starts_with('+'))?;
+        text.push(char::from_u32(code)?);
+        text.push_str(rest);
+    }
+    Some(text)
 }
 
 fn bad_base(error: IriParseError) -> Error {
@@ -78,6 +120,7 @@ pub(crate) fn read(mut text: impl Read, mut parser: Parser, mut meter: Meter<'_>
     let mut scanner = Scanner { base_bytes: parser.base_bytes(), ..Scanner::default() };
     let mut prefix_bytes_measured = 0;
     let mut is_at_start = true;
+    let mut relative_iri = Vec::new();
     while let count @ 1.. = meter.read(&mut text, &mut buffer)? {
         let mut rest = &buffer[..count];
         if std::mem::take(&mut is_at_start) {
@@ -85,10 +128,20 @@ pub(crate) fn read(mut text: impl Read, mut parser: Parser, mut meter: Meter<'_>
         }
         while !rest.is_empty() {
             let piece;
+            let is_of_relative_iri = scanner.is_in_relative_iri;
             (piece, rest) = rest.split_at(scanner.scan(rest));
             meter.work(std::mem::take(&mut scanner.work_bytes))?;
             meter.hold_briefly(scanner.held_bytes())?;
-            either!(&mut parser, parser => parser.extend_from_slice(piece));
+            if is_of_relative_iri {
+                relative_iri.extend_from_slice(piece);
+                if scanner.is_in_relative_iri {
+                    continue;
+                }
+                parser.finish_iri(&relative_iri);
+                relative_iri.clear();
+            } else {
+                either!(&mut parser, parser => parser.extend_from_slice(piece));
+            }
             // The parser starts an unfinished token over at each try, which would take quadratic time.
             if scanner.token_bytes > piece.len() {
                 continue;
@@ -103,6 +156,7 @@ pub(crate) fn read(mut text: impl Read, mut parser: Parser, mut meter: Meter<'_>
             }
         }
     }
+    parser.finish_iri(&relative_iri);
     // At the very end of its input the parser misreads some names, so the text always ends in a line break.
     either!(&mut parser, parser => parser.extend_from_slice(b"\n"));
     either!(&mut parser, parser => parser.end());
@@ -153,6 +207,9 @@ enum State {
 struct Scanner {
     state: State,
     is_escaped: bool,
+    /// Whether the current token is an IRI that was not seen to begin with a scheme.
+    is_in_relative_iri: bool,
+    relative_iri_bytes_max: usize,
     /// The last four bytes of the last word, in lower case. Zero once another token has followed.
     word_end: [u8; 4],
     word_bytes: usize,
@@ -177,7 +234,13 @@ impl Scanner {
         // A token is in the parser's buffer, and is unescaped into a string. Both grow by doubling.
         let token_bytes = self.token_bytes_max.max(self.token_bytes);
         let line_bytes = self.line_bytes_max.max(self.line_bytes).min(LINE_BYTES_KEPT);
-        2 * line_bytes + 4 * token_bytes + self.base_bytes + self.prefix_bytes + self.nest_bytes_max
+        // A relative IRI is gathered, and there are several copies of it while it is resolved.
+        2 * line_bytes
+            + 4 * token_bytes
+            + 6 * self.relative_iri_bytes_max
+            + self.base_bytes
+            + self.prefix_bytes
+            + self.nest_bytes_max
     }
 
     /// Scans a piece from the start of `text`, and returns its length.
@@ -186,14 +249,28 @@ impl Scanner {
         while self.work_bytes <= PIECE_WORK_BYTES {
             scanned += self.skip_inside_token(&text[scanned..]);
             let Some(&byte) = text.get(scanned) else { break };
+            let was_in_iri = self.state == State::Iri;
             self.step(byte);
             scanned += 1;
             self.line_bytes += 1;
             if byte == b'\n' {
                 self.line_bytes_max = self.line_bytes_max.max(std::mem::take(&mut self.line_bytes));
             }
+            if was_in_iri != (self.state == State::Iri) {
+                let is_relative = !was_in_iri && !starts_with_scheme(&text[scanned..]);
+                if std::mem::replace(&mut self.is_in_relative_iri, is_relative) != is_relative {
+                    break;
+                }
+            }
+        }
+        if self.is_in_relative_iri {
+            self.note_relative_iri();
         }
         scanned
+    }
+
+    fn note_relative_iri(&mut self) {
+        self.relative_iri_bytes_max = self.relative_iri_bytes_max.max(self.base_bytes + self.token_bytes);
     }
 
     /// Passes over bytes that only make the current token longer, as most do, and returns their number.
@@ -293,6 +370,9 @@ impl Scanner {
     /// Every declaration of a base follows `base`, and every one of a prefix follows a colon. So do a few other
     /// IRIs, which only makes the bounds larger until they are next measured.
     fn end_iri(&mut self) {
+        if self.is_in_relative_iri {
+            self.note_relative_iri();
+        }
         let iri_bytes = self.base_bytes + self.token_bytes;
         match &std::mem::take(&mut self.word_end) {
             b"base" => self.base_bytes = iri_bytes,
@@ -317,6 +397,10 @@ impl Scanner {
         self.token_bytes_max = self.token_bytes_max.max(std::mem::take(&mut self.token_bytes));
         self.state = State::BetweenTokens;
     }
+}
+
+fn starts_with_scheme(text: &[u8]) -> bool {
+    text.iter().find(|byte| !byte.is_ascii_alphanumeric()) == Some(&b':')
 }
 
 /// The bytes at which [`Scanner::step`] has to look when they come in a word.

@@ -253,3 +253,55 @@ fn a_document_with_any_one_byte_changed_gives_valid_terms_or_an_error() {
         }
     }
 }
+
+#[test]
+fn dot_segments_are_removed_from_the_base_and_the_reference_in_every_syntax() {
+    for (base, reference, expected) in [
+        ("http://h/a/../b/./c", "x", "http://h/b/x"),
+        ("http://h/a/b/../c", "../x?../y#../z", "http://h/x?../y#../z"),
+        ("http://h/a/..", "x", "http://h/a/x"),
+        ("http://h/a/../b", "#f", "http://h/a/../b#f"),
+        ("http://h/a/../b", "http://i/../x", "http://i/../x"),
+        ("http://h/a", "//i/../x/.", "http://i/x/"),
+        ("http://h/a", "//i", "http://i"),
+        ("http://h", "x/y/..", "http://h/x/"),
+        ("http://h/a/b", "../../..//x", "http://h//x"),
+        ("urn:a/b", "../x", "urn:/x"),
+        ("urn:a", "./../x", "urn:x"),
+    ] {
+        let expected = format!("<{expected}>");
+        assert_object(xml("", &format!("<e:p xml:base='{base}' rdf:resource='{reference}'/>")), &expected);
+        for written in [reference.to_owned(), reference.replace('.', r"\u002E")] {
+            let text = format!("@base<{base}>.<e:s><e:p><{written}>.");
+            // The reader takes 32 KiB at a time, and any byte may be the last of those.
+            for cut in 0..=text.len() {
+                let lines = read(RdfFormat::Turtle, " ".repeat((32 << 10) - cut) + &text);
+                assert_eq!(lines, Ok(vec![format!("<e:s> <e:p> {expected}")]), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_entity_keeps_a_zero_width_space_at_its_start() {
+    assert_object(xml("<!DOCTYPE r [<!ENTITY a '&#xFEFF;&amp;'>]>", "<e:p>&a;</e:p>"), "\"\u{FEFF}&\"");
+}
+
+#[test]
+fn attributes_that_are_declared_as_tokens_lose_their_surplus_spaces() {
+    let dtd =
+        "<!DOCTYPE r [<!ATTLIST e:p e:a ( x | y ) #IMPLIED e:b CDATA #REQUIRED e:c NMTOKENS #IMPLIED>]>";
+    let lines = read(RdfFormat::RdfXml, xml(dtd, "<e:p rdf:resource='e:o' e:a=' x' e:b=' x' e:c=' x  y '/>"));
+    assert_eq!(lines.unwrap()[1..], [r#"<e:o> <e:a> "x""#, r#"<e:o> <e:b> " x""#, r#"<e:o> <e:c> "x y""#]);
+}
+
+#[test]
+fn instructions_in_an_xml_literal_are_canonical() {
+    let document = xml("", "<e:p rdf:parseType='Literal'><?a \n b ?><?c ?></e:p>");
+    assert_object(document, r#""<?a b ?><?c?>"^^<rdf:XMLLiteral>"#);
+}
+
+#[test]
+fn the_prefix_xml_cannot_be_redefined() {
+    assert!(read(RdfFormat::RdfXml, xml("", "<e:p xmlns:xml='e:' xml:lang='en'>a</e:p>")).is_err());
+}

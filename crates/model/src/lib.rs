@@ -12,6 +12,7 @@ mod inline;
 mod placement;
 mod quad;
 mod raft_terms;
+mod resolution;
 mod term;
 mod token;
 mod validity;
@@ -27,6 +28,7 @@ pub use inline::Inline;
 pub use placement::{Layout, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
+pub use resolution::resolve_iri;
 pub use term::{Term, TermList, TermParts, TermRef};
 pub use token::{Role, TOKENS_MAX, Token, Tokens};
 pub use validity::{

@@ -50,8 +50,16 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat,
         let format =
             by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
         let name = field.file_name().unwrap_or_default().to_owned();
-        let stored = field.bytes().await.map_err(malformed)?;
+        let headers = field.headers().clone();
+        let mut stored = field.bytes().await.map_err(malformed)?;
         refuse_if_cut_off(&name, &stored)?;
+        // A part's charset counts as that of a plain body does.
+        if !stored.is_empty() && !hexad_formats::is_compressed(&stored) {
+            match charset_of_rdf_xml(&headers).filter(|_| format == RdfFormat::RdfXml) {
+                Some(charset) => stored = hexad_formats::in_declared_charset(&stored, charset)?.into(),
+                None => drop(parameters::media_type(&headers)?),
+            }
+        }
         documents.push((format, stored));
         // The form is all in memory, so nothing else here would ever yield.
         tokio::task::consume_budget().await;

@@ -46,6 +46,8 @@ fn errors_name_the_token_and_its_place() {
 fn corners_of_the_grammar_are_read_as_specified() {
     let printed = |text: &str| parse_query(text, BASE).unwrap_or_else(|e| panic!("{text}: {e}")).to_string();
     assert!(printed("PREFIX : <x/> ASK { :a.b.c ?p ?o }").contains("<http://e/x/a.b.c>"));
+    assert!(printed("BASE <http://h/a/../b> ASK { <x> ?p ?o }").contains("<http://h/x>"));
+    assert!(printed("ASK { <//h/../x> ?p ?o }").contains("<http://h/x>"));
     assert!(printed("ASK { FILTER(sameTerm(?a, -1.50)) }").contains("\"-1.50\""));
     assert!(printed("ASK { ?s <p> +1 }").contains("<http://e/p> \"+1\""));
     printed("ASK { FILTER(TRUE && CONCAT ('a') = COALESCE (BNODE ())) } LIMIT1");

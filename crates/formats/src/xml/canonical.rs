@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hexad_model::Result;
 
-use super::{ENTRY_BYTES, Element, Event, Namespaces};
+use super::{ENTRY_BYTES, Element, Event, Namespaces, is_space};
 use crate::meter::Meter;
 
 /// The longest escape, `&quot;`, for one byte.
@@ -37,7 +37,11 @@ impl Canonical {
             }
             Event::Text(text) => self.push_escaped(&text, false, meter),
             Event::Comment(text) => self.push(["<!--", &text, "-->"], meter),
-            Event::Instruction(text) => self.push(["<?", &text, "?>"], meter),
+            Event::Instruction(text) => {
+                let (target, data) = text.split_once(is_space).unwrap_or((&text, ""));
+                let data = data.trim_start_matches(is_space);
+                self.push(["<?", target, if data.is_empty() { "" } else { " " }, data, "?>"], meter)
+            }
         }
     }
 

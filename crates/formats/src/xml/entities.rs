@@ -18,9 +18,14 @@ pub(super) const TOO_DEEP: &str = "an entity refers to itself, or entities are n
 /// Following a reference takes about as long as copying this many bytes, even if its entity is empty.
 const REFERENCE_WORK_BYTES: usize = 128;
 
-/// The replacement text of each general entity. An external one has none.
+/// What the DTD declares.
 #[derive(Default)]
-pub(super) struct Entities(HashMap<String, Option<Rc<str>>>);
+pub(super) struct Entities {
+    /// The replacement text of each general entity. An external one has none.
+    texts: HashMap<String, Option<Rc<str>>>,
+    /// By element and then by attribute, whether the attribute's type is another than `CDATA`.
+    tokenized: HashMap<String, HashMap<String, bool>>,
+}
 
 pub(super) enum Replacement {
     Character(char),
@@ -50,25 +55,46 @@ impl Entities {
             (declaration, rest) = split.ok_or_else(|| input.error("the DTD is malformed"))?;
             if let Some(entity) = declaration.strip_prefix("<!ENTITY") {
                 self.declare_entity(entity.trim_matches(is_space), input)?;
-            } else if declaration.starts_with("<!ATTLIST") && declaration.contains(['"', '\'']) {
-                return Err(
-                    input.error("default values of attributes, declared in the DTD, are not supported")
-                );
+            } else if let Some(list) = declaration.strip_prefix("<!ATTLIST") {
+                self.declare_attributes(list, input)?;
             }
         }
+    }
+
+    fn declare_attributes(&mut self, list: &str, input: &mut Input<'_, impl Read>) -> Result<()> {
+        if list.contains(['"', '\'']) {
+            return Err(input.error("default values of attributes, declared in the DTD, are not supported"));
+        }
+        let (element, rest) = list.trim_start().split_once(is_space).unwrap_or_default();
+        input.meter.hold(element.len() + ENTRY_BYTES)?;
+        let attributes = self.tokenized.entry(element.to_owned()).or_default();
+        // Each attribute has a name and a type, and ends in `#IMPLIED` or `#REQUIRED`.
+        for (index, definition) in rest.split('#').enumerate() {
+            let mut words = definition.split_ascii_whitespace().skip(usize::from(index > 0));
+            if let (Some(name), Some(kind)) = (words.next(), words.next()) {
+                input.meter.hold(name.len() + ENTRY_BYTES)?;
+                attributes.entry(name.to_owned()).or_insert(kind != "CDATA");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an attribute's value is a list of tokens, whose surplus spaces are dropped.
+    pub fn is_tokenized(&self, element: &str, attribute: &str) -> bool {
+        self.tokenized.get(element).and_then(|attributes| attributes.get(attribute)) == Some(&true)
     }
 
     fn declare_entity(&mut self, declaration: &str, input: &mut Input<'_, impl Read>) -> Result<()> {
         const MALFORMED: &str = "an entity's declaration is malformed";
         let (name, definition) = declaration.split_once(is_space).ok_or_else(|| input.error(MALFORMED))?;
         // A parameter entity has no effect until it is used. Of two declarations, the first counts.
-        if name == "%" || self.0.contains_key(name) {
+        if name == "%" || self.texts.contains_key(name) {
             return Ok(());
         }
         input.meter.hold(declaration.len() + ENTRY_BYTES)?;
         let definition = definition.trim_start_matches(is_space);
         if definition.starts_with("SYSTEM") || definition.starts_with("PUBLIC") {
-            self.0.insert(name.to_owned(), None);
+            self.texts.insert(name.to_owned(), None);
             return Ok(());
         }
         let unquoted =
@@ -82,7 +108,7 @@ impl Entities {
             text.push(character(number).ok_or_else(|| input.error(MALFORMED))?);
             rest = after;
         }
-        self.0.insert(name.to_owned(), Some((text + rest).into()));
+        self.texts.insert(name.to_owned(), Some((text + rest).into()));
         Ok(())
     }
 
@@ -97,7 +123,7 @@ impl Entities {
             _ if name.starts_with('#') => character(&name[1..])
                 .ok_or_else(|| input.error(format!("&{name}; is not a character of XML")))?,
             _ => {
-                let text = match self.0.get(name) {
+                let text = match self.texts.get(name) {
                     Some(Some(text)) => text.clone(),
                     Some(None) => {
                         return Err(input.error(format!("the entity {name} is external, and is not read")));

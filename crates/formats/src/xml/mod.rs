@@ -9,7 +9,7 @@ mod entities;
 mod input;
 
 use std::collections::{HashMap, HashSet};
-use std::io::{Cursor, Read};
+use std::io::{Chain, Cursor, Read};
 use std::rc::Rc;
 
 use hexad_model::{Error, Result, is_xml_name};
@@ -19,6 +19,7 @@ use quick_xml::events::{BytesStart, Event as Token};
 use self::entities::{Entities, Replacement};
 use self::input::Input;
 pub use self::input::in_declared_charset;
+use crate::document::BYTE_ORDER_MARK;
 use crate::meter::Meter;
 
 pub(crate) const XML_NAMESPACE: &str = "http://www.w3.org/XML/1998/namespace";
@@ -93,9 +94,12 @@ impl Namespaces {
     }
 }
 
+/// A byte order mark, and then an entity's replacement text.
+type EntityText = Chain<&'static [u8], Cursor<Rc<[u8]>>>;
+
 /// An entity whose replacement text is being read in place of the document.
 struct OpenEntity {
-    tokens: Reader<Cursor<Rc<[u8]>>>,
+    tokens: Reader<EntityText>,
     /// How many elements were open at its start. As many must be open at its end.
     depth: usize,
 }
@@ -213,7 +217,8 @@ impl<'a, R: Read> XmlReader<'a, R> {
                 Err(self.error(entities::TOO_DEEP))
             }
             Replacement::Text(text) => {
-                let tokens = tokenizer(Cursor::new(text.into()));
+                // The tokenizer drops a first U+FEFF, and that must not be the entity's own.
+                let tokens = tokenizer(BYTE_ORDER_MARK.chain(Cursor::new(text.into())));
                 self.open_entities.push(OpenEntity { tokens, depth: self.open_bytes.len() });
                 Ok(None)
             }
@@ -232,10 +237,18 @@ impl<'a, R: Read> XmlReader<'a, R> {
             let attribute = attribute.map_err(|error| self.error(error))?;
             let (name, mut value) = (attribute.key.0, String::new());
             self.entities.expand_attribute(&attribute.value, 0, &mut value, self.tokens.get_mut())?;
+            if self.entities.is_tokenized(tag.name().0, name) {
+                self.meter().hold_briefly(3 * value.len())?;
+                let tokens = value.split(' ').filter(|token| !token.is_empty());
+                value = tokens.flat_map(|token| [" ", token]).skip(1).collect();
+            }
             self.hold_for_event(name.len() + value.capacity() + ENTRY_BYTES)?;
             match name.strip_prefix("xmlns:").or((name == "xmlns").then_some("")) {
                 Some(prefix) if !declared.insert(prefix) => {
                     return Err(self.error(format!("the attribute {name} is given twice")));
+                }
+                Some("xml") if value != XML_NAMESPACE => {
+                    return Err(self.error("the prefix xml cannot be given another namespace"));
                 }
                 Some(prefix) => {
                     let bytes = 2 * prefix.len() + value.len() + ENTRY_BYTES;

@@ -1,7 +1,7 @@
 //! The [functions](https://www.w3.org/TR/sparql11-query/#SparqlOps) on terms, numbers and times, whose arguments
 //! have all been evaluated.
 
-use hexad_model::{Term, TermKind, TermParts};
+use hexad_model::{Term, TermKind, TermParts, resolve_iri};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{State, cast};
@@ -65,7 +65,9 @@ impl State {
     fn iri(&self, value: &Value<'_>) -> Option<Value<'static>> {
         match (value.meaning(), &self.base_iri) {
             (Meaning::Iri(iri), _) => Some(Value::Owned(Term::iri(iri))),
-            (Meaning::String(text), Some(base)) => valid(TermParts::Iri(base.resolve(text).ok()?.as_str())),
+            (Meaning::String(text), Some(base)) => {
+                valid(TermParts::Iri(resolve_iri(base, text).ok()?.as_str()))
+            }
             (Meaning::String(text), None) => valid(TermParts::Iri(text)),
             _ => None,
         }

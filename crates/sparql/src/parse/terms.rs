@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use hexad_model::{Result, TermParts};
+use hexad_model::{Result, TermParts, resolve_iri};
 use oxiri::Iri;
 use oxrdf::vocab::xsd;
 use oxrdf::{Literal, NamedNode, TermRef, Variable};
@@ -72,8 +72,7 @@ impl<'a> Parser<'a, '_> {
                 match (Iri::parse(written.as_ref().to_owned()), &self.base) {
                     (Err(_), Some(base)) => {
                         self.limits.spend(base.len())?;
-                        // Removing dot segments can leave a path that reads as a host, so the result is checked.
-                        base.resolve(&written).and_then(|iri| Iri::parse(iri.into_inner()))
+                        resolve_iri(base, &written)
                     }
                     (parsed, _) => parsed,
                 }
