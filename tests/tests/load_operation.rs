@@ -105,3 +105,23 @@ fn downloaded_xml_is_read_in_the_charset_that_its_server_declares() {
     cluster.update(1, &format!("LOAD <{web}/genes.rdf> ; LOAD <{web}/genes>")).ok();
     assert_eq!(cluster.select(1, "SELECT ?o { ?s ?p ?o }").concat(), ["\"Ã©\""; 2]);
 }
+
+#[test]
+fn a_compressed_download_keeps_its_charset_and_cannot_be_empty() {
+    let web = web_server(|Visit { path, mut socket, .. }| {
+        let xml = "<r:Description xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' r:value='é'/>";
+        let (content_type, body) = match path.as_str() {
+            "/xml" => ("application/rdf+xml; charset=ISO-8859-1", xml),
+            _ => ("Text/Plain", "<urn:s> <urn:p> 'turtle' ."),
+        };
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: {content_type}\r\nContent-Encoding: zstd\r\n\r\n")
+            .unwrap();
+        if path != "/empty.ttl" {
+            socket.write_all(&zstd::encode_all(body.as_bytes(), 1).unwrap()).unwrap();
+        }
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    cluster.update(1, &format!("LOAD <{web}/xml> ; LOAD <{web}/whole.ttl>")).ok();
+    assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{web}/empty.ttl>")).status, 400);
+    assert_eq!(cluster.select(1, "SELECT ?o { ?s ?p ?o } ORDER BY ?o").concat(), ["\"turtle\"", "\"Ã©\""]);
+}

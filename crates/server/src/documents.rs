@@ -23,21 +23,25 @@ const TERM_COPIES: usize = 2;
 const ZSTD_WINDOW_BYTES_MAX: usize = 8 << 20;
 const DECOMPRESS_STEP_BYTES: u64 = 256 << 10;
 
+/// A document as it came, which may be compressed.
+pub struct Stored {
+    pub format: RdfFormat,
+    /// The charset that RDF/XML was sent with, which overrules the document's own declaration.
+    pub charset: Option<String>,
+    pub bytes: Bytes,
+}
+
 /// The one document of a plain body, or the several of a form.
-pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat, Bytes)>, Problem> {
-    if let Some(charset) = charset_of_rdf_xml(headers) {
-        return Ok(vec![(RdfFormat::RdfXml, hexad_formats::in_declared_charset(&body, charset)?.into())]);
-    }
-    let media_type = parameters::media_type(headers)?;
+pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<Stored>, Problem> {
+    let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
+    let media_type = content_type.split(';').next().unwrap_or_default().trim();
     let unsupported = |name: &str| {
         let detail = format!("{name:?} is not an RDF syntax that hexad reads; try text/turtle");
         Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail)
     };
     if media_type != "multipart/form-data" {
-        return Ok(vec![(
-            RdfFormat::from_media_type(&media_type).ok_or_else(|| unsupported(&media_type))?,
-            body,
-        )]);
+        let format = RdfFormat::from_media_type(media_type).ok_or_else(|| unsupported(media_type))?;
+        return Ok(vec![Stored { format, charset: charset_of(headers, format)?, bytes: body }]);
     }
     let malformed = |error| Problem::bad_request(format!("the form is malformed: {error}"));
     let boundary = multer::parse_boundary(header_text(headers, header::CONTENT_TYPE).unwrap_or_default());
@@ -50,35 +54,36 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<(RdfFormat,
         let format =
             by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
         let name = field.file_name().unwrap_or_default().to_owned();
-        let headers = field.headers().clone();
-        let mut stored = field.bytes().await.map_err(malformed)?;
-        refuse_if_cut_off(&name, &stored)?;
-        // A part's charset counts as that of a plain body does.
-        if !stored.is_empty() && !hexad_formats::is_compressed(&stored) {
-            match charset_of_rdf_xml(&headers).filter(|_| format == RdfFormat::RdfXml) {
-                Some(charset) => stored = hexad_formats::in_declared_charset(&stored, charset)?.into(),
-                None => drop(parameters::media_type(&headers)?),
-            }
-        }
-        documents.push((format, stored));
+        let charset = charset_of(field.headers(), format)?;
+        let bytes = field.bytes().await.map_err(malformed)?;
+        refuse_if_cut_off(&name, &bytes)?;
+        documents.push(Stored { format, charset, bytes });
         // The form is all in memory, so nothing else here would ever yield.
         tokio::task::consume_budget().await;
     }
     // This is what a browser sends when no file was chosen.
-    if documents.iter().all(|(_, document)| document.is_empty()) {
+    if documents.iter().all(|document| document.bytes.is_empty()) {
         return Err(Problem::bad_request("the form holds no document"));
     }
     Ok(documents)
 }
 
 /// Only XML may be in another encoding than UTF-8.
-pub fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<&str> {
+fn charset_of(headers: &HeaderMap, format: RdfFormat) -> Result<Option<String>, Problem> {
+    match charset_of_rdf_xml(headers).filter(|_| format == RdfFormat::RdfXml) {
+        None => parameters::media_type(headers).map(|_| None),
+        charset => Ok(charset),
+    }
+}
+
+/// The charset in a `Content-Type` that stands for RDF/XML.
+pub fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<String> {
     let mut parts = header_text(headers, header::CONTENT_TYPE)?.split(';').map(str::trim);
     (RdfFormat::from_media_type(parts.next()?)? == RdfFormat::RdfXml).then_some(())?;
     let (_, charset) = parts
         .filter_map(|part| part.split_once('='))
         .find(|(name, _)| name.eq_ignore_ascii_case("charset"))?;
-    Some(charset.trim_matches('"'))
+    Some(charset.trim_matches('"').to_owned())
 }
 
 /// A compressed file that has lost all its bytes can be told from an empty document only by its name.
@@ -104,20 +109,23 @@ pub struct Parsed {
 /// client hangs up.
 pub async fn parse(
     server: &Server,
-    documents: Vec<(RdfFormat, Bytes)>,
+    documents: Vec<Stored>,
     base: NamedNode,
     graph: GraphName,
     room: Room,
 ) -> Result<Parsed, Problem> {
     let env = server.node.env();
     let (deadline, abandon) = (room.deadline, room.abandoned.clone().drop_guard());
-    let held_bytes = documents.iter().map(|(_, stored)| stored.len()).sum();
+    let held_bytes = documents.iter().map(|document| document.bytes.len()).sum();
     let mut collector = Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0 };
     let random = env.random.u128();
     let work = move || {
-        for (number, (format, stored)) in (0..).zip(documents) {
+        for (number, Stored { format, charset, bytes }) in (0..).zip(documents) {
             let blank_nodes = BlankNodes::Fresh(random.wrapping_add(number));
-            let text = collector.text_of(stored)?;
+            let mut text = collector.text_of(bytes)?;
+            if let Some(charset) = charset {
+                text = collector.decoded(&text, &charset)?;
+            }
             Document::new(format, Some(base.as_str()), blank_nodes)?.read(&text[..], &mut collector)?;
         }
         Ok(Parsed { quads: collector.quads, size_bytes: collector.held_bytes, room: collector.room })
@@ -138,6 +146,15 @@ struct Collector {
 }
 
 impl Collector {
+    fn decoded(&mut self, xml: &[u8], charset: &str) -> Result<Bytes, Error> {
+        // The text in UTF-8 may be three times as long, and is then copied.
+        let copies = if charset.eq_ignore_ascii_case("utf-8") { 1 } else { 6 };
+        self.reserve(copies * xml.len())?;
+        let text = hexad_formats::in_declared_charset(xml, charset)?;
+        self.held_bytes += text.len();
+        Ok(text.into())
+    }
+
     /// Decompresses a document whole, so that the room bounds its length as it does that of a plain one.
     fn text_of(&mut self, stored: Bytes) -> Result<Bytes, Error> {
         if !hexad_formats::is_compressed(&stored) {

@@ -15,18 +15,16 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Extension, Router};
-use bytes::Bytes;
 use hexad_log::IdempotencyKey;
 use hexad_model::{AnswerRows, Error};
 use hexad_node::{AnswerSink, Explain, QueryRequest};
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
-use oxrdfio::RdfFormat;
 use spargebra::term::GraphName;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::documents::Parsed;
+use crate::documents::{Parsed, Stored};
 use crate::idempotency::ClientKey;
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
@@ -138,7 +136,7 @@ fn idempotency_key(
     client: &Client,
     head: &Parts,
     graph: Option<&GraphName>,
-    documents: &[(RdfFormat, Bytes)],
+    documents: &[Stored],
 ) -> Result<Option<IdempotencyKey>, Problem> {
     let Some(key) = ClientKey::of(client, &head.headers)? else { return Ok(None) };
     let graph = graph.map(ToString::to_string).unwrap_or_default();
@@ -146,7 +144,9 @@ fn idempotency_key(
     for name in ["if-match", "if-none-match"] {
         parts.extend(head.headers.get_all(name).iter().flat_map(|value| [name.as_bytes(), value.as_bytes()]));
     }
-    parts.extend(documents.iter().flat_map(|(format, document)| [format.media_type().as_bytes(), document]));
+    parts.extend(documents.iter().flat_map(|Stored { format, charset, bytes }| {
+        [format.media_type().as_bytes(), charset.as_deref().unwrap_or_default().as_bytes(), bytes]
+    }));
     Ok(Some(key.for_request(parts)))
 }
 
@@ -202,7 +202,7 @@ impl Operation<'_> {
     /// `is_minted` says that we chose the graph's name.
     async fn put_or_post(
         self,
-        documents: Vec<(RdfFormat, Bytes)>,
+        documents: Vec<Stored>,
         room: Room,
         key: Option<IdempotencyKey>,
         is_minted: bool,

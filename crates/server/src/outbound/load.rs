@@ -12,7 +12,7 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::Places;
-use crate::documents::Parsed;
+use crate::documents::{Parsed, Stored};
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::{Problem, Server, documents};
@@ -62,12 +62,12 @@ async fn quads_of(
 ) -> Result<Parsed, Problem> {
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
-    let mut document = Document { source, moved_to: None, bytes: Vec::new(), room };
+    let mut document = Document { source, moved_to: None, charset: None, bytes: Vec::new(), room };
     let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
         Some(path) => document.read_file(path, places).await.map(|()| None)?,
         None => document.download(url.clone(), places).await?,
     };
-    let Document { moved_to, bytes, room, .. } = document;
+    let Document { moved_to, charset, bytes, room, .. } = document;
     let format = declared
         .or_else(|| moved_to.iter().chain([&url]).find_map(|url| hexad_formats::format_of_name(url.path())));
     let format =
@@ -78,13 +78,15 @@ async fn quads_of(
     let base = moved_to.map_or_else(|| Ok(source.clone()), NamedNode::new);
     let base =
         base.map_err(|error| cannot_load(source, format_args!("its new URL is not an IRI: {error}")))?;
-    documents::parse(server, vec![(format, bytes.into())], base, graph.clone(), room).await
+    documents::parse(server, vec![Stored { format, charset, bytes: bytes.into() }], base, graph.clone(), room)
+        .await
 }
 
 struct Document<'a> {
     source: &'a NamedNode,
     /// Where redirects have led, if there were any.
     moved_to: Option<Url>,
+    charset: Option<String>,
     bytes: Vec<u8>,
     room: Room,
 }
@@ -127,18 +129,18 @@ impl Document<'_> {
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }
-        if let Some(charset) = documents::charset_of_rdf_xml(response.headers())
-            && !hexad_formats::is_compressed(&self.bytes)
-        {
-            // The bytes, their text in UTF-8, which may be three times as long, and a copy of that.
-            let copies = if charset.eq_ignore_ascii_case("utf-8") { 3 } else { 8 };
-            self.room.cover(copies * self.bytes.len())?;
-            self.bytes = hexad_formats::in_declared_charset(&self.bytes, charset)?;
+        let coding = header_text(response.headers(), header::CONTENT_ENCODING).unwrap_or("identity");
+        if self.bytes.is_empty() && !coding.eq_ignore_ascii_case("identity") {
+            return Err(cannot_load(self.source, "its compressed body is empty"));
         }
+        self.charset = documents::charset_of_rdf_xml(response.headers());
         // Without its parameters, since the library does not know a type that has another charset than UTF-8.
         let content_type = header_text(response.headers(), header::CONTENT_TYPE);
-        let media_type = content_type.and_then(|text| text.split(';').next());
-        Ok(media_type.filter(|name| !name.starts_with("text/plain")).and_then(RdfFormat::from_media_type))
+        let media_type = content_type.and_then(|text| text.split(';').next()).map(str::to_ascii_lowercase);
+        Ok(media_type
+            .as_deref()
+            .filter(|name| !name.starts_with("text/plain"))
+            .and_then(RdfFormat::from_media_type))
     }
 
     fn append(&mut self, chunk: &[u8]) -> Result<(), Problem> {
