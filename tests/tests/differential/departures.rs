@@ -36,6 +36,12 @@ pub enum Departure {
     OperatorsOnDates,
     /// §17.3.1: an extension, whose result XPath makes an `xsd:dayTimeDuration`.
     DifferenceOfDates,
+    /// §17.3.1: an extension, `YEAR` to `SECONDS` of a duration.
+    FieldOfDuration,
+    /// §17.3.1: an extension, unary plus or minus on a duration.
+    SignOfDuration,
+    /// Left to the store: where a decimal quotient is cut off.
+    DigitsOfQuotient,
     /// §16.4: left to the store.
     Describe,
     /// Left to the store: `2`, `2.0` or `2.0e0`.
@@ -89,6 +95,20 @@ const EXAMPLES: &[(Library, Departure, &str)] = {
             "SELECT (?o - ?o AS ?none) { ?s :p ?o } ON :a :p '2020-02-29'^^xsd:date",
         ),
         (Jena, DifferenceOfDates, "SELECT (?o - ?o AS ?none) { ?s :p ?o } ON :a :p '2020-02-29'^^xsd:date"),
+        (
+            Spareval,
+            FieldOfDuration,
+            "SELECT (HOURS(?o) AS ?n) { ?s :p ?o } ON :a :p 'PT5H'^^xsd:dayTimeDuration",
+        ),
+        (
+            Jena,
+            FieldOfDuration,
+            "SELECT (HOURS(?o) AS ?n) { ?s :p ?o } ON :a :p 'PT36H'^^xsd:dayTimeDuration",
+        ),
+        (Spareval, SignOfDuration, "SELECT (-?o AS ?d) { ?s :p ?o } ON :a :p 'PT5H'^^xsd:dayTimeDuration"),
+        (Jena, SignOfDuration, "SELECT (-?o AS ?d) { ?s :p ?o } ON :a :p 'PT5H'^^xsd:dayTimeDuration"),
+        (Spareval, DigitsOfQuotient, "SELECT (1 / 3000000000 AS ?n) {} ON "),
+        (Jena, DigitsOfQuotient, "SELECT (1 / 3000000000 AS ?n) {} ON "),
         (Spareval, Describe, "DESCRIBE :a ON :a :p [ :q 1 ]"),
         (
             Spareval,

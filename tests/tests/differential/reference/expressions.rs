@@ -1,5 +1,6 @@
 //! Expressions. The functional forms, which pass terms through or absorb errors, are done here. Every other
-//! operator is applied by spareval, to operands that are already values.
+//! operator is applied by spareval, to operands that are already values, except for what `decimals` and
+//! `durations` compute.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -13,7 +14,7 @@ use spareval::{QueryEvaluator, QueryResults};
 use spargebra::Query;
 use spargebra::algebra::{Expression as E, Function, GraphPattern};
 
-use super::{Place, Reference, Result, Unusable, merge};
+use super::{Place, Reference, Result, Unusable, decimals, durations, merge};
 use crate::departures::Departure;
 
 const REMEMBERED_MAX: usize = 50_000;
@@ -97,14 +98,8 @@ impl Reference<'_> {
             E::Subtract(a, b) => binary(E::Subtract, a, b)?,
             E::Multiply(a, b) => binary(E::Multiply, a, b)?,
             E::Divide(a, b) => binary(E::Divide, a, b)?,
-            E::UnaryMinus(a) | E::UnaryPlus(a) => match value(a)? {
-                Some(a) if has_type(&a, xsd::DAY_TIME_DURATION) => return Err(Unusable::Open),
-                Some(a) if matches!(expression, E::UnaryPlus(_)) => {
-                    self.library(E::UnaryPlus(self.operand(a)?.into()))
-                }
-                Some(a) => self.library(E::UnaryMinus(self.operand(a)?.into())),
-                None => None,
-            },
+            E::UnaryPlus(a) => value(a)?.map_or(Ok(None), |a| self.signed(E::UnaryPlus, 1, a))?,
+            E::UnaryMinus(a) => value(a)?.map_or(Ok(None), |a| self.signed(E::UnaryMinus, -1, a))?,
             E::FunctionCall(function, list) => {
                 match list.iter().map(value).collect::<Result<Option<Vec<_>>>>()? {
                     Some(arguments) => self.call(function, arguments)?,
@@ -118,6 +113,18 @@ impl Reference<'_> {
             self.note(Departure::SpellingThroughExpression);
         }
         Ok(result)
+    }
+
+    /// Unary plus or minus, which multiplies by `sign`.
+    fn signed(&self, make: fn(Box<E>) -> E, sign: i8, term: Term) -> Result<Option<Term>> {
+        Ok(if let Some(seconds) = durations::seconds_of(&term) {
+            self.note(Departure::SignOfDuration);
+            Some(durations::duration(&(seconds * sign)))
+        } else if let Some(value) = decimals::long_value(&term) {
+            Some(decimals::decimal(&(value * sign)))
+        } else {
+            self.library(make(self.operand(term)?.into()))
+        })
     }
 
     pub(super) fn binary(&self, make: fn(Box<E>, Box<E>) -> E, a: Term, b: Term) -> Result<Option<Term>> {
@@ -141,8 +148,19 @@ impl Reference<'_> {
                 self.binary(make, midnight(a), midnight(b))
             };
         }
+        let (a, b) = (decimals::promoted(&a, &b), decimals::promoted(&b, &a));
         let (x, y) = (number(&a), number(&b));
         let expression = make(self.operand(a.clone())?.into(), self.operand(b.clone())?.into());
+        let has_long_operand = [&a, &b].into_iter().any(|term| decimals::long_value(term).is_some());
+        if (has_long_operand || matches!(operator, E::Divide(..)))
+            && let Some((a, b)) = exact_number(&a).zip(exact_number(&b))
+        {
+            let result = decimals::apply(&operator, &a, &b);
+            if result != self.library(expression) {
+                self.note(Departure::DigitsOfQuotient);
+            }
+            return Ok(result);
+        }
         let is_order =
             matches!(expression, E::Less(..) | E::LessOrEqual(..) | E::Greater(..) | E::GreaterOrEqual(..));
         let both = |datatypes: &[_]| {
@@ -163,9 +181,7 @@ impl Reference<'_> {
         let result = self.library(expression.clone());
         // How many digits a number may have is up to the implementation.
         let is_out_of_digits = result.is_none() && x.is_some() && y.is_some() && !is_division_by_zero;
-        let is_long_quotient = matches!(expression, E::Divide(..))
-            && result.as_ref().is_some_and(|quotient| could_keep_more_digits(&a, &b, quotient));
-        if is_out_of_digits || is_long_quotient {
+        if is_out_of_digits {
             return Err(Unusable::Open);
         }
         if is_order && a == b && result.is_none() {
@@ -183,12 +199,14 @@ impl Reference<'_> {
     }
 
     pub(super) fn call(&self, function: &Function, arguments: Vec<Term>) -> Result<Option<Term>> {
-        // Whether a duration has fields is up to the implementation.
-        use Function::{Day, Hours, Minutes, Month, Seconds, Year};
-        if matches!(function, Year | Month | Day | Hours | Minutes | Seconds)
-            && arguments.iter().any(|term| has_type(term, xsd::DAY_TIME_DURATION))
-        {
-            return Err(Unusable::Open);
+        if let [term] = &arguments[..] {
+            if let Some(field) = durations::seconds_of(term).and_then(|it| durations::field(function, &it)) {
+                self.note(Departure::FieldOfDuration);
+                return Ok(Some(field));
+            }
+            if let Some(result) = decimals::long_value(term).and_then(|it| decimals::call(function, &it)) {
+                return Ok(Some(result));
+            }
         }
         if *function == Function::Hours
             || matches!(
@@ -211,6 +229,12 @@ impl Reference<'_> {
                         .is_some_and(|value| value.is_finite() && (value * 64.0).fract() != 0.0) =>
             {
                 return Err(Unusable::Open);
+            }
+            (Function::Custom(name), [term @ Term::Literal(literal)])
+                if [xsd::FLOAT, xsd::DOUBLE].contains(&name.as_ref())
+                    && decimals::long_value(term).is_some() =>
+            {
+                self.call(function, vec![Literal::from(literal.value()).into()])?
             }
             // Shrinking can turn an IRI and brackets into a call.
             (Function::Custom(name), _) if !name.as_str().contains("XMLSchema#") => {
@@ -266,7 +290,7 @@ impl Reference<'_> {
     }
 
     fn operand(&self, term: Term) -> Result<E> {
-        Ok(match term {
+        Ok(match decimals::shortened(term) {
             Term::NamedNode(iri) => iri.into(),
             // To an operator, it is as an IRI that equals only itself.
             Term::BlankNode(node) => oxrdf::NamedNode::new_unchecked(node.to_string()).into(),
@@ -330,21 +354,11 @@ fn difference_of_dates(a: &Term, b: &Term) -> Option<Term> {
     Some(Literal::new_typed_literal(difference.to_string(), xsd::DAY_TIME_DURATION).into())
 }
 
-/// Whether a decimal quotient is open. It is settled if it is exact, or if it is the first 18 fraction digits of a
-/// quotient that is not tiny and does not end soon after.
-fn could_keep_more_digits(dividend: &Term, divisor: &Term, quotient: &Term) -> bool {
-    let exact = |term: &Term| match term {
-        Term::Literal(literal) => literal.value().parse::<BigDecimal>().expect("it is an exact number"),
-        _ => unreachable!("only literals are divided"),
-    };
-    if !has_type(quotient, xsd::DECIMAL) {
-        return false;
-    }
-    let (whole, found) = (exact(dividend) / exact(divisor), exact(quotient));
-    let is_cut_off_as_usual = found == whole.with_scale(18)
-        && found.abs() >= BigDecimal::new(1.into(), 9)
-        && whole != whole.with_scale(36);
-    found != whole && !is_cut_off_as_usual
+/// The value of an integer or a decimal.
+fn exact_number(term: &Term) -> Option<BigDecimal> {
+    let Term::Literal(literal) = term else { return None };
+    let is_exact = number(term).is_some() && ![xsd::FLOAT, xsd::DOUBLE].contains(&literal.datatype());
+    is_exact.then(|| literal.value().parse().expect("it is an integer or a decimal"))
 }
 
 fn is_huge(literal: &Literal) -> bool {
@@ -355,6 +369,9 @@ fn is_huge(literal: &Literal) -> bool {
 pub(super) fn number(term: &Term) -> Option<f64> {
     let Term::Literal(literal) = term else { return None };
     let value = literal.value().parse().ok()?;
+    if decimals::long_value(term).is_some() {
+        return Some(value);
+    }
     let is_numeric = E::FunctionCall(Function::IsNumeric, vec![literal.clone().into()]);
     evaluate(is_numeric).filter(|truth| *truth == Literal::from(true).into())?;
     Some(value)
