@@ -11,7 +11,7 @@ from moto import settings
 from moto.server import ThreadedMotoServer
 
 hexad, source, target = sys.argv[1:]
-PREFIX = "montag~früh"
+PREFIX = "montag[früh]"
 PLACE = f"s3://backups/{PREFIX}"
 
 
