@@ -57,6 +57,25 @@ At a0bce0c, `HEXAD_SEEDS=0..20000 cargo test -p hexad-tests --test simulation pr
 with 4.7 million answers checked and 4.0 million updates acknowledged. It ran in four parts of 5,000 seeds, each
 189 to 222 s on an 8-core VM.
 
+With the later scenarios, 10,000 new seeds were divided among the six tests, as
+`HEXAD_SEEDS=FROM..TO cargo test --workspace --test simulation TEST -- --nocapture`:
+
+| test | seeds | at | failed |
+| --- | --- | --- | --- |
+| `an_operator_loses_only` | 100000..102500 | 91430c6 | 100697, 101477 |
+| `an_operators_changes` | 102500..104500 | b26b836 | 103348, 103384 |
+| `hold_under_faults` | 104500..107000 | b26b836 | none |
+| `files_cannot_be_read` | 107000..108000 | b26b836 | none |
+| `recovery_from_one_zone` | 108000..109000 | b26b836 and 91430c6 | none |
+| `starts_cold` | 109000..110000 | b26b836 | 109369, 109472 |
+
+Seed 103348 was [a bug](simulated-operator.md), and so was 100017 in an earlier run at b26b836. In the other three of the operator's, it
+replaced the only copy in a cluster of one zone. All five pass with the changes up to 1f3321d, and so did the 3,000 of the operator's
+4,500 seeds that were run again. The whole has not been repeated since.
+
+The two cold starts still fail. A voter that had been away loses its vote just after the test has counted six, so five restart without
+one and wait, as five must. The test needs to count again before it cuts the power.
+
 ## Can it fail?
 
 `tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:
@@ -68,6 +87,18 @@ with 4.7 million answers checked and 4.0 million updates acknowledged. It ran in
 | vote on restart | 18 | ids without terms, once commits have been issued twice |
 | read before catching up | 172 | stale rows |
 
+Each bug now names the test that must catch it. Of 100 seeds, with the operator as of 32c1225:
+
+| planted bug | seeds that catch it |
+| --- | --- |
+| the four above, in that order | 13, 2, 4 and 78 |
+| a lone founder founds the cluster again on an empty folder | 8, with the operator of b26b836 |
+| a failed read cuts the log | 17 |
+| an unknown format cuts the log | 12 |
+| a recovery replays a deposed leader's entries | 2 |
+| a recovery accepts a stale report | 21 |
+| voters with empty folders are trusted | 2, in two tests of 100 |
+
 ## The wire decoder
 
 `cargo +nightly fuzz run wire -- -max_total_time=600` in `crates/node` reads bytes as a connection, and as the
@@ -77,4 +108,4 @@ panic. It does not run the handlers. A peer that gets past the handshake is trus
 ## Not covered
 
 Data races (there is one thread), clocks that differ, HTTP, and bulk loads. Failed reads, unknown formats and `hexad recover`
-[came later](unreadable-files.md), in runs of their own.
+[came later](unreadable-files.md), in runs of their own, and so did [an operator](simulated-operator.md).
