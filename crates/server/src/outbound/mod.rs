@@ -10,6 +10,7 @@ use std::borrow::Cow;
 use std::path::PathBuf;
 
 pub use load::load_documents;
+use percent_encoding::percent_decode_str;
 use reqwest::{Client, Url, redirect};
 use serde::Deserialize;
 pub use service::Endpoints;
@@ -45,29 +46,33 @@ impl Places {
     /// or from an `update` parameter, so neither the path nor other parameters are the client's to choose.
     fn admit_endpoint(&self, iri: &str) -> Option<Url> {
         let url: Url = iri.parse().ok()?;
+        let is_dataset = |(name, _): &(Cow<str>, Cow<str>)| DATASET_PARAMETERS.contains(&&**name);
         let is_endpoint = |place: &Url| {
-            let is_allowed = |pair: (Cow<str>, Cow<str>)| {
-                DATASET_PARAMETERS.contains(&&*pair.0) || place.query_pairs().any(|listed| listed == pair)
-            };
+            // A listed parameter may be what confines the endpoint, so it can be neither dropped nor widened.
+            let (listed, given): (Vec<_>, Vec<_>) =
+                (place.query_pairs().collect(), url.query_pairs().collect());
+            let may_add_dataset = !listed.iter().any(is_dataset);
             (url.scheme(), url.authority()) == (place.scheme(), place.authority())
                 && url.path().trim_end_matches('/') == place.path().trim_end_matches('/')
-                && url.query_pairs().all(is_allowed)
+                && listed.iter().all(|pair| given.contains(pair))
+                && given.iter().all(|pair| listed.contains(pair) || (may_add_dataset && is_dataset(pair)))
         };
         // Some servers take a semicolon to begin another parameter.
         let hides_a_parameter = url.query().is_some_and(|query| query.contains(';'));
         (!hides_a_parameter && self.0.iter().any(is_endpoint)).then_some(url)
     }
 
-    /// Parsing has resolved any `..`.
+    /// Parsing has resolved any plain `..`. A place that has parameters is one document, with nothing below it.
     fn contain(&self, url: &Url) -> bool {
-        let path = url.path().to_ascii_lowercase();
-        let hides_a_slash = path.contains("%2f") || path.contains("%5c");
-        let is_within = |place: &Url| {
-            let rest = url.path().strip_prefix(place.path().trim_end_matches('/'));
-            (url.scheme(), url.authority()) == (place.scheme(), place.authority())
-                && rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
-        };
-        !hides_a_slash && self.0.iter().any(is_within)
+        self.0.iter().any(|place| {
+            let is_within = match place.query() {
+                Some(query) => url.path() == place.path() && url.query() == Some(query),
+                None => (url.path().strip_prefix(place.path().trim_end_matches('/'))).is_some_and(|rest| {
+                    (rest.is_empty() || rest.starts_with('/')) && rest.split('/').all(is_plain_name)
+                }),
+            };
+            (url.scheme(), url.authority()) == (place.scheme(), place.authority()) && is_within
+        })
     }
 
     /// Those on this machine, with their symbolic links followed.
@@ -83,6 +88,14 @@ impl Places {
         let uses_tls = self.0.iter().any(|place| place.scheme() == "https");
         if uses_tls { builder } else { builder.tls_certs_only([]) }.build()
     }
+}
+
+/// Whether no server would take this segment of a path for a way up, or for several segments. Behind a proxy a
+/// path may be decoded twice, and servlet containers drop all that follows a semicolon.
+fn is_plain_name(segment: &str) -> bool {
+    let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let name = decode(&decode(segment));
+    !name.contains(['/', '\\']) && name.split(';').next() != Some("..")
 }
 
 #[cfg(test)]
@@ -107,6 +120,10 @@ mod tests {
             "https://example.org/data/../secret",
             "https://example.org/data/%2E%2e/secret",
             "https://example.org/data/..%2Fsecret",
+            "https://example.org/data/..;/secret",
+            "https://example.org/data/%2e%2e;a=b/secret",
+            "https://example.org/data/%252e%252e/secret",
+            "https://example.org/data/..%255csecret",
             "https://example.org.evil.test/data/a.ttl",
             "https://example.org@evil.test/data/a.ttl",
             "https://example.org:8443/data/a.ttl",
@@ -114,6 +131,26 @@ mod tests {
             "file:///srv/rdf/../../etc/passwd",
         ] {
             assert!(!allowed(url), "{url}");
+        }
+    }
+
+    #[test]
+    fn listed_parameters_cannot_be_changed_or_dropped() {
+        let listed = ["http://h/a?set=public", "http://h/b?default-graph-uri=urn:public"];
+        let places = Places::try_from(listed.map(String::from).to_vec()).unwrap();
+        for url in listed {
+            assert!(places.admit(url).is_some() && places.admit_endpoint(url).is_some(), "{url}");
+        }
+        assert!(places.admit_endpoint("http://h/a?default-graph-uri=urn:g&set=public").is_some());
+        for url in [
+            "http://h/a",
+            "http://h/a?set=private",
+            "http://h/a?set=public&set=private",
+            "http://h/a/more?set=public",
+            "http://h/b",
+            "http://h/b?default-graph-uri=urn:public&default-graph-uri=urn:private",
+        ] {
+            assert!(places.admit(url).is_none() && places.admit_endpoint(url).is_none(), "{url}");
         }
     }
 }
