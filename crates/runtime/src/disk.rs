@@ -7,10 +7,10 @@
 //!
 //! An I/O error is always [`Error::Disk`], and is never taken to mean that a file is missing or damaged.
 
-use std::fs::{OpenOptions, TryLockError};
+use std::fs::{DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -292,7 +292,8 @@ struct Folder {
 
 impl Folder {
     fn open(root: &Path) -> Result<Self> {
-        std::fs::create_dir_all(root).map_err(failed("create", root))?;
+        // Tokens would mean little if every user of the machine could read the files.
+        DirBuilder::new().recursive(true).mode(0o700).create(root).map_err(failed("create", root))?;
         Ok(Self { root: root.to_owned(), handle: std::fs::File::open(root).map_err(failed("open", root))? })
     }
 }

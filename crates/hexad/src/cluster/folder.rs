@@ -14,6 +14,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -104,7 +105,11 @@ impl Folder {
     /// Keeps two launchers from starting the same node. It makes the folder if that is missing.
     pub fn lock(&self) -> Result<File> {
         for name in ["run", "logs"] {
-            fs::create_dir_all(self.0.join(name))
+            // The logs quote slow queries and updates.
+            fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o700)
+                .create(self.0.join(name))
                 .with_context(|| format!("cannot make {}", self.0.display()))?;
         }
         let lock = File::create(self.0.join("run/launcher.lock"))?;
