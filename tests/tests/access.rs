@@ -3,6 +3,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -146,6 +147,51 @@ fn a_page_from_another_origin_may_read_but_not_write() {
         from("http://example.org", preflight.header("Access-Control-Request-Headers", "content-type"));
     assert_eq!(preflight.ok().header("Access-Control-Allow-Headers"), Some("content-type"));
     from(cluster.url(1), form()).ok();
+}
+
+#[test]
+fn a_page_from_another_origin_cannot_use_a_password_that_the_browser_remembers() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    let url = format!("{}/sparql?query=ASK%7B%7D", cluster.url(1));
+    let is_answered = |headers: &[&str]| {
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--fail", "--user", &format!("anybody:{admin}"), &url]);
+        curl.args(headers.iter().flat_map(|header| ["--header", header])).output().unwrap().status.success()
+    };
+    assert!(!is_answered(&["Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: script"]));
+    assert!(!is_answered(&["Sec-Fetch-Site: same-site", "Sec-Fetch-Dest: iframe"]));
+    assert!(!is_answered(&["Origin: http://example.org"]));
+    assert!(is_answered(&["Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: document"]), "a link");
+    assert!(is_answered(&["Sec-Fetch-Site: same-origin", "Sec-Fetch-Dest: empty"]));
+
+    let update = cluster.update_request(1, INSERT).header("Origin", "http://example.org");
+    with(&admin, update.header("Sec-Fetch-Site", "cross-site")).send().ok();
+}
+
+#[test]
+fn a_tokens_name_cannot_make_another_request() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    let bob = create(&cluster, &admin, "bob", "read");
+    for command in [
+        &["create", "eve?role=admin#", "--role", "read"][..],
+        &["revoke", "bob#2"],
+        &["revoke", "../tokens/bob"],
+    ] {
+        let output = cluster.hexad(&[&["token"], command, &["--token", &admin]].concat());
+        assert!(!output.status.success(), "{command:?}");
+    }
+    with(&bob, cluster.query_request(1, ANYTHING)).send().ok();
+}
+
+#[test]
+fn other_users_of_the_machine_cannot_read_the_data_or_the_logs() {
+    let cluster = Cluster::start(1);
+    for folder in ["node-1", "logs"] {
+        let mode = cluster.dir().join(folder).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{folder}");
+    }
 }
 
 #[test]

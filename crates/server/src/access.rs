@@ -3,9 +3,10 @@
 //! A token is 256 random bits, so one SHA-256 is enough to store it safely: there is no dictionary to try.
 //! It comes as `Bearer TOKEN`, or as the password of `Basic` with any user name.
 //!
-//! Any web page may read, as CORS allows. But a browser also sends a page's forms to any address, with no
-//! questions and with any `Basic` password that it remembers. So a request that names another `Origin` may
-//! do more than read only if it holds a `Bearer` token, which a browser never adds by itself.
+//! Any web page may read what needs no token, as CORS allows. But a browser also sends a page's forms to any
+//! address, so a page from another origin may not write without a token. That token must come as `Bearer`: a
+//! browser adds any `Basic` password that it remembers, even to the request for a `<script>`. Such a page cannot
+//! see the answer, but it can see whether a query failed and how long it took, and so read the data bit by bit.
 
 use std::net::IpAddr;
 
@@ -28,6 +29,7 @@ pub struct Client {
     /// The hash of its token, which unlike the name is never given to anybody else.
     pub token_sha256: Option<String>,
     role: Option<Role>,
+    /// Whether it has no token, and is a web page from another origin.
     is_foreign_page: bool,
     /// Whether it has no token, and reached us by a name that [may be a stranger's](hosts).
     may_be_rebound: bool,
@@ -62,6 +64,10 @@ impl Client {
         };
         let unknown = || Problem::new(StatusCode::UNAUTHORIZED, "this token is unknown, or has been revoked");
         let (token, is_bearer) = token_in(authorization).ok_or_else(unknown)?;
+        if !is_bearer && is_foreign(headers) {
+            let detail = "a web page from another origin must send its token as Bearer";
+            return Err(Problem::new(StatusCode::FORBIDDEN, detail));
+        }
         let hash = tokens::token_hash(&token);
         let (name, role) = match hash.eq_ignore_ascii_case(admin_hash) {
             true => (tokens::FIRST_ADMIN.into(), Role::Admin),
@@ -74,14 +80,13 @@ impl Client {
                 found.map_err(late)??.ok_or_else(unknown)?
             }
         };
-        let is_foreign_page = !is_bearer && is_foreign(headers);
         Ok(Self {
             name,
             arrived,
             role: Some(role).max(settings.anonymous_role),
             token_sha256: Some(hash),
             may_be_rebound: false,
-            is_foreign_page,
+            is_foreign_page: false,
         })
     }
 
@@ -129,7 +134,15 @@ fn token_in(authorization: &str) -> Option<(String, bool)> {
     }
 }
 
+/// Whether a web page from another origin made the request. A link that opens in a window of its own does not count.
 fn is_foreign(headers: &HeaderMap) -> bool {
+    // What a page embeds is fetched without an `Origin`.
+    let is_other_site = matches!(header_text(headers, "sec-fetch-site"), Some("cross-site" | "same-site"));
+    let is_link =
+        header_text(headers, "sec-fetch-dest") == Some("document") && !headers.contains_key(header::ORIGIN);
+    if is_other_site && !is_link {
+        return true;
+    }
     let Some(origin) = headers.get(header::ORIGIN) else { return false };
     let authority = origin.to_str().ok().and_then(|origin| Some(origin.split_once("://")?.1));
     authority.is_none() || authority != header_text(headers, header::HOST)

@@ -16,6 +16,7 @@ pub enum Command {
     /// Make a token and print it, this once: the cluster keeps only its hash
     Create {
         /// Who it is for. Logs and limits go by this name
+        #[arg(value_parser = parse_name)]
         name: String,
         /// `read` may query, `write` may also update, and `admin` may also load, back up and manage
         #[arg(long, value_parser = ["read", "write", "admin"])]
@@ -28,10 +29,17 @@ pub enum Command {
     /// Make every node refuse a token
     Revoke {
         /// As `hexad token list` shows it
+        #[arg(value_parser = parse_name)]
         name: String,
         #[command(flatten)]
         endpoint: Endpoint,
     },
+}
+
+/// A name goes into a URL, where a `/`, `?` or `#` would make another request of it.
+fn parse_name(name: &str) -> Result<String> {
+    hexad_server::check_token_name(name)?;
+    Ok(name.into())
 }
 
 impl Command {

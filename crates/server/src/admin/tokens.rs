@@ -33,6 +33,20 @@ pub fn token_hash(token: &str) -> String {
     digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+/// Fails unless a token may have this name. Such a name stands for itself in a URL's path.
+pub fn check_token_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
+    if name == FIRST_ADMIN {
+        Err(Error::Invalid(format!("{FIRST_ADMIN} is the first token, which is set in the cluster's file")))
+    } else if !is_plain || name.len() > NAME_BYTES_MAX || ["", ".", ".."].contains(&name) {
+        Err(Error::Invalid(format!(
+            "a name is up to {NAME_BYTES_MAX} letters, digits and -_.@, and not . or .."
+        )))
+    } else {
+        Ok(())
+    }
+}
+
 /// The name and role of the token with this hash. The log is asked every time: a node that was paused or cut off
 /// cannot know what has been revoked meanwhile.
 pub async fn find(server: &Server, sha256: &str) -> Result<Option<(String, Role)>> {
@@ -58,12 +72,7 @@ async fn create(
     if server.settings.admin_token_sha256.is_none() {
         return Err(Problem::bad_request("this cluster asks for no tokens; see `hexad token first --help`"));
     }
-    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
-    if !is_plain || name.len() > NAME_BYTES_MAX || name == FIRST_ADMIN {
-        let detail =
-            format!("a name is up to {NAME_BYTES_MAX} letters, digits and -_.@, and not {FIRST_ADMIN}");
-        return Err(Problem::bad_request(detail));
-    }
+    check_token_name(&name)?;
     let role = serde_json::from_value(Parameters::of_url(&head)?.take("role")?.into());
     let role = role.map_err(|_| Problem::bad_request("`role` is read, write or admin"))?;
     let token = new_token();
