@@ -449,6 +449,15 @@ fn limits_end_the_query_even_where_errors_are_absorbed() {
 }
 
 #[test]
+fn resolving_against_a_long_base_is_charged_even_if_the_result_is_short() {
+    let context =
+        Context { base_iri: Some(format!("http://e/{}", "a".repeat(1 << 20))), ..Context::default() };
+    let mut evaluator = Evaluator::new(&compile("IRI('x')").unwrap(), &context).unwrap();
+    assert_eq!(show(evaluator.value(&OneIri).unwrap()), "<http://e/x>");
+    assert!(evaluator.take_toll().is_some_and(|toll| toll.steps >= 1 << 20));
+}
+
+#[test]
 fn a_call_that_can_never_work_is_refused_by_name() {
     for (call, name) in
         [("<x:unknown>(1)", "x:unknown"), ("xsd:integer(1, 2)", "#integer"), ("math:pow(2)", "#pow")]

@@ -62,11 +62,14 @@ impl State {
         })
     }
 
-    fn iri(&self, value: &Value<'_>) -> Option<Value<'static>> {
+    fn iri(&mut self, value: &Value<'_>) -> Option<Value<'static>> {
         match (value.meaning(), &self.base_iri) {
             (Meaning::Iri(iri), _) => Some(Value::Owned(Term::iri(iri))),
             (Meaning::String(text), Some(base)) => {
-                valid(TermParts::Iri(resolve_iri(base, text).ok()?.as_str()))
+                // Resolving copies the base, however little of it the result keeps.
+                let (spent, resolved) = (self.work.spend(base.as_str().len()), resolve_iri(base, text));
+                self.within_limits(spent)?;
+                valid(TermParts::Iri(resolved.ok()?.as_str()))
             }
             (Meaning::String(text), None) => valid(TermParts::Iri(text)),
             _ => None,
