@@ -8,6 +8,9 @@ use super::{State, cast};
 use crate::Function;
 use crate::value::{Meaning, Number, Unary, Value};
 
+/// Resolving an IRI goes segment by segment, and a segment can be one byte long.
+const STEPS_PER_BYTE_RESOLVED: usize = 16;
+
 impl State {
     /// Not inlined, so that its large frame is not part of the recursion over an expression.
     #[inline(never)]
@@ -66,8 +69,9 @@ impl State {
         match (value.meaning(), &self.base_iri) {
             (Meaning::Iri(iri), _) => Some(Value::Owned(Term::iri(iri))),
             (Meaning::String(text), Some(base)) => {
-                // Resolving copies the base, however little of it the result keeps.
-                let (spent, resolved) = (self.work.spend(base.as_str().len()), resolve_iri(base, text));
+                // Resolving reads the whole base, however little of it the result keeps.
+                let spent = self.work.spend(base.as_str().len() * STEPS_PER_BYTE_RESOLVED);
+                let resolved = resolve_iri(base, text);
                 self.within_limits(spent)?;
                 valid(TermParts::Iri(resolved.ok()?.as_str()))
             }
