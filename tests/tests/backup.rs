@@ -158,6 +158,25 @@ fn the_output_of_an_interrupted_dump_does_not_load() {
 }
 
 #[test]
+fn the_output_of_a_dump_that_cannot_connect_is_not_that_of_an_empty_store() {
+    let output = hexad().args(["dump", "--endpoint", "http://127.0.0.1:1"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(output.stdout, b"\"<< this dump is incomplete\n");
+}
+
+#[test]
+fn a_stray_file_with_an_odd_name_does_not_prevent_a_restore() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 1 }").ok();
+    let (before, folder) = (dump(&cluster), cluster.dir().join("backup"));
+    run(&cluster, &["backup", folder.to_str().unwrap()], 0);
+    std::fs::write(folder.join("Icon\r"), "").unwrap();
+    cluster.update(1, "DROP ALL").ok();
+    run(&cluster, &["restore", folder.to_str().unwrap()], 0);
+    assert_eq!(dump(&cluster), before);
+}
+
+#[test]
 fn of_backups_to_one_folder_at_once_one_succeeds_and_restores() {
     let (source, target) = (loaded(Cluster::builder().nodes(1)), Cluster::start(1));
     let place = source.dir().join("backup");

@@ -27,9 +27,14 @@ pub struct DumpArgs {
 
 /// Writes one snapshot of the store as N-Quads.
 pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
-    let cluster = Cluster::connect(connection).await?;
-    interruptibly(cluster, move |cluster| {
-        let Exported { commit, quads } = match args.file.filter(|path| path.as_os_str() != "-") {
+    let file = args.file.filter(|path| path.as_os_str() != "-");
+    let connected = Cluster::connect(connection).await;
+    // No output at all would be a valid dump of an empty store.
+    if connected.is_err() && file.is_none() {
+        mark_incomplete();
+    }
+    interruptibly(connected?, move |cluster| {
+        let Exported { commit, quads } = match file {
             Some(path) => dump_to_file(cluster, &args.options, &path)?,
             None => match dump_to_standard_output(cluster, &args.options)? {
                 Some(exported) => exported,
@@ -57,10 +62,14 @@ fn dump_to_standard_output(cluster: &Cluster, options: &ExportOptions) -> Result
         return Ok(None);
     }
     if exported.is_err() {
-        // If this fails too, the exit status still tells.
-        let _ = io::stdout().write_all(INCOMPLETE);
+        mark_incomplete();
     }
     exported.map(Some)
+}
+
+fn mark_incomplete() {
+    // If this fails too, the exit status still tells.
+    let _ = io::stdout().write_all(INCOMPLETE);
 }
 
 /// The file gets its name only when it is whole. A cut-off dump would be valid N-Quads.

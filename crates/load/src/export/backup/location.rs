@@ -1,5 +1,7 @@
 //! The folder or S3 prefix that holds a backup, and the claim that lets only one backup write to it.
 
+use std::path::PathBuf;
+
 use bytes::Bytes;
 use futures::TryStreamExt;
 use hexad_model::{Error, Result};
@@ -17,6 +19,8 @@ pub(super) const CLAIM: &str = "unfinished";
 pub(super) struct Location {
     pub name: String,
     store: Box<dyn ObjectStore>,
+    /// Its path, unless it is in a bucket.
+    folder: Option<PathBuf>,
 }
 
 /// The right to write to a location.
@@ -57,7 +61,8 @@ impl Location {
             }
             None => Box::new(LocalFileSystem::new_with_prefix(name).map_err(failed)?.with_fsync(true)),
         };
-        Ok(Self { name: name.trim_end_matches('/').to_owned(), store })
+        let folder = (!name.contains("://")).then(|| name.into());
+        Ok(Self { name: name.trim_end_matches('/').to_owned(), store, folder })
     }
 
     pub async fn get(&self, name: &str) -> object_store::Result<Bytes> {
@@ -66,6 +71,9 @@ impl Location {
 
     /// The names and sizes of its files, without those in subfolders.
     pub async fn files(&self) -> Result<Vec<(String, u64)>> {
+        if let Some(folder) = &self.folder {
+            return files_in(folder).map_err(|error| self.unlistable(error));
+        }
         let listing = self.store.list_with_delimiter(None).await.map_err(|error| self.unlistable(error))?;
         Ok(listing
             .objects
@@ -105,7 +113,7 @@ impl Location {
         put.map(drop).map_err(|error| Error::Disk(format!("{}/{name}: {error}", self.name)))
     }
 
-    fn unlistable(&self, error: object_store::Error) -> Error {
+    fn unlistable(&self, error: impl std::fmt::Display) -> Error {
         Error::Invalid(format!("cannot list {}: {error}", self.name))
     }
 
@@ -119,6 +127,24 @@ impl Location {
             self.not_empty()
         ))
     }
+}
+
+/// The library cannot list a folder in which any name has a control character or is not UTF-8. Such a file, like
+/// the `Icon\r` that macOS adds, must not keep a backup from being restored.
+fn files_in(folder: &std::path::Path) -> std::io::Result<Vec<(String, u64)>> {
+    let mut files = Vec::new();
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        // While the library writes a file, it calls it `NAME#1`.
+        if !name.contains('#')
+            && let Ok(metadata) = entry.path().metadata()
+            && metadata.is_file()
+        {
+            files.push((name, metadata.len()));
+        }
+    }
+    Ok(files)
 }
 
 /// S3's consoles and tools create a folder as an empty object that is named for the prefix itself.
@@ -167,8 +193,11 @@ mod tests {
     #[tokio::test]
     async fn a_backup_whose_prefix_was_emptied_and_claimed_again_neither_writes_nor_deletes() {
         let bucket = Arc::new(InMemory::new());
-        let open =
-            || Location { name: "s3://b/p".into(), store: Box::new(PrefixStore::new(bucket.clone(), "p")) };
+        let open = || Location {
+            name: "s3://b/p".into(),
+            store: Box::new(PrefixStore::new(bucket.clone(), "p")),
+            folder: None,
+        };
         let (first, second) = (open(), open());
         let lost = first.claim().await.unwrap();
         assert!(second.claim().await.is_err());
