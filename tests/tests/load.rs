@@ -377,3 +377,12 @@ fn a_files_own_url_does_not_depend_on_the_path_that_leads_to_it() {
     finish(start_load(&cluster, 1, &[&direct, &cluster.dir().join("below/../relative.ttl")]), 0);
     assert_eq!(count(&cluster, 1, "?s ?p ?o"), 1);
 }
+
+#[test]
+fn a_file_is_a_base_even_if_its_name_has_characters_that_an_iri_must_escape() {
+    let cluster = Cluster::start(1);
+    let path = file(&cluster, "genes[1]|^.ttl", "<#brca1> <urn:p> 1 .");
+    finish(start_load(&cluster, 1, &[&path]), 0);
+    let subject = &cluster.select(1, "SELECT ?s { ?s ?p ?o }")[0][0];
+    assert!(subject.ends_with("/genes%5B1%5D%7C%5E.ttl#brca1>"), "{subject}");
+}

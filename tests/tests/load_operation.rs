@@ -78,6 +78,23 @@ fn a_document_that_has_moved_takes_its_base_and_its_syntax_from_its_new_place() 
 }
 
 #[test]
+fn a_document_may_move_to_a_url_with_characters_that_an_iri_must_escape() {
+    let web = web_server(|Visit { path, mut socket, .. }| {
+        let reply = match path.as_str() {
+            "/latest" => "302 Found\r\nLocation: /v[2]/genes.ttl?fields=a|b\r\n\r\n",
+            _ => "200 OK\r\n\r\n<#brca1> <urn:p> 1 .",
+        };
+        write!(socket, "HTTP/1.0 {reply}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    cluster.update(1, &format!("LOAD <{web}/latest>")).ok();
+    assert_eq!(
+        cluster.select(1, "SELECT ?s { ?s ?p ?o }").concat(),
+        [format!("<{web}/v%5B2%5D/genes.ttl?fields=a%7Cb#brca1>")]
+    );
+}
+
+#[test]
 fn the_documents_of_one_request_share_its_memory() {
     let folder = tempfile::tempdir().unwrap();
     let triples: String = (0..900).map(|n| format!("<urn:s{n}> <urn:p> <urn:o> .\n")).collect();

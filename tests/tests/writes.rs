@@ -451,5 +451,7 @@ fn a_part_of_a_form_is_read_in_its_own_charset_or_refused() {
     let xml = "<?xml version='1.0' encoding='ISO-8859-1'?><e:a xmlns:e='e:' e:p='é'/>";
     upload("application/rdf+xml; charset=utf-8", xml).ok();
     assert_eq!(upload("text/turtle; charset=iso-8859-1", "<urn:s> <urn:p> 'é' .").status, 415);
+    let quoted = "text/turtle\r\nContent-Transfer-Encoding: quoted-printable";
+    assert_eq!(upload(quoted, "<urn:s> <urn:p> '=C3=A9' .").status, 415);
     assert_eq!(cluster.select(1, "SELECT ?s { GRAPH ?g { ?s ?p 'é' } }").len(), 1);
 }

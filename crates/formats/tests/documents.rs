@@ -51,6 +51,24 @@ fn text_is_whole_across_comments_cdata_and_references() {
 }
 
 #[test]
+fn xml_1_1_has_more_line_breaks() {
+    let document = |version| {
+        xml(&format!("<?xml version='{version}'?>"), "<e:p>a\u{85}b\r\u{85}c\r\u{2028}\nd&#x85;</e:p>")
+    };
+    assert_object(document("1.1"), "\"a\\nb\\nc\\n\\n\\nd\u{85}\"");
+    assert_object(document("1.0"), "\"a\u{85}b\\n\u{85}c\\n\u{2028}\\nd\u{85}\"");
+}
+
+#[test]
+fn a_document_that_is_wrongly_called_ascii_is_not_garbled() {
+    for name in ["US-ASCII", "ANSI_X3.4-1968"] {
+        assert_object(in_declared_charset(xml("", "<e:p>é</e:p>").as_bytes(), name).unwrap(), "\"é\"");
+        assert_object(xml(&format!("<?xml version='1.0' encoding='{name}'?>"), "<e:p>é</e:p>"), "\"é\"");
+        assert!(in_declared_charset(b"<a>\xe9</a>", name).is_err());
+    }
+}
+
+#[test]
 fn attribute_values_are_normalized() {
     let lines = read(RdfFormat::RdfXml, xml("", "<e:p rdf:resource='e:o' e:q='a\r\n\tb&#10;'/>")).unwrap();
     assert_eq!(lines[1], r#"<e:o> <e:q> "a  b\n""#);

@@ -28,7 +28,7 @@ pub use inline::Inline;
 pub use placement::{Layout, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
-pub use resolution::resolve_iri;
+pub use resolution::{iri_of_url, resolve_iri};
 pub use term::{Term, TermList, TermParts, TermRef};
 pub use token::{Role, TOKENS_MAX, Token, Tokens};
 pub use validity::{

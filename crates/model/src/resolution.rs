@@ -28,6 +28,22 @@ pub fn resolve_iri(base: &Iri<String>, reference: &str) -> Result<Iri<String>, I
     Iri::parse([base.scheme(), ":", slashes, authority, &path, query_and_fragment].concat())
 }
 
+/// The IRI of a document whose `url` is spelled [as browsers do](https://url.spec.whatwg.org/). They leave
+/// characters such as `[` and `|` as they are, which an IRI must escape.
+pub fn iri_of_url(url: &str) -> Result<Iri<String>, IriParseError> {
+    // Brackets are in order before the path, around an IPv6 address.
+    let path_start = url.match_indices('/').nth(2).map_or(url.len(), |(position, _)| position);
+    let mut iri = url[..path_start].to_owned();
+    for character in url[path_start..].chars() {
+        if "[]{}|^`\\".contains(character) {
+            iri.push_str(&format!("%{:02X}", u32::from(character)));
+        } else {
+            iri.push(character);
+        }
+    }
+    Iri::parse(iri)
+}
+
 /// <https://www.rfc-editor.org/rfc/rfc3986#section-5.2.4>
 fn without_dot_segments(path: &str) -> String {
     let mut segments = path.split('/').skip_while(|segment| matches!(*segment, "." | "..")).peekable();

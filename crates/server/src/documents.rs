@@ -55,6 +55,7 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<Stored>, Pr
             by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
         let name = field.file_name().unwrap_or_default().to_owned();
         let charset = charset_of(field.headers(), format)?;
+        refuse_transfer_encoding(field.headers())?;
         let bytes = field.bytes().await.map_err(malformed)?;
         refuse_if_cut_off(&name, &bytes)?;
         documents.push(Stored { format, charset, bytes });
@@ -66,6 +67,19 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<Stored>, Pr
         return Err(Problem::bad_request("the form holds no document"));
     }
     Ok(documents)
+}
+
+/// Forms [no longer use](https://www.rfc-editor.org/rfc/rfc7578#section-4.7) the encodings of mail. Text in
+/// quoted-printable often parses all the same, but as other terms.
+fn refuse_transfer_encoding(headers: &HeaderMap) -> Result<(), Problem> {
+    let is_plain = |name: &str| ["7bit", "8bit", "binary"].iter().any(|it| it.eq_ignore_ascii_case(name));
+    match header_text(headers, header::HeaderName::from_static("content-transfer-encoding")) {
+        Some(name) if !is_plain(name) => {
+            let detail = format!("a part of the form is encoded as {name}; send its bytes as they are");
+            Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Only XML may be in another encoding than UTF-8.

@@ -33,6 +33,7 @@ pub(super) struct Input<'a, R> {
     text: Vec<u8>,
     consumed: usize,
     is_at_end: bool,
+    is_version_1_1: bool,
     follows_carriage_return: bool,
     line: u64,
     column: u64,
@@ -51,6 +52,7 @@ impl<'a, R: Read> Input<'a, R> {
             text: Vec::new(),
             consumed: 0,
             is_at_end: false,
+            is_version_1_1: false,
             follows_carriage_return: false,
             line: 1,
             column: 1,
@@ -67,11 +69,12 @@ impl<'a, R: Read> Input<'a, R> {
         let count = self.meter.read(&mut self.bytes, &mut self.raw)?;
         let raw = &self.raw[..count];
         self.is_at_end = count < READ_BYTES;
-        if matches!(self.decoding, Decoding::Unknown) {
+        let is_at_start = matches!(self.decoding, Decoding::Unknown);
+        if is_at_start {
             self.decoding = detect(raw).map_err(|problem| self.error(problem))?;
         }
         let mut problem = None;
-        let decoded = match &mut self.decoding {
+        let mut decoded = match &mut self.decoding {
             Decoding::Other(decoder) => {
                 let capacity = decoder.max_utf8_buffer_length_without_replacement(count);
                 let mut decoded = String::with_capacity(capacity.expect("a small buffer"));
@@ -84,6 +87,11 @@ impl<'a, R: Read> Input<'a, R> {
             }
             _ => encoding_rs::mem::decode_latin1(raw).into_owned(),
         };
+        self.is_version_1_1 |= is_at_start && declared(decoded.as_bytes(), "version") == Some("1.1");
+        if self.is_version_1_1 {
+            // XML 1.1 has two more line breaks. Only the first of them pairs with a carriage return before it.
+            decoded = decoded.replace('\u{85}', "\n").replace('\u{2028}', "\r\n");
+        }
         self.text.clear();
         self.consumed = 0;
         for &byte in decoded.as_bytes() {
@@ -110,9 +118,9 @@ fn detect(start: &[u8]) -> Result<Decoding, String> {
         (Some((encoding, _)), _) => encoding,
         (None, [b'<', 0, ..]) => UTF_16LE,
         (None, [0, b'<', ..]) => UTF_16BE,
-        (None, _) => match declared_encoding(start).map(str::to_ascii_lowercase).as_deref() {
-            None | Some("us-ascii" | "ascii") => UTF_8,
-            Some(label) => match Encoding::for_label_no_replacement(label.as_bytes()) {
+        (None, _) => match declared(start, "encoding") {
+            None => UTF_8,
+            Some(label) => match encoding_named(label) {
                 Some(encoding) if is_latin1(encoding, label) => return Ok(Decoding::Latin1),
                 // The declaration could be read as ASCII, so the text is not UTF-16, whatever it says.
                 Some(encoding) if encoding == UTF_16LE || encoding == UTF_16BE => UTF_8,
@@ -124,6 +132,14 @@ fn detect(start: &[u8]) -> Result<Decoding, String> {
     Ok(Decoding::Other(encoding.new_decoder_with_bom_removal()))
 }
 
+/// ASCII is read as UTF-8, which includes it. Browsers read it as Windows-1252, and that would garble a document
+/// that was called ASCII because its first lines are.
+fn encoding_named(label: &str) -> Option<&'static Encoding> {
+    let is_ascii =
+        ["us-ascii", "ascii", "ansi_x3.4-1968"].iter().any(|name| name.eq_ignore_ascii_case(label));
+    if is_ascii { Some(UTF_8) } else { Encoding::for_label_no_replacement(label.as_bytes()) }
+}
+
 fn is_latin1(encoding: &Encoding, label: &str) -> bool {
     encoding == WINDOWS_1252 && !label.ends_with("1252")
 }
@@ -132,8 +148,7 @@ fn is_latin1(encoding: &Encoding, label: &str) -> bool {
 /// [overrules its own declaration](https://www.rfc-editor.org/rfc/rfc7303#section-3.2). The result begins with
 /// a byte order mark, which does the same for the reader. It is at most three times as long.
 pub fn in_declared_charset(document: &[u8], charset: &str) -> Result<Vec<u8>> {
-    let encoding = Encoding::for_label_no_replacement(charset.as_bytes());
-    let text = match encoding {
+    let text = match encoding_named(charset) {
         _ if Encoding::for_bom(document).is_some() => return Ok(document.to_vec()),
         None => return Err(Error::Invalid(format!("the charset {charset} is unknown; use UTF-8"))),
         // The reader finds the byte order by itself.
@@ -145,11 +160,12 @@ pub fn in_declared_charset(document: &[u8], charset: &str) -> Result<Vec<u8>> {
     Ok([BYTE_ORDER_MARK, text.as_bytes()].concat())
 }
 
-fn declared_encoding(start: &[u8]) -> Option<&str> {
+/// The value that the XML declaration gives to `name`.
+fn declared<'a>(start: &'a [u8], name: &str) -> Option<&'a str> {
     let declaration =
         start.trim_ascii_start().strip_prefix(b"<?xml").filter(|rest| !rest.starts_with(b"-"))?;
     let declaration = str::from_utf8(&declaration[..memchr::memchr(b'>', declaration)?]).ok()?;
-    declaration.split_once("encoding")?.1.split(['"', '\'']).nth(1)
+    declaration.split_once(name)?.1.split(['"', '\'']).nth(1)
 }
 
 impl<R: Read> BufRead for Input<'_, R> {

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use hexad_formats::{decompress_reserving, format_of_name};
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Result, iri_of_url};
 use indicatif::ProgressBar;
 use oxrdfio::RdfFormat;
 
@@ -48,7 +48,7 @@ impl Source {
             let url = reqwest::Url::from_file_path(std::path::absolute(path).ok()?).ok()?;
             // Parsing it again removes `..`, so the IRIs do not depend on the folder that the command is run in.
             let url = reqwest::Url::parse(url.as_str()).ok()?;
-            oxrdf::NamedNode::new(url).ok().map(oxrdf::NamedNode::into_string)
+            Some(iri_of_url(url.as_str()).ok()?.into_inner())
         });
         let path = path.to_owned();
         let open = Box::new(move || Ok(Box::new(File::open(&path)?) as Reader));

@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use axum::http::{StatusCode, header};
+use hexad_model::iri_of_url;
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
 use reqwest::{Url, redirect};
@@ -75,7 +76,8 @@ async fn quads_of(
 
     moved_to.iter().chain([&url]).try_for_each(|url| documents::refuse_if_cut_off(url.path(), &bytes))?;
     // After a redirect, the base is [the last URL](https://www.rfc-editor.org/rfc/rfc3986#section-5.1.3).
-    let base = moved_to.map_or_else(|| Ok(source.clone()), NamedNode::new);
+    let base =
+        moved_to.map_or_else(|| Ok(source.clone()), |url| iri_of_url(url.as_str()).map(NamedNode::from));
     let base =
         base.map_err(|error| cannot_load(source, format_args!("its new URL is not an IRI: {error}")))?;
     documents::parse(server, vec![Stored { format, charset, bytes: bytes.into() }], base, graph.clone(), room)
