@@ -17,6 +17,7 @@ fn remote_endpoint() -> (String, Receiver<String>) {
         paths.send(path.clone()).unwrap();
         let reply = match path.as_str() {
             "/open/moved" => "307 Moved\nLocation: /private\n\n",
+            "/open/small" => "413 Content Too Large\n\n",
             "/open/cut" => &ONE_BLANK_NODE[..ONE_BLANK_NODE.len() - 3],
             _ => ONE_BLANK_NODE,
         };
@@ -35,7 +36,7 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
     assert_eq!(ask(&Cluster::start(1), "", "/open").status, 400);
     assert!(paths.try_recv().is_err());
 
-    let allowed = ["", "/moved", "/cut", "/endless"].map(|path| format!("{web}/open{path}"));
+    let allowed = ["", "/moved", "/cut", "/endless", "/small"].map(|path| format!("{web}/open{path}"));
     let cluster =
         Cluster::builder().nodes(1).memory("128MiB").set("http.services", &format!("{allowed:?}")).start();
     for path in ["/private", "/open/../private", "/open/moved", "/open/cut"] {
@@ -43,6 +44,7 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
         assert_eq!(ask(&cluster, "SILENT", path).ok().rows().len(), 1, "{path}");
     }
     assert_eq!(ask(&cluster, "SILENT", "/open/endless").status, 422);
+    assert_eq!(ask(&cluster, "SILENT", "/open/small").status, 422);
     assert!(paths.try_iter().all(|path| path.starts_with("/open/")));
 
     // Through these a reader could write to the remote store.
@@ -91,6 +93,29 @@ fn the_limit_of_a_service_is_filled_once_for_all_rows() {
         let query =
             format!("SELECT (COUNT(?draw) AS ?a) (COUNT(DISTINCT ?draw) AS ?b) {{ ?s <n> ?n {pattern} }}");
         assert_eq!(cluster.select(1, &query), [["900", "1"]], "{pattern}");
+    }
+}
+
+#[test]
+fn the_answers_for_many_rows_add_up_to_one() {
+    let builder = Cluster::builder().nodes(3).flag("--shards=4");
+    let cluster = builder.set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    let triples: String = (0..1500).map(|n| format!("<urn:{n}> <n> {n} ; <in> _:b{} . ", n % 3)).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    let endpoint = format!("<{}/sparql>", cluster.url(1));
+    let draw = "{ SELECT ?s ?x { ?s <n> ?m { BIND(STRUUID() AS ?x) } } LIMIT 900 }";
+    for (pattern, counts) in [
+        ("SERVICE @ { ?s <in> ?x }".to_owned(), ["1500", "3"]),
+        ("OPTIONAL { SERVICE SILENT @ { ?s <in> ?x } }".to_owned(), ["1500", "3"]),
+        ("VALUES ?at { @ } SERVICE ?at { ?s <in> ?x }".to_owned(), ["1500", "3"]),
+        ("SERVICE @ { ?s <in> ?b } BIND(?b AS ?x) FILTER(?n < 2)".to_owned(), ["2", "2"]),
+        (format!("SERVICE @ {{ ?s <n> ?n {draw} }}"), ["900", "1"]),
+        (format!("VALUES ?at {{ @ }} SERVICE ?at {draw}"), ["900", "1"]),
+        ("SERVICE @ { ?s <n> ?n { BIND(RAND() AS ?x) } }".to_owned(), ["1500", "1"]),
+    ] {
+        let pattern = pattern.replace('@', &endpoint);
+        let query = format!("SELECT (COUNT(?x) AS ?a) (COUNT(DISTINCT ?x) AS ?c) {{ ?s <n> ?n {pattern} }}");
+        assert_eq!(cluster.select(2, &query), [counts], "{pattern}");
     }
 }
 

@@ -167,6 +167,8 @@ pub struct Service {
     /// There are no statistics on an endpoint, so the query's author decides: one that is written first in its
     /// group is called first. Any other is called last, with the bindings of all the rest.
     pub leads: bool,
+    /// Whether the endpoint may give other solutions each time that it is asked, though its data is the same.
+    pub may_vary: bool,
     /// Inside `EXISTS`: the variables for which joining the endpoint's solutions with a value is not the same as
     /// putting that value in the pattern, such as one that only a filter reads. Only the join can be asked for.
     pub substituted_only: VarSet,

@@ -140,12 +140,45 @@ impl Coordinator<'_> {
             )));
         }
         let (rows, seed, keys) = self.seed(rows, vars, &want.and(vars)).await?;
-        let endpoint = self.fresh_var();
-        let call = Op::Call(Call { endpoint, remote: service.remote.clone() });
-        let found =
-            seed.assign(endpoint, self.operand(service.endpoint)).binds(vars, &VarSet::default()).then(call);
-        let found = found.project(&Want { vars: keys.union(vars), counted: true, ..Want::default() });
-        if rows.is_unit() { Ok(found) } else { self.join_on(rows, found, &keys, JoinKind::Inner, want).await }
+        let (endpoint, address) = (self.fresh_var(), self.operand(service.endpoint));
+        let kept = Want { vars: keys.union(vars), counted: true, ..Want::default() };
+        let call = |seed: Flow, is_single_request| {
+            let call = Op::Call(Call { endpoint, remote: service.remote.clone(), is_single_request });
+            seed.assign(endpoint, address).binds(vars, &VarSet::default()).then(call).project(&kept)
+        };
+        if seed.is_unit() {
+            let found = call(seed, true);
+            return if rows.is_unit() {
+                Ok(found)
+            } else {
+                self.join_on(rows, found, &keys, JoinKind::Inner, want).await
+            };
+        }
+
+        // Many small requests are kinder to the endpoint, but their answers must add up to one. They may not if the
+        // pattern leaves the endpoint a choice, or if they have blank nodes, whose labels hold for one answer only.
+        let seed = self.share(seed, &kept).await?;
+        if !service.may_vary {
+            let found = self.share(call(seed.clone(), false), &kept).await?;
+            let from_endpoint = vars.difference(&seed.certain).intersection(&want.vars);
+            if seed.rows <= 1.0 || !self.has_blank_node(found.clone(), &from_endpoint).await? {
+                return self.join_on(rows, found, &keys, JoinKind::Inner, want).await;
+            }
+        }
+        let by_endpoint = seed.vars.intersection(&service.endpoint.var().into_iter().collect());
+        let found = call(self.gather(seed, &by_endpoint).await?, true);
+        self.join_on(rows, found, &keys, JoinKind::Inner, want).await
+    }
+
+    /// Whether any row has a blank node for one of `vars`.
+    async fn has_blank_node(&mut self, rows: Flow, vars: &VarSet) -> Result<bool> {
+        if vars.is_empty() {
+            return Ok(false);
+        }
+        let tests = vars.iter().map(|var| Expr::Call(Function::IsBlank, vec![Expr::Column(var)]));
+        let first =
+            rows.then(Op::Filter(Expr::Or(tests.collect()))).then(Op::Slice { offset: 0, limit: Some(1) });
+        Ok(!self.share(first, &Want::default()).await?.is_empty())
     }
 
     /// `left_scope` is what the left pattern itself binds.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts};
+use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 use serde::{Deserialize, Serialize};
 
@@ -42,19 +42,24 @@ pub trait Federation: Send + Sync + 'static {
 pub(crate) struct Call {
     pub endpoint: Var,
     pub remote: Remote,
+    /// Whether all of a task's rows for one endpoint go in one request, however many they are.
+    pub is_single_request: bool,
 }
 
 pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>) -> Rows<'a> {
+    if call.is_single_request {
+        input = in_one_batch(context, input);
+    }
     Box::pin(try_stream! {
-        let vars: Vec<Var> = call.remote.columns.iter().map(|column| column.var).chain([call.endpoint]).collect();
         while let Some(batch) = input.try_next().await? {
-            for rows in batch.chunks(REQUEST_ROWS_MAX) {
+            let rows_max = if call.is_single_request { batch.len } else { REQUEST_ROWS_MAX };
+            for rows in batch.chunks(rows_max) {
                 let mut start = 0;
                 while start < rows.len {
-                    let terms = context.terms(&rows, &vars, start).await?;
-                    start = terms.rows.end;
+                    let terms = RequestTerms::fetch(context, call, &rows, start).await?;
                     let (endpoints, mut by_endpoint) = (rows.column(call.endpoint), BTreeMap::<Id, Vec<u32>>::new());
-                    terms.rows.clone().for_each(|row| by_endpoint.entry(endpoints[row]).or_default().push(row as u32));
+                    (start..terms.end).for_each(|row| by_endpoint.entry(endpoints[row]).or_default().push(row as u32));
+                    start = terms.end;
                     for numbers in by_endpoint.into_values() {
                         let joined = match request_in_turn(context, call, &rows, &terms, &numbers).await {
                             Err(Error::Invalid(_)) if call.remote.is_silent => once(context, rows.take(&numbers)),
@@ -70,13 +75,53 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
     })
 }
 
+/// All the rows as one batch.
+fn in_one_batch<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let (mut all, mut grant) = (Batch::default(), context.grant());
+        while let Some(batch) = input.try_next().await? {
+            // A vector may be half empty.
+            grant.need(2 * (all.size_bytes() + batch.size_bytes()), "a request to a SERVICE")?;
+            all.append(batch);
+        }
+        if !all.is_empty() {
+            yield all;
+        }
+    })
+}
+
+/// The terms of consecutive rows, up to the row `end`.
+struct RequestTerms {
+    parts: Vec<Terms>,
+    end: usize,
+}
+
+impl RequestTerms {
+    /// Takes as many rows from `start` on as fit in memory with ease, or all of them for a single request.
+    async fn fetch(context: &Context, call: &Call, rows: &Batch, start: usize) -> Result<Self> {
+        let vars: Vec<Var> =
+            call.remote.columns.iter().map(|column| column.var).chain([call.endpoint]).collect();
+        let (mut parts, mut end) = (Vec::new(), start);
+        while parts.is_empty() || call.is_single_request && end < rows.len {
+            let part = context.terms(rows, &vars, end).await?;
+            end = part.rows.end;
+            parts.push(part);
+        }
+        Ok(Self { parts, end })
+    }
+
+    fn get(&self, var: Var, row: usize) -> Option<TermRef<'_>> {
+        self.parts[self.parts.partition_point(|part| part.rows.end <= row)].get(var, row)
+    }
+}
+
 /// Makes a [`request`] when few others of the attempt are under way on this node, so that hundreds of tasks do not
 /// hold an answer each. If even those few do not fit together, it is made again with no other beside it.
 async fn request_in_turn(
     context: &Context,
     call: &Call,
     rows: &Batch,
-    terms: &Terms,
+    terms: &RequestTerms,
     numbers: &[u32],
 ) -> Result<Buffer> {
     let with_permits = async |permits| {
@@ -93,9 +138,9 @@ async fn request_in_turn(
 /// Joins the rows with these `numbers`, which share an endpoint, with its solutions. The result can spill.
 async fn request(
     context: &Context,
-    Call { endpoint, remote }: &Call,
+    Call { endpoint, remote, .. }: &Call,
     rows: &Batch,
-    terms: &Terms,
+    terms: &RequestTerms,
     numbers: &[u32],
 ) -> Result<Buffer> {
     let mut answer_grant = context.grant();
@@ -172,7 +217,7 @@ fn values_block(
     row_number: &str,
     keys: &[&RemoteColumn],
     rows: &Batch,
-    terms: &Terms,
+    terms: &RequestTerms,
     numbers: &[u32],
 ) -> String {
     if keys.is_empty() {

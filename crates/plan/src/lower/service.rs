@@ -70,10 +70,11 @@ impl Lowering {
         let columns = in_scope(inner).into_iter().map(column).collect();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
         let endpoint = self.name_slot(name);
-        let call =
-            Plan::new(Kind::Service(Box::new(Service { endpoint, remote, leads: false, substituted_only })));
-        // Bindings go out in several requests, and an endpoint may fill a `LIMIT` differently for each. Under a
-        // limit of our own, the pattern is sent once and without bindings. A silent failure is one solution.
+        let may_vary = hexad_sparql::leaves_a_choice(&remote.pattern)?;
+        let service = Service { endpoint, remote, leads: false, may_vary, substituted_only };
+        let call = Plan::new(Kind::Service(Box::new(service)));
+        // Bindings save the endpoint no work under a `LIMIT`, and could be too many for one request. Under a limit
+        // of our own, the pattern is sent without them. A silent failure is one solution.
         Ok(match limit_of(inner) {
             Some(limit) if endpoint.var().is_none() => {
                 let columns = call.vars.to_vec();
