@@ -16,6 +16,7 @@ fn keys_and_aliases_are_visible_where_users_expect_them() {
         ("SELECT (SUM(?o) AS ?o) { ?s <p> ?o } GROUP BY ?s HAVING(?o > 4 && MIN(?o) = 1)", "6"),
         ("SELECT (COUNT(*) AS ?n) (?n * 2 AS ?m) { ?s <p> ?o } GROUP BY ?s HAVING(?m = 2)", "1 2"),
         ("SELECT (SUM(?o) AS ?n) { ?s <p> ?o } GROUP BY ?s HAVING EXISTS { <b> <p> ?n }", "4"),
+        ("SELECT ?o (?o + 1 AS ?n) ?o ?n { <b> <p> ?o }", "4 5"),
         ("SELECT (?o + 1 AS ?n) { ?s <p> ?o } HAVING(?n > 4)", "5"),
         (
             "SELECT (?v + 1 AS ?k) (COUNT(*) AS ?n) { ?s <p> ?o } GROUP BY ?s HAVING(?n > 1) VALUES ?v { 1 }",

@@ -17,7 +17,6 @@ fn remote_endpoint() -> (String, Receiver<String>) {
         paths.send(path.clone()).unwrap();
         let reply = match path.as_str() {
             "/open/moved" => "307 Moved\nLocation: /private\n\n",
-            "/open/small" => "413 Content Too Large\n\n",
             "/open/cut" => &ONE_BLANK_NODE[..ONE_BLANK_NODE.len() - 3],
             _ => ONE_BLANK_NODE,
         };
@@ -36,7 +35,7 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
     assert_eq!(ask(&Cluster::start(1), "", "/open").status, 400);
     assert!(paths.try_recv().is_err());
 
-    let allowed = ["", "/moved", "/cut", "/endless", "/small"].map(|path| format!("{web}/open{path}"));
+    let allowed = ["", "/moved", "/cut", "/endless"].map(|path| format!("{web}/open{path}"));
     let cluster =
         Cluster::builder().nodes(1).memory("128MiB").set("http.services", &format!("{allowed:?}")).start();
     for path in ["/private", "/open/../private", "/open/moved", "/open/cut"] {
@@ -44,7 +43,6 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
         assert_eq!(ask(&cluster, "SILENT", path).ok().rows().len(), 1, "{path}");
     }
     assert_eq!(ask(&cluster, "SILENT", "/open/endless").status, 422);
-    assert_eq!(ask(&cluster, "SILENT", "/open/small").status, 422);
     assert!(paths.try_iter().all(|path| path.starts_with("/open/")));
 
     // Through these a reader could write to the remote store.
@@ -117,6 +115,62 @@ fn the_answers_for_many_rows_add_up_to_one() {
         let query = format!("SELECT (COUNT(?x) AS ?a) (COUNT(DISTINCT ?x) AS ?c) {{ ?s <n> ?n {pattern} }}");
         assert_eq!(cluster.select(2, &query), [counts], "{pattern}");
     }
+}
+
+#[test]
+fn silent_does_not_hide_that_a_request_was_too_large() {
+    // The smaller a node's memory, the shorter the queries that it takes.
+    let remote = Cluster::start(1);
+    let allowed = format!("['{}/sparql']", remote.url(1));
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").set("http.services", &allowed).start();
+    let long = "x".repeat(4000);
+    for start in (0..3000).step_by(100) {
+        let triples: String = (start..start + 100).map(|n| format!("<urn:{long}{n}> <in> [] . ")).collect();
+        cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    }
+    let query = |endpoint: &str| {
+        let service = format!("SERVICE SILENT <{endpoint}/sparql> {{ ?s <in> ?b FILTER(RAND() < 1) }}");
+        format!("SELECT (COUNT(?b) AS ?n) {{ ?s <in> [] {service} }}")
+    };
+    let reply = cluster.query(1, &query(remote.url(1)));
+    assert!(reply.status == 400 && reply.text().contains("3000 rows at once"), "{}", reply.text());
+    assert_eq!(cluster.select(1, &query("http://127.0.0.1:1")), [["0"]]);
+}
+
+#[test]
+fn an_endpoint_is_named_from_outside_its_group_or_the_query_is_refused() {
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    let endpoint = format!("<{}/sparql>", cluster.url(1));
+    cluster.update(1, &format!("INSERT DATA {{ <a> <at> {endpoint} ; <n> 1, 2 }}")).ok();
+    let naming = [
+        "?s <at> ?at".to_owned(),
+        format!("BIND({endpoint} AS ?at)"),
+        format!("{{}} OPTIONAL {{ SERVICE {endpoint} {{ ?s <at> ?at }} }}"),
+    ];
+    let query = |pattern: &str| {
+        format!("SELECT (SUM(?n) AS ?sum) {{ {} }}", pattern.replace('@', "SERVICE SILENT ?at { ?s <n> ?n }"))
+    };
+    for naming in naming {
+        for pattern in [
+            "OPTIONAL { @ BIND(?n AS ?m) }",
+            "OPTIONAL { @ OPTIONAL { ?s <n> ?n } }",
+            "{ @ FILTER(?n = 1) } UNION { @ FILTER(?n = 2) }",
+            "{ SELECT DISTINCT ?at ?n { @ } }",
+            "{ SELECT ?at ?n { @ } GROUP BY ?at ?n }",
+        ] {
+            assert_eq!(
+                cluster.select(1, &query(&format!("{naming} {pattern}"))),
+                [["3"]],
+                "{naming} {pattern}"
+            );
+        }
+        for pattern in ["MINUS { @ }", "{ SELECT ?at ?n { @ } LIMIT 5 }"] {
+            let reply = cluster.query(1, &query(&format!("{naming} {pattern}")));
+            assert!(reply.status == 400 && reply.text().contains("?at"), "{pattern}: {}", reply.text());
+        }
+    }
+    assert_eq!(cluster.select(1, &query(&format!("@ SERVICE {endpoint} {{ ?s <at> ?at }}"))), [["3"]]);
 }
 
 #[test]

@@ -423,6 +423,35 @@ impl Plan {
         }
     }
 
+    /// The variables of `SERVICE ?endpoint`s inside it that it does not bind itself, so that they must be passed in.
+    pub fn open_endpoints(&self) -> VarSet {
+        match &self.kind {
+            Kind::Service(service) => service.endpoint.var().into_iter().collect(),
+            Kind::Group(group) => {
+                let mut bound: VarSet = group.triples.iter().flat_map(Triple::vars).collect();
+                let mut open = VarSet::default();
+                for member in &group.members {
+                    let needed = member.open_endpoints();
+                    (bound, open) = (bound.union(&member.vars.difference(&needed)), open.union(&needed));
+                }
+                open.difference(&bound)
+            }
+            Kind::Union(branches) => {
+                branches.iter().fold(VarSet::default(), |open, branch| open.union(&branch.open_endpoints()))
+            }
+            Kind::Optional { left, right, .. } => {
+                left.open_endpoints().union(&right.open_endpoints().difference(&left.vars))
+            }
+            Kind::Minus { left: input, .. }
+            | Kind::Filter { input, .. }
+            | Kind::Extend { input, .. }
+            | Kind::Aggregate { input, .. }
+            | Kind::EachGraph { inner: input, .. } => input.open_endpoints().intersection(&self.vars),
+            Kind::Select(select) => select.input.open_endpoints().intersection(&self.vars),
+            Kind::Values { .. } | Kind::Closure(_) | Kind::Construct { .. } => VarSet::default(),
+        }
+    }
+
     /// Whether evaluating it twice at one snapshot could give different solutions.
     pub fn may_vary(&self) -> bool {
         let varies = |formula: &Formula| {

@@ -170,6 +170,16 @@ impl Coordinator<'_> {
         self.join_on(rows, found, &keys, JoinKind::Inner, want).await
     }
 
+    /// Fails if there are any `endpoints`: variables of `SERVICE`s in `place` that are bound only outside it. Left
+    /// unbound, they would make a `SERVICE SILENT` skip its call without a word.
+    pub(super) fn refuse_endpoints(&self, endpoints: &VarSet, place: &str) -> Result<()> {
+        let Some(var) = endpoints.iter().next() else { return Ok(()) };
+        let name = &self.program.names[var];
+        Err(Error::Invalid(format!(
+            "SERVICE ?{name} is inside {place}, so ?{name} must be bound in there too"
+        )))
+    }
+
     /// Whether any row has a blank node for one of `vars`.
     async fn has_blank_node(&mut self, rows: Flow, vars: &VarSet) -> Result<bool> {
         if vars.is_empty() {
@@ -193,6 +203,7 @@ impl Coordinator<'_> {
         want: &Want,
     ) -> Result<Flow> {
         let shared = left.vars.intersection(&right.vars).difference(&want.outer);
+        self.refuse_endpoints(&right.open_endpoints().intersection(&shared), "a MINUS")?;
         let shares_outer = left_scope.intersection(&right.vars).overlaps(&want.outer);
         if shared.is_empty() && !shares_outer || left.is_empty() {
             return Ok(left);

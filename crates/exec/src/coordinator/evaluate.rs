@@ -104,10 +104,19 @@ impl Coordinator<'_> {
             return self.evaluate(input, plan, want).await;
         }
         let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
-        let keys = input.certain.intersection(&plan.certain);
+        let endpoints = plan.open_endpoints().intersection(&input.vars);
+        if matches!(&plan.kind, Kind::Select(select) if select.is_positional()) {
+            self.refuse_endpoints(
+                &endpoints.difference(&want.outer),
+                "a subquery with LIMIT, OFFSET or ORDER BY",
+            )?;
+        }
+        let keys = input.certain.intersection(&plan.certain.union(&endpoints));
         // With no key that every row binds, the rows that do bind one are joined apart from the rest.
         let partial_key = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty());
-        if let Some(var) = partial_key.filter(|_| !plan.may_vary()) {
+        // So are those that name an endpoint, since it can be passed in only as a key.
+        let partial_endpoint = endpoints.difference(&input.certain).iter().next();
+        if let Some(var) = partial_endpoint.or(partial_key.filter(|_| !plan.may_vary())) {
             let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
             let bound = self.join(bound, plan, want).await?;
             let unbound = self.join(unbound, plan, want).await?;

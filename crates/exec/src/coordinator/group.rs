@@ -138,11 +138,14 @@ enum Turn {
     /// When the planner sees fit, and perhaps apart from the rest.
     Any,
     Last,
+    /// It calls an endpoint that any other member may name.
+    AfterAll,
 }
 
 /// `outer` are the variables of the row that an `EXISTS` is testing.
 fn turn_of(member: &Plan, outer: &VarSet) -> Turn {
     match &member.kind {
+        _ if !member.open_endpoints().is_subset(outer) => Turn::AfterAll,
         Kind::Service(service) if service.leads => Turn::First,
         Kind::Service(_) => Turn::Last,
         _ if outer.is_empty() => Turn::Any,
@@ -175,10 +178,13 @@ impl Coordinator<'_> {
     }
 
     pub(super) async fn group(&mut self, mut input: Flow, group: &Group, want: &Want) -> Result<Flow> {
-        let at = |turn| {
-            group.members.iter().filter(|member| turn_of(member, &want.outer) == turn).collect::<Vec<_>>()
+        let turns: Vec<_> =
+            group.members.iter().map(|member| (turn_of(member, &want.outer), member)).collect();
+        let at = |wanted| {
+            turns.iter().filter(|(turn, _)| *turn == wanted).map(|(_, member)| *member).collect::<Vec<_>>()
         };
-        let (first, members, correlated) = (at(Turn::First), at(Turn::Any), at(Turn::Last));
+        let (first, members) = (at(Turn::First), at(Turn::Any));
+        let correlated = [at(Turn::Last), at(Turn::AfterAll)].concat();
         if !first.is_empty() {
             let mut needed = want.clone();
             needed.vars.extend(group.triples.iter().flat_map(Triple::vars));

@@ -62,7 +62,10 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
                     start = terms.end;
                     for numbers in by_endpoint.into_values() {
                         let joined = match request_in_turn(context, call, &rows, &terms, &numbers).await {
-                            Err(Error::Invalid(_)) if call.remote.is_silent => once(context, rows.take(&numbers)),
+                            Err(Error::Invalid(why)) if call.remote.is_silent => {
+                                fail_if_too_large(context, call, &rows, &terms, &numbers, &why).await?;
+                                once(context, rows.take(&numbers))
+                            }
                             joined => read(context, Arc::new(joined?)),
                         };
                         for await piece in joined {
@@ -112,6 +115,29 @@ impl RequestTerms {
 
     fn get(&self, var: Var, row: usize) -> Option<TermRef<'_>> {
         self.parts[self.parts.partition_point(|part| part.rows.end <= row)].get(var, row)
+    }
+}
+
+/// After a request has failed for the reason `why`. If it was unusually large and the endpoint answers a small one,
+/// the failure is our doing, and `SILENT` must not hide it. Endpoints have no one status that says so.
+async fn fail_if_too_large(
+    context: &Context,
+    call: &Call,
+    rows: &Batch,
+    terms: &RequestTerms,
+    numbers: &[u32],
+    why: &str,
+) -> Result<()> {
+    if numbers.len() <= REQUEST_ROWS_MAX {
+        return Ok(());
+    }
+    match request_in_turn(context, call, rows, terms, &numbers[..REQUEST_ROWS_MAX]).await {
+        Ok(_) => Err(Error::Invalid(format!(
+            "{why}. It had to be sent {} rows at once, and takes fewer",
+            numbers.len()
+        ))),
+        Err(Error::Invalid(_)) => Ok(()),
+        Err(error) => Err(error),
     }
 }
 

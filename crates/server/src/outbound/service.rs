@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use futures::future::BoxFuture;
 use hexad_model::{AnswerRows, Error, Result, TermParts, valid_blank_label};
 use hexad_node::Federation;
@@ -57,12 +57,6 @@ impl Federation for Endpoints {
             let request =
                 request.header(header::CONTENT_TYPE, "application/x-www-form-urlencoded").body(form);
             let mut response = request.send().await.map_err(|error| failed(&error))?;
-            // The endpoint works, and the size of the request is our doing, so `SILENT` must not hide this.
-            if response.status() == StatusCode::PAYLOAD_TOO_LARGE {
-                let why =
-                    "takes no request this large: join it with fewer rows, or write it first in the query";
-                return Err(Error::OverBudget(format!("SERVICE <{endpoint}> {why}")));
-            }
             if !response.status().is_success() {
                 return Err(failed(&format_args!("it answered {}", response.status())));
             }

@@ -184,11 +184,13 @@ impl<'a> Parser<'a, '_> {
         let mut names = HashSet::new();
         loop {
             let column = self.column()?;
-            if !names.insert(&column.token.text[1..]) {
+            // A projection is a set, so a variable may be repeated, though not given a second value.
+            if names.insert(&column.token.text[1..]) {
+                selection.columns.push(column);
+            } else if column.expression.is_some() {
                 let message = format!("the SELECT names {} twice", column.token.describe());
                 return Err(self.tokens.error(column.token.at, message));
             }
-            selection.columns.push(column);
             let next = self.tokens.peek()?;
             if next.kind != Kind::Variable && !next.is("(") {
                 return Ok(selection);
