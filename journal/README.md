@@ -29,6 +29,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)
+- [One scheduler](scheduler.md), which replaced the remedies of the three lines above
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 
 **The cluster**

@@ -1,5 +1,7 @@
 # A fault that meets a backlog
 
+*This design has been replaced by [one scheduler](scheduler.md).*
+
 The [independent check](independent-check.md) found reads stopping for 2.3 to 6 s, where 2 s are promised, whenever a fault came soon after
 another. One [earlier remedy](gate.md#patience-after-a-false-alarm-built-and-removed) had failed. All runs here are of the check's seed 2003
 ([the command](../crates/checker/old-seeds.sh)), each once, on cores of their own. The machine's speed changed twofold from one quarter of an hour to the next,

@@ -1,6 +1,8 @@
 # Overload that no single node can see
 
-The code is [`gate.rs`](../crates/node/src/query/gate.rs). The machines were virtual, and vary in speed; each figure is
+*This design has been replaced by [one scheduler](scheduler.md).*
+
+The code is `gate.rs`. The machines were virtual, and vary in speed; each figure is
 from one run.
 
 ## The problem
@@ -57,8 +59,8 @@ slowest shard, so more queries must overlap. There is now a place for every 16 s
 
 Earlier remedies for the collapse had become special cases in the choice of replicas: a large zone was left only after a second sign, and
 suspicion was ignored if a sixth of a zone seemed down. There were also two records of peers to avoid, each with its own probe. With the gate,
-and with cells making another zone cheap to reach, one ranking ([`routes.rs`](../crates/node/src/query/routes.rs)) and one record
-([`health.rs`](../crates/runtime/src/health.rs)) serve every size.
+and with cells making another zone cheap to reach, one ranking (`routes.rs`) and one record
+(`health.rs`) serve every size.
 
 The [independent check](independent-check.md) then found a 503 for a shard two of whose replicas were back. Replicas are tried in turn, seconds
 apart, so "all three have failed" was never true of one moment. They are now all asked at once before the shard is given up.

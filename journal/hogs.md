@@ -1,5 +1,7 @@
 # Fifty hogs, and the short queries beside them
 
+*The turns among long queries have been replaced by [one scheduler](scheduler.md).*
+
 Twelve nodes of 128 MiB and the client share one 8-core VM, with 100 million triples. The command is
 `hexad bench --scenario memory --write-rate 0 --rate 40 --duration 60 --param timeout=…`. Each figure is one run, the VM's speed
 drifted by a third or so, and the builds between the first and the last were work in progress. The final figures are in
@@ -22,7 +24,7 @@ such threads for eight cores. Whatever was queued behind one waited for all of i
 
 Yielding more often cannot help with that: the kernel shares the cores evenly among the threads of all nodes, and knows nothing of
 turns. A thread cannot lower its priority for a while either, since raising it again takes privileges. So the *future* moves, to
-[threads that stay low](../crates/runtime/src/background.rs). What it spawns stays on the ordinary ones, pings included, or
+threads that stay low. What it spawns stays on the ordinary ones, pings included, or
 a starved hog would find all its peers slow.
 
 **Age was the wrong test.** A chain that the hogs had held up for half a second became long, and queued with them. That is the likely way in

@@ -1,5 +1,7 @@
 # Overload on one node: few places, and a refusal on arrival
 
+*This design has been replaced by [one scheduler](scheduler.md).*
+
 Figures are single runs of `hexad bench --rate N --duration 8`, with 50,000 triples/s offered, on an 8-core VM that also ran the client.
 Its speed drifted and the store grew, so compare only neighbouring rows. [The gate](gate.md) deals with overload that no one node sees.
 

@@ -1,5 +1,7 @@
 # Slow shards
 
+*Failing early, stragglers and patience have been replaced by [one scheduler](scheduler.md).*
+
 The figures, their commands and the machines are in [docs/stress.md](../docs/stress.md).
 
 ## Hedge, or fail early and run again

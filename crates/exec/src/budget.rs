@@ -1,4 +1,4 @@
-//! How queries share their part of the node's memory, disk and cores.
+//! How queries share their part of the node's memory and disk.
 //!
 //! The node has one [`Budget`], and each attempt that is at work here has a [`Share`] of it. An attempt begins
 //! as *short*, and becomes *long* once it is plain that it has much to do. Long ones make way for short ones.
@@ -12,17 +12,13 @@
 //! **Disk** is taken as it is written. A query whose spills are on course to pass the quota is refused as soon
 //! as that is plain, and not after minutes of work. Where its course is only a guess, it is refused early only
 //! to make room for other queries.
-//!
-//! **Cores.** Long attempts run on threads of low priority, and take turns there, a client at a time. Of one
-//! client's, that which has done least goes first, since it is the likeliest to end soon. Among *huge* ones the
-//! smaller does, and of like sizes the oldest: fifty that crawled side by side would all finish last.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use hexad_model::{Error, Result};
-use hexad_runtime::{ClientKey, Disk, Env, FairQueue, Place, Pool, Reservation};
+use hexad_runtime::{Disk, Env, Pool, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -30,7 +26,6 @@ use tokio::sync::Semaphore;
 /// An attempt is long once it is on course to handle this many rows on this node. Time is no guide: on a busy
 /// node, the short ones are late too. It is huge once it has handled them.
 const LONG_ROWS: u64 = 8 << 20;
-const UNIX_MS_BITS: u32 = 48;
 
 /// How full the pool may be made by what each kind of attempt would like. Long ones may be many, and each needs
 /// some more besides; only a few huge ones run.
@@ -85,7 +80,6 @@ pub(crate) struct Budget {
     spill_files: AtomicUsize,
     /// How many there are, and their sum.
     forecasts: Mutex<(u64, u128)>,
-    turns: FairQueue,
 }
 
 impl Budget {
@@ -101,7 +95,6 @@ impl Budget {
             spilled_bytes: AtomicU64::new(0),
             spill_files: AtomicUsize::new(0),
             forecasts: Mutex::default(),
-            turns: FairQueue::new(limits.long_tasks),
         }))
     }
 
@@ -278,24 +271,10 @@ impl Share {
         self.handled_rows.load(Relaxed) > LONG_ROWS
     }
 
-    /// A short attempt needs none. All nodes rank huge ones alike, by order of magnitude and then by age.
-    pub async fn next_turn(
-        &self,
-        last: Option<Place>,
-        client: ClientKey,
-        began_unix_ms: i64,
-    ) -> Option<Place> {
-        if !self.is_long() {
-            return None;
-        }
-        let size = u64::from(self.expected_rows.load(Relaxed).ilog10());
-        let rank = match self.is_huge() {
-            true => (size << UNIX_MS_BITS) + began_unix_ms as u64 % (1 << UNIX_MS_BITS),
-            false => self.handled_rows.load(Relaxed),
-        };
-        // In line first, or it could never follow itself, and ranks would count for little.
-        let (turn, ()) = futures::join!(self.budget.turns.enter(client, rank), async { drop(last) });
-        Some(turn)
+    /// For a long attempt, how many times the work of the shortest long one it is on course to do.
+    pub fn times_long(&self) -> Option<u32> {
+        let times = self.expected_rows.load(Relaxed) / LONG_ROWS;
+        self.is_long().then(|| times.try_into().unwrap_or(u32::MAX))
     }
 }
 
@@ -341,7 +320,7 @@ impl Grant {
             return percent < SHORT_PERCENT;
         }
         let others = long_shares.load(Relaxed).saturating_sub(1);
-        // Of huge attempts, only those that have the turns will ask for more.
+        // Of huge attempts, only those that have the cores will ask for more.
         let (percent_max, rivals) = match self.share.is_huge() {
             true => (HUGE_PERCENT, others.min(limits.long_tasks - 1)),
             false => (LONG_PERCENT, others),
@@ -442,25 +421,6 @@ mod tests {
             first.need(bytes, "a test").and(second.need(bytes, "a test")).unwrap();
             assert!(matches!(share.grant().need(bytes, "a test"), Err(Error::OverBudget(_))));
             assert!(matches!(budget.share().grant().need(bytes, "a test"), Err(Error::Overloaded(_))));
-        });
-    }
-
-    #[test]
-    fn huge_attempts_end_one_by_one_and_another_client_gets_every_other_turn() {
-        sim::run(0, async |world| {
-            let (budget, order) = (budget(&world.start(1)), Mutex::new(String::new()));
-            let work = async |(name, client, began_unix_ms)| {
-                let (share, mut turn) = (budget.share(), None);
-                share.count_rows(LONG_ROWS + 1, 0);
-                for _ in 0..3 {
-                    turn = share.next_turn(turn, ClientKey::of(client), began_unix_ms).await;
-                    order.lock().push(name);
-                    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
-                }
-            };
-            futures::future::join_all([('a', "x", 1), ('c', "x", 3), ('b', "x", 2), ('z', "y", 4)].map(work))
-                .await;
-            assert_eq!(*order.lock(), "aazazbzbbccc");
         });
     }
 

@@ -31,6 +31,7 @@ mod rows;
 mod worker;
 
 pub use budget::Limits;
-pub use coordinator::{AnswerSink, Attempt, Explain, Overlay, Patience};
+pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
 pub use operator::Federation;
+pub use protocol::Stall;
 pub use worker::{Engine, Host};

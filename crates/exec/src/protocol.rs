@@ -5,10 +5,12 @@
 //! task starts only when it holds exactly the batches that were reported as sent to it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hexad_model::{Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
 use hexad_plan::Var;
-use hexad_runtime::{ClientKey, Lane, Message};
+use hexad_runtime::{Lane, Message};
+use hexad_scheduler::{Expense, Priority};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Growth;
@@ -33,26 +35,20 @@ pub(crate) struct AttemptId {
 pub(crate) struct Header {
     pub id: AttemptId,
     pub query_id: u64,
-    pub client: ClientKey,
     pub commit: Commit,
     pub layout_version: Commit,
     /// Every shard, with the replica that this attempt uses.
     #[serde(with = "crate::routes")]
     pub routes: Vec<(ShardId, NodeId)>,
     pub cells: Cells,
-    /// How long a peer may stay silent before the attempt gives up on it.
-    pub patience_ms: u32,
-    /// The same for a replica that has yet to reach the snapshot.
-    pub lag_ms: u32,
     pub context: hexad_sparql::Context,
     /// Whether to measure every message, for `explain=analyze`.
     pub analyze: bool,
 }
 
 impl Header {
-    pub fn target(&self, shard: ShardIndex) -> Target {
-        let Self { id: attempt, commit, lag_ms, .. } = *self;
-        Target { attempt, shard: self.routes[usize::from(shard)].0, commit, lag_ms }
+    pub fn target(&self, shard: ShardIndex, priority: Priority) -> Target {
+        Target { attempt: self.id, shard: self.routes[usize::from(shard)].0, commit: self.commit, priority }
     }
 
     pub fn node(&self, shard: ShardIndex) -> NodeId {
@@ -64,6 +60,7 @@ impl Header {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunCell {
     pub header: Arc<Header>,
+    pub priority: Priority,
     pub head: ShardIndex,
     /// The head sends batches as a task does, under this number.
     pub number: u32,
@@ -88,6 +85,7 @@ pub(crate) struct Delivery {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunTask {
     pub header: Arc<Header>,
+    pub priority: Priority,
     pub pipeline: Arc<Pipeline>,
     pub output: Arc<Output>,
     pub task: Task,
@@ -209,8 +207,9 @@ pub(crate) struct Usage {
     /// The nodes whose state for this attempt it relied on. A node that loses that state, and so its
     /// temporary terms, starts a new epoch.
     pub epochs: Vec<(NodeId, u64)>,
-    /// Members that kept their head waiting long after the others.
-    pub stragglers: Vec<NodeId>,
+    /// The nodes that a head called and found slow, which the entry node has no other way to hear of.
+    pub slow_nodes: Vec<NodeId>,
+    pub expense: Expense,
     pub rows_shipped: u64,
     pub spilled_bytes: u64,
     /// Only when the query is being analysed.
@@ -221,7 +220,8 @@ impl Usage {
     pub fn add(&mut self, other: Self) {
         self.truncated |= other.truncated;
         self.epochs.extend(other.epochs);
-        self.stragglers.extend(other.stragglers);
+        self.slow_nodes.extend(other.slow_nodes);
+        self.expense.add_parallel(other.expense);
         self.rows_shipped += other.rows_shipped;
         self.spilled_bytes += other.spilled_bytes;
         self.traffic.extend(other.traffic);
@@ -251,7 +251,7 @@ pub(crate) struct Target {
     pub attempt: AttemptId,
     pub shard: ShardId,
     pub commit: Commit,
-    pub lag_ms: u32,
+    pub priority: Priority,
 }
 
 /// Answered with `None` if the terms take more than `max_bytes`.
@@ -287,8 +287,8 @@ pub(crate) struct Estimate {
 /// Calls for a head to make within its cell.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Bundle<M> {
+    pub attempt: AttemptId,
     pub calls: Vec<(NodeId, M)>,
-    pub patience_ms: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -301,6 +301,19 @@ pub(crate) struct Finish {
 /// Asks the entry node whether an attempt is still running.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct IsRunning(pub AttemptId);
+
+/// Some part of an attempt has been waiting for a node that seems to have stopped.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Stall {
+    /// The node that is being waited for.
+    pub node: NodeId,
+    /// For how long it has shown no sign of life.
+    pub waited: Duration,
+}
+
+/// Tells the entry node of a stall. It is sent again for as long as the stall lasts.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReportStall(pub AttemptId, pub Stall);
 
 /// A reply, with the epoch of the attempt's state if it was used.
 pub(crate) type WithEpoch<T> = (T, Option<u64>);
@@ -329,4 +342,5 @@ messages! {
     Bundle<Estimate>: Query -> Vec<Vec<(u64, u64)>>, cancellable: true;
     Finish: Query -> (), cancellable: false;
     IsRunning: Control -> bool, cancellable: false;
+    ReportStall: Control -> (), cancellable: false;
 }

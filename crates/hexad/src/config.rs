@@ -40,7 +40,7 @@ pub struct Config {
     pub voter_memory: Option<String>,
     /// How many shards it is founded with. By default, one for each node of a zone.
     pub shards: Option<usize>,
-    /// Worker threads for each node. By default they follow the cores, and the nodes that share them.
+    /// How many threads of a node may compute at once. By default they follow the cores, and the nodes that share them.
     pub threads: Option<usize>,
     /// The folder that `hexad certificates` made. With it, clients and peers speak TLS.
     pub certificates: Option<PathBuf>,

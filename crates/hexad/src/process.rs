@@ -1,35 +1,20 @@
 //! What a node asks of the operating system: threads, files, and somewhere to log.
 
 use std::io::IsTerminal;
-use std::time::Duration;
 
-use hexad_runtime::STACK_BYTES;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::Runtime;
 use tracing_subscriber::EnvFilter;
 
 /// A busy thread's stack and its cache of the allocator's come to a megabyte or two, which nobody reserves.
 const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
-/// Threads for the disk come and go, so that an idle node has a handful.
-const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
-/// Linux then gives a voter's thread nine times the share of another node's.
+/// Linux then gives a node's thread nine times the share of a loader's.
 const GIVING_WAY_NICENESS: i32 = 10;
 
-/// A query keeps to one zone's replicas, a third of the nodes, so each node may use three times its share of
-/// the cores. With a single thread, one long task would hold up the heartbeats.
+/// How many threads of a node may compute at once. A query keeps to one zone's replicas, a third of the nodes, so
+/// each node may use three times its share of the cores.
 pub fn worker_threads(nodes_on_machine: usize, budget_bytes: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores * 3).div_ceil(nodes_on_machine).min(cores).min(budget_bytes / BUDGET_BYTES_PER_THREAD).max(2)
-}
-
-pub fn node_runtime(worker_threads: usize) -> std::io::Result<Runtime> {
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(worker_threads)
-        .thread_name("hexad")
-        .thread_stack_size(STACK_BYTES)
-        .thread_keep_alive(IDLE_THREAD_LIFE)
-        .enable_all()
-        .build()
+    (cores * 3).div_ceil(nodes_on_machine).min(cores).min(budget_bytes / BUDGET_BYTES_PER_THREAD).max(1)
 }
 
 /// No process may raise its own priority, so the less urgent lower theirs. Threads that start later inherit it.

@@ -79,7 +79,7 @@ async fn is_my_turn(node: &Node, shard: &Shard) -> bool {
         if replica == node.env().node {
             return true;
         }
-        if node.health().is_fit(replica, PROBE_TIMEOUT).await {
+        if node.peers().is_ready(replica, PROBE_TIMEOUT).await {
             return false;
         }
     }

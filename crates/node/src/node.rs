@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use hexad_log::{Log, LogConfig, ReadPoint};
 use hexad_model::{Layout, Result};
-use hexad_runtime::{Env, Health, Probe};
+use hexad_runtime::Env;
+use hexad_scheduler::{Peers, Scheduler};
 use tokio::time::sleep;
 
 use crate::query::Queries;
@@ -22,7 +23,7 @@ pub struct Node {
     config: NodeConfig,
     identity: Identity,
     log: Log,
-    health: Health,
+    peers: Peers,
     replicas: Replicas,
     pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
@@ -47,19 +48,22 @@ impl Node {
         let retained_bytes = config.settings.log_retained_bytes;
         // The log is trimmed by whole segments, so a small log needs small ones.
         let segment_bytes = log_config.segment_bytes.min(retained_bytes / 4);
-        let log = Log::start(env.clone(), LogConfig { retained_bytes, segment_bytes, ..log_config }).await?;
+        let log =
+            Log::start(env.for_control_plane(), LogConfig { retained_bytes, segment_bytes, ..log_config })
+                .await?;
 
         let zone = &config.me.zone;
-        let health = Health::start(&env, shard_count(&log));
-        let replicas = Replicas::start(&env, zone, &config.settings, &log, &health).await?;
-        let queries = Queries::start(&env, &config.settings, &log, &health, &replicas)?;
-        let dictionary = Dictionary::start(&env, zone, &log, &health, &replicas);
+        let scheduler = Scheduler::new(&env);
+        let peers = Peers::start(&env, &scheduler);
+        let replicas = Replicas::start(&env, zone, &config.settings, &log, &peers).await?;
+        let queries = Queries::start(&env, &config.settings, &log, &scheduler, &peers, &replicas)?;
+        let dictionary = Dictionary::start(&env, zone, &log, &peers, &replicas);
         let node = Arc::new(Self {
             env,
             config,
             identity,
             log,
-            health,
+            peers,
             replicas,
             dictionary,
             queries,
@@ -70,7 +74,7 @@ impl Node {
         let this = node.clone();
         net.handle(move |_, AskStatus| ready(Ok(this.status())));
         let this = node.clone();
-        net.handle(move |_, Probe| ready(Ok(this.is_fit_to_serve())));
+        node.peers.report_readiness(move || this.is_fit_to_serve());
         tasks.spawn(placement::control(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
@@ -99,19 +103,13 @@ impl Node {
         &self.log
     }
 
-    pub fn health(&self) -> &Health {
-        &self.health
+    pub fn peers(&self) -> &Peers {
+        &self.peers
     }
 
     pub fn replicas(&self) -> &Replicas {
         &self.replicas
     }
-}
-
-/// Follows the splits.
-pub(crate) fn shard_count(log: &Log) -> impl Fn() -> usize + Send + Sync + use<> {
-    let layouts = log.watch_layout();
-    move || layouts.borrow().placement.shards().len()
 }
 
 /// A commit that a quorum confirms from now on, and a layout that is no older. It waits for as long as it takes.

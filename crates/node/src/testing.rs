@@ -242,6 +242,11 @@ impl TestCluster {
 
 /// The number of rows that match `pattern`, whose relative IRIs begin with `x:/`. The query must succeed.
 pub async fn count_rows(node: &Node, pattern: &str) -> usize {
+    try_count_rows(node, pattern).await.expect("the query succeeds")
+}
+
+/// As [`count_rows`], for a query that may fail.
+pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
     struct Count(usize);
     impl AnswerSink for Count {
         async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
@@ -251,7 +256,7 @@ pub async fn count_rows(node: &Node, pattern: &str) -> usize {
     }
     let query = hexad_sparql::parse_query(&format!("SELECT * {{ {pattern} }}"), Some("x:/"));
     let request = QueryRequest {
-        id: 0,
+        id: node.env().random.u64(),
         query: Arc::new(query.expect("the pattern parses")),
         union_default_graph: false,
         deadline: Instant::now() + Duration::from_secs(30),
@@ -261,5 +266,5 @@ pub async fn count_rows(node: &Node, pattern: &str) -> usize {
         at: None,
         overlay: None,
     };
-    node.query(request, || Ok(Count(0))).await.expect("the query succeeds").sink.0
+    Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
 }

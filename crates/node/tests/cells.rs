@@ -37,7 +37,7 @@ async fn paths(node: &Node) -> usize {
 
 /// Suspects are probed only while they are asked about.
 async fn forgive(node: &Node, id: NodeId) {
-    while node.health().is_suspect(id) {
+    while node.peers().is_down(id) {
         sleep(Duration::from_millis(100)).await;
     }
 }
@@ -51,7 +51,7 @@ fn the_entry_node_learns_which_member_is_frozen() {
             let failed_before = entry.failed_attempts();
             world.pause(victim);
             assert_eq!(paths(&entry).await, PATHS);
-            let suspects: Vec<_> = (1..=NODES).filter(|&id| entry.health().is_suspect(id)).collect();
+            let suspects: Vec<_> = (1..=NODES).filter(|&id| entry.peers().is_down(id)).collect();
             assert_eq!((suspects, entry.failed_attempts() - failed_before), (vec![victim], 1));
             world.resume(victim);
             forgive(&entry, victim).await;

@@ -9,6 +9,7 @@ mod describe;
 mod identity;
 mod lower;
 pub mod order;
+mod shape;
 mod tree;
 mod vars;
 

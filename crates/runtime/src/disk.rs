@@ -351,8 +351,17 @@ impl Volume for Folder {
 }
 
 impl OpenFile for std::fs::File {
+    #[cfg(not(target_os = "linux"))]
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let try_read = |buffer: &mut [u8]| self.try_read_at(offset, &mut [IoSliceMut::new(buffer)]);
+        crate::cpu::read_without_stalling_others(buffer, try_read, |buffer| {
+            self.read_exact_at(buffer, offset)
+        })
     }
 
     #[cfg(target_os = "linux")]

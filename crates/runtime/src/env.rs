@@ -6,7 +6,7 @@ use std::time::Duration;
 use hexad_model::{Error, NodeId, Result};
 use tokio::sync::watch;
 
-use crate::{Disk, Memory, Network, PeerTls, Random, Tasks};
+use crate::{Cpu, Disk, Memory, Network, PeerTls, Random, Tasks, ThreadPool};
 
 /// How often, and how far apart, [`Env::retry_io`] tries.
 const IO_TRIES: usize = 10;
@@ -18,6 +18,7 @@ pub struct Env {
     pub net: Network,
     pub disk: Disk,
     pub memory: Memory,
+    pub cpu: Cpu,
     pub tasks: Tasks,
     pub random: Random,
     /// Why the node has stopped itself, if it has. See [`Env::halt`].
@@ -41,12 +42,14 @@ pub struct EnvConfig {
 impl Env {
     /// A real machine. It listens for peers from now on.
     pub async fn start(config: EnvConfig) -> Result<Self> {
-        let tasks = Tasks::new();
+        let tasks = Tasks::with_own_threads()
+            .map_err(|error| Error::Invalid(format!("cannot start threads: {error}")))?;
         Ok(Self {
             node: config.node,
             disk: Disk::exclusive(&config.folder)?,
             net: Network::listen(&config, &tasks).await?,
             memory: Memory::new(config.memory_bytes),
+            cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),
             fatal: watch::Sender::default(),
@@ -62,6 +65,7 @@ impl Env {
             disk: Disk::new(folder)?,
             net: Network::offline(node, &tasks),
             memory: Memory::new(memory_bytes),
+            cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),
             fatal: watch::Sender::default(),
@@ -98,6 +102,11 @@ impl Env {
         let mut fatal = self.fatal.subscribe();
         let fatal = fatal.wait_for(Option::is_some).await.expect("`self` holds the sender");
         fatal.clone().expect("it was waited for")
+    }
+
+    /// The same machine, for a part of the node whose tasks belong on the control threads.
+    pub fn for_control_plane(&self) -> Self {
+        Self { tasks: self.tasks.in_pool(ThreadPool::Control), ..self.clone() }
     }
 
     /// Ends every task and connection, and drops the message handlers with all that they keep alive.

@@ -1,7 +1,7 @@
 //! A node's tasks, which end with their handles or with the node.
 //!
 //! Dropping a [`Task`] aborts it, so cancelling a query stops all the work that it started. Every task also
-//! passes a gate each time that it is polled. That is how one node among many in a process is stopped, or
+//! checks on its node each time that it is polled. That is how one node among many in a process is stopped, or
 //! frozen by a simulation.
 
 use std::future::poll_fn;
@@ -19,30 +19,40 @@ use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinHandle};
 use tracing::Span;
 
-use crate::background::Background;
 use crate::sim::Delays;
+use crate::threads::{ThreadPool, Threads};
 
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
 const BLOCKING_THREADS: usize = 16;
 const URGENT_THREADS: usize = 4;
 
+/// Starts a node's tasks in one of its pools of threads.
 #[derive(Clone)]
-pub struct Tasks(Arc<Shared>);
+pub struct Tasks(Arc<Shared>, ThreadPool);
 
 struct Shared {
     stopped: AtomicBool,
     paused: AtomicBool,
     panics: AtomicUsize,
-    /// One for each task that has started, to bring it to the gate.
+    /// One for each task that has started, to make it check on its node.
     wakers: Mutex<Slab<Waker>>,
     blocking: Blocking,
+    /// Without them, every task runs on the runtime of whoever starts it.
+    threads: Option<Threads>,
     /// Tells the traces of the nodes in one process apart.
     span: Span,
 }
 
 enum Blocking {
-    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore>, background: Background },
+    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore> },
     Inline(Delays),
+}
+
+impl Blocking {
+    fn on_threads() -> Self {
+        let (ordinary, urgent) = (Semaphore::new(BLOCKING_THREADS), Semaphore::new(URGENT_THREADS));
+        Self::Threads { ordinary: Arc::new(ordinary), urgent: Arc::new(urgent) }
+    }
 }
 
 impl Default for Tasks {
@@ -52,57 +62,48 @@ impl Default for Tasks {
 }
 
 impl Tasks {
+    /// For tools and tests, which need no separate pools.
     pub fn new() -> Self {
-        Self::with(
-            Blocking::Threads {
-                ordinary: Arc::new(Semaphore::new(BLOCKING_THREADS)),
-                urgent: Arc::new(Semaphore::new(URGENT_THREADS)),
-                background: Background::default(),
-            },
-            Span::none(),
-        )
+        Self::with(Blocking::on_threads(), None, Span::none())
+    }
+
+    pub(crate) fn with_own_threads() -> std::io::Result<Self> {
+        Ok(Self::with(Blocking::on_threads(), Some(Threads::start()?), Span::none()))
     }
 
     pub(crate) fn simulated(node: NodeId, delays: Delays) -> Self {
-        Self::with(Blocking::Inline(delays), tracing::info_span!("node", id = node))
+        Self::with(Blocking::Inline(delays), None, tracing::info_span!("node", id = node))
     }
 
-    fn with(blocking: Blocking, span: Span) -> Self {
-        Self(Arc::new(Shared {
+    fn with(blocking: Blocking, threads: Option<Threads>, span: Span) -> Self {
+        let shared = Shared {
             stopped: AtomicBool::new(false),
             paused: AtomicBool::new(false),
             panics: AtomicUsize::new(0),
             wakers: Mutex::default(),
             blocking,
+            threads,
             span,
-        }))
+        };
+        Self(Arc::new(shared), ThreadPool::Ordinary)
     }
 
+    /// The same node's tasks, but those that it starts run in `pool`.
+    pub fn in_pool(&self, pool: ThreadPool) -> Self {
+        Self(self.0.clone(), pool)
+    }
+
+    /// Starts a task, which ends with its handle or with the node.
     pub fn spawn<F>(&self, future: F) -> Task<F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
-        Task(Some(tokio::spawn(gated(self.0.clone(), Box::pin(future)))))
-    }
-
-    /// Runs `future` here until it `is_long`, and from its next `await` on in the [`Background`].
-    pub async fn making_way<F>(&self, is_long: impl Fn() -> bool, future: F) -> F::Output
-    where
-        F: Future<Output: Send + 'static> + Send + 'static,
-    {
-        let mut future = Box::pin(future);
-        let while_short = poll_fn(|context| match is_long() {
-            true => Poll::Ready(None),
-            false => future.as_mut().poll(context).map(Some),
-        });
-        match (while_short.await, &self.0.blocking) {
-            (Some(output), _) => output,
-            (None, Blocking::Threads { background, .. }) => {
-                Task(Some(background.spawn(gated(self.0.clone(), future)))).await
-            }
-            (None, Blocking::Inline(_)) => future.await,
-        }
+        let future = while_node_runs(self.0.clone(), Box::pin(future));
+        Task(Some(match &self.0.threads {
+            Some(threads) => threads.spawn(self.1, future),
+            #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
+            None => tokio::spawn(future),
+        }))
     }
 
     /// Runs `work` where it may block. Once begun it runs to its end, even if the future is dropped.
@@ -121,7 +122,7 @@ impl Tasks {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match &self.0.blocking {
-            Blocking::Threads { ordinary, urgent, .. } => {
+            Blocking::Threads { ordinary, urgent } => {
                 let threads = if is_urgent { urgent } else { ordinary };
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
                 #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
@@ -180,7 +181,7 @@ impl Tasks {
 
 /// Gives `None` if the node stopped first. The future comes boxed because an `async fn` holds its argument
 /// twice over.
-async fn gated<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) -> Option<F::Output> {
+async fn while_node_runs<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) -> Option<F::Output> {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let key = shared.wakers.lock().insert(waker);
     let _registration = Registration { shared: &shared, key };

@@ -34,7 +34,7 @@ impl Coordinator<'_> {
         let mut pieces = pin!(with_text(context, &select.columns, batches));
         let mut next = pieces.try_next().await?;
         while let Some((rows, _terms)) = next {
-            (next, ()) = try_join(pieces.try_next(), context.stand_aside_for(sink.rows(rows))).await?;
+            (next, ()) = try_join(pieces.try_next(), sink.rows(rows)).await?;
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ impl Coordinator<'_> {
     pub(super) async fn chain(&mut self, input: Flow, top: &Plan, want: &Want) -> Result<Flow> {
         let (mut plan, mut want, mut steps) = (top, want.clone(), Vec::new());
         let mut flow = loop {
-            self.yielder.step().await;
+            self.context.checkpoint().await?;
             let (inner, before) = (plan.row_input().expect("it is part of a chain"), input_want(plan, &want));
             steps.push((plan, want, before.clone()));
             if let Kind::Filter { formula, .. } = &plan.kind
@@ -32,7 +32,7 @@ impl Coordinator<'_> {
             (plan, want) = (inner, before);
         };
         for (plan, want, before) in steps.into_iter().rev() {
-            self.yielder.step().await;
+            self.context.checkpoint().await?;
             // Filters are merged into one operator instead.
             if !matches!(plan.kind, Kind::Filter { .. }) {
                 flow = self.cut_if_long(flow, &before).await?;

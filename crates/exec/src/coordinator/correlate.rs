@@ -62,7 +62,7 @@ impl Coordinator<'_> {
             want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).chain(formula.row_tag).collect());
         flow = formula.row_tag.into_iter().fold(flow, with_row_tag);
         for (outcome, pattern) in &formula.tests {
-            self.yielder.step().await;
+            self.context.checkpoint().await?;
             flow = self.cut_if_long(flow, &want).await?;
             flow = self.exists(flow, pattern, *outcome, &want).await?;
         }

@@ -70,7 +70,7 @@ impl Coordinator<'_> {
         want: &'s Want,
     ) -> BoxFuture<'s, Result<Flow>> {
         Box::pin(async move {
-            self.yielder.step().await;
+            self.context.checkpoint().await?;
             self.descend()?;
             let flow = self.join_nested(input, plan, want).await?;
             self.nesting -= 1;

@@ -240,7 +240,7 @@ impl Coordinator<'_> {
 
     /// Returns false if the steps that were to follow should be thought over.
     async fn take_step(&mut self, progress: &mut Progress<'_>, step: Step, want: &Want) -> Result<bool> {
-        self.yielder.step().await;
+        self.context.checkpoint().await?;
         let (mut flow, part) = match step.action {
             Action::Start => (Flow::unit(), step.fragment),
             Action::Extend { atom } => (progress.take_flow(step.fragment), atom),

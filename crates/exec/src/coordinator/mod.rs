@@ -24,18 +24,15 @@ mod stage;
 mod statistics;
 mod summary;
 mod triple;
-mod yielder;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::BoxFuture;
 use hexad_model::{
     AnswerRows, Commit, GraphTarget, Id, Inline, Layout, Member, NodeId, Quad, Result, ShardChanges, Term,
 };
 use hexad_plan::{Program, Slot, Var};
-use hexad_runtime::{ClientKey, Env, Pool, Reservation};
-use parking_lot::Mutex;
+use hexad_runtime::{Env, Pool, Reservation};
+use hexad_scheduler::Job;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rustc_hash::FxHashSet;
@@ -43,18 +40,14 @@ use rustc_hash::FxHashSet;
 use self::ending::Ending;
 use self::explain::Trace;
 use self::flow::{Flow, Location, Want};
-use self::yielder::Yielder;
 use crate::cells::Cells;
 use crate::operator::{Graphs, Operand};
-use crate::protocol::{ENTRY, Header, RelationId, ShardIndex};
+use crate::protocol::{ENTRY, Header, RelationId, ShardIndex, Stall};
 use crate::worker::{Context, Engine};
 
 /// The part of the query memory that remembers the ids of constants.
 const CONSTANTS_SHARE: usize = 64;
 const CONSTANT_OVERHEAD_BYTES: usize = 96;
-/// A stage is wide if it has this many times √n tasks. So on fewer than nine shards none is: the entry nodes are
-/// then few as well, and their own admission is enough.
-const WIDE_TASKS_FACTOR: f64 = 3.0;
 /// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.
 const UNGROUPED_NODES_MAX: f64 = 12.0;
 /// A cell has up to this many times √n shards. Messages between cells grow with the square of their number.
@@ -81,27 +74,20 @@ pub trait AnswerSink: Send {
     fn rows(&mut self, rows: AnswerRows) -> impl Future<Output = Result<()>> + Send;
 }
 
-/// How long an attempt waits before it gives up on a node.
-#[derive(Debug, Clone, Copy)]
-pub struct Patience {
-    pub silence: Duration,
-    /// For a replica to reach the snapshot.
-    pub lag: Duration,
-}
-
+/// One try at a query, on one replica of each shard.
 pub struct Attempt<'a> {
     /// For the logs; the same for all attempts of a query.
     pub query_id: u64,
-    pub client: ClientKey,
+    /// The query's job, under which the caller runs the attempt.
+    pub job: Arc<Job>,
     pub program: &'a Program,
     pub commit: Commit,
     /// No older than `commit`.
     pub layout: Arc<Layout>,
     /// The replica to use for each of the layout's shards.
     pub replicas: &'a [NodeId],
-    pub patience: Patience,
-    /// Awaited before the first stage that runs on much of a large cluster.
-    pub gate: BoxFuture<'a, Result<()>>,
+    /// Is told whenever the attempt is waiting for a node that seems to have stopped. It must be quick.
+    pub on_stall: Box<dyn Fn(Stall) + Send + Sync>,
     pub union_default_graph: bool,
     pub overlay: Option<&'a Overlay>,
     pub explain: Explain,
@@ -138,20 +124,17 @@ impl Engine {
     /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
     pub async fn run(
         self: &Arc<Self>,
-        attempt: Attempt<'_>,
+        mut attempt: Attempt<'_>,
         sink: &mut impl AnswerSink,
     ) -> Result<Option<serde_json::Value>> {
         let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
         let header = Arc::new(Header {
-            id: self.begin(),
+            id: self.begin(std::mem::replace(&mut attempt.on_stall, Box::new(drop))),
             query_id: attempt.query_id,
-            client: attempt.client,
             commit: attempt.commit,
             layout_version: attempt.layout.version,
             routes: shards.zip(attempt.replicas.iter().copied()).collect(),
             cells: self.cells(&attempt),
-            patience_ms: attempt.patience.silence.as_millis() as u32,
-            lag_ms: attempt.patience.lag.as_millis() as u32,
             context: hexad_sparql::Context {
                 now_unix_ms: attempt.now_unix_ms,
                 base_iri: attempt.program.base_iri.clone(),
@@ -162,8 +145,11 @@ impl Engine {
         let ending = Ending::new(self.clone(), header.clone());
         let ids_per_row = 4 * (attempt.program.select.columns.len() + 1);
         let Attempt { union_default_graph, explain, .. } = attempt;
-        let mut coordinator =
-            Coordinator::new(Context::new(self.clone(), header, ENTRY, 0, ids_per_row)?, attempt, ending);
+        let mut coordinator = Coordinator::new(
+            Context::new(self.clone(), attempt.job.clone(), header, ENTRY, 0, ids_per_row)?,
+            attempt,
+            ending,
+        );
         coordinator.resolve_constants(union_default_graph).await?;
         coordinator.absorb_own_usage()?;
         let explanation = match explain {
@@ -187,7 +173,7 @@ impl Engine {
         // node has enough to do.
         let reluctance = |shard| {
             let node = nodes[usize::from(shard)];
-            (self.health.is_suspect(node), node == self.env.node)
+            (self.peers.is_down(node), node == self.env.node)
         };
         Cells::new(nodes.iter().map(machine), size_max, self.env.node, reluctance)
     }
@@ -211,10 +197,7 @@ struct Coordinator<'a> {
     /// Whether a [`Want::cap`] has cut rows off.
     truncated: bool,
     ending: Ending,
-    /// `None` once it has been passed. The lock only makes it `Sync`.
-    gate: Mutex<Option<BoxFuture<'a, Result<()>>>>,
     trace: Trace,
-    yielder: Yielder,
     /// How deep evaluation has recursed.
     nesting: usize,
 }
@@ -246,9 +229,7 @@ impl<'a> Coordinator<'a> {
             next_number: 0,
             truncated: false,
             ending,
-            gate: Mutex::new(Some(attempt.gate)),
             trace: Trace::default(),
-            yielder: Yielder::default(),
             nesting: 0,
         }
     }
@@ -282,12 +263,6 @@ impl<'a> Coordinator<'a> {
         self.default_graphs = self.program.dataset.default.as_ref().map_or(own_default, among);
         self.named_graphs = self.program.dataset.named.as_ref().map_or(Graphs::Named, among);
         Ok(())
-    }
-
-    async fn pass_gate_if_wide(&mut self, tasks: usize) -> Result<()> {
-        let is_wide = tasks as f64 >= self.tuned(WIDE_TASKS_FACTOR) * (self.shards() as f64).sqrt();
-        let Some(gate) = self.gate.get_mut().take_if(|_| is_wide) else { return Ok(()) };
-        self.context.stand_aside_for(gate).await
     }
 
     fn shards(&self) -> usize {

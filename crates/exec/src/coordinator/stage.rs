@@ -47,7 +47,6 @@ impl Coordinator<'_> {
         let was_combined = matches!(flow.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
         let (output, cells) = self.divide(std::mem::take(&mut flow.branches), &route);
         let task_count = cells.iter().map(|cell| cell.tasks.len()).sum();
-        self.pass_gate_if_wide(task_count).await?;
         let tally = self.run_cells(cells, &output).await?;
         if let Some(steps) = steps {
             self.trace.add_stage(steps, task_count, flow.rows, tally.rows, started_at.elapsed());
@@ -119,6 +118,7 @@ impl Coordinator<'_> {
             let has_rows = deliveries.iter().any(|delivery| delivery.held.is_some());
             RunCell {
                 header: header.clone(),
+                priority: self.context.job.priority(),
                 head: if has_rows || tasks.iter().any(|task| task.shard == deputy) { deputy } else { head },
                 number: self.fresh_number(),
                 pipelines: pipelines.clone(),
@@ -168,8 +168,6 @@ impl Coordinator<'_> {
         for cell in &cells {
             context.count_shipped(cell.head, cell.deliveries.iter().map(|delivery| delivery.rows.len).sum());
         }
-        // A task on this node may need the turn.
-        context.end_turn();
         let calls = cells.into_iter().map(|cell| (cell.head, cell));
         let mut running: FuturesUnordered<_> = context.calls(calls.collect()).collect();
         while let Some(finished) = running.next().await {
@@ -218,7 +216,8 @@ impl Coordinator<'_> {
                 return Err(Error::Unreachable { node, reason: "it lost its part of the query".into() });
             }
         }
-        usage.stragglers.iter().for_each(|&node| self.context.engine.health.report_straggler(node));
+        usage.slow_nodes.iter().for_each(|&node| self.context.engine.peers.check(node));
+        self.context.job.charge(usage.expense);
         self.truncated |= usage.truncated;
         self.trace.add_usage(&usage);
         Ok(())

@@ -74,7 +74,7 @@ impl Coordinator<'_> {
         filtered: &VarSet,
         has_rivals: bool,
     ) -> Result<Vec<Atom>> {
-        self.yielder.steps(triples.len()).await;
+        self.context.checkpoint().await?;
         let ranges: Vec<Ranges> = triples.iter().map(|triple| self.ranges(triple)).collect();
         let anchored =
             triples.iter().zip(&ranges).filter(|(_, ranges)| matches!(ranges.own, Some((_, Some(_)))));
@@ -159,7 +159,7 @@ impl Coordinator<'_> {
             (
                 shard,
                 Estimate {
-                    target: self.context.header.target(shard),
+                    target: self.context.target(shard),
                     prefixes: ranges.iter().map(prefix).collect(),
                 },
             )
@@ -192,7 +192,7 @@ impl Coordinator<'_> {
     /// A plan's solutions. A variable keeps the counts of the patterns inside that bind it.
     fn estimate<'s>(&'s self, plan: &'s Plan) -> BoxFuture<'s, Result<Atom>> {
         Box::pin(async move {
-            self.yielder.step().await;
+            self.context.checkpoint().await?;
             let inner = self.estimate_inside(plan).await?;
             let rows = inner.rows.max(1.0);
             let column = |var| match inner.column(var) {

@@ -151,8 +151,7 @@ async fn request_in_turn(
     numbers: &[u32],
 ) -> Result<Buffer> {
     let with_permits = async |permits| {
-        let _permits =
-            context.stand_aside_for(context.state.share.service_requests.acquire_many(permits)).await;
+        let _permits = context.state.share.service_requests.acquire_many(permits).await;
         request(context, call, rows, terms, numbers).await
     };
     match with_permits(1).await {
@@ -193,8 +192,7 @@ async fn request(
     let values = values_block(&row_number, &keys, rows, terms, numbers);
     let query = format!("{base}SELECT * {{ {values}{{ {} }} }}", remote.pattern);
     let names = remote.columns.iter().map(|column| column.name.clone()).chain([row_number]);
-    let answer =
-        context.stand_aside_for(federation.select(endpoint, query, names.collect(), reserve)).await?;
+    let answer = federation.select(endpoint, query, names.collect(), reserve).await?;
 
     reserve(3 * answer.terms.size_bytes() + 32 * answer.cells.len())?;
     let ids = context.intern(&answer.terms.iter().collect::<Vec<_>>()).await?;

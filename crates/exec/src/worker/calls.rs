@@ -1,7 +1,6 @@
 //! Asks many shards at once, with one message for each cell.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{Error, Result};
@@ -64,7 +63,7 @@ impl Context {
             .iter()
             .filter(|(node, _)| *node != head_node)
             .for_each(|(node, call)| self.measure(*node, call));
-        let bundle = Bundle { calls, patience_ms: self.patience().as_millis() as u32 };
+        let bundle = Bundle { attempt: header.id, calls };
         let replies = self.call(head, bundle).await?;
         if replies.len() != shards.len() {
             return Err(Error::Internal("a head answered for the wrong number of shards".into()));
@@ -78,7 +77,6 @@ impl Context {
 
 /// Calls and replies are held only in passing, and are a small part of what the caller has room for.
 pub(super) async fn pass_on<M: Message>(engine: Arc<Engine>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
-    let Bundle { calls, patience_ms } = bundle;
-    let patience = Duration::from_millis(patience_ms.into());
-    try_join_all(calls.into_iter().map(|(node, call)| engine.health.call(node, call, patience))).await
+    let Bundle { attempt, calls } = bundle;
+    try_join_all(calls.into_iter().map(|(node, call)| engine.call(attempt, node, call))).await
 }

@@ -1,12 +1,10 @@
 //! What every operator of one task shares: the snapshot, the way to other shards, and its working memory.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hexad_model::{BUCKETS, Bucket, Error, Id, NodeId, Result, ShardId};
-use hexad_runtime::{Message, Place};
+use hexad_runtime::Message;
+use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -14,13 +12,11 @@ use serde::Serialize;
 
 use super::{AttemptState, Engine};
 use crate::budget::{Grant, Growth};
-use crate::protocol::{Header, Input, RelationId, ShardIndex, Transfer, Usage};
+use crate::protocol::{Header, Input, RelationId, ShardIndex, Target, Transfer, Usage};
 use crate::rows::Buffer;
 
 /// A task starts with batches this large. Larger ones are faster, and are granted if there is room.
 const BATCH_ROWS_MIN: usize = 512;
-/// A task lets others run after about this many rows.
-const TURN_ROWS: u64 = 32 << 10;
 /// A row of the source is handled about this often on its way through a task.
 const HANDLINGS_PER_ROW: u64 = 4;
 
@@ -49,6 +45,7 @@ impl Router {
 
 pub(crate) struct Context {
     pub engine: Arc<Engine>,
+    pub job: Arc<Job>,
     pub header: Arc<Header>,
     pub state: Arc<AttemptState>,
     pub shard: ShardIndex,
@@ -69,7 +66,6 @@ struct Working {
     row_bytes: usize,
     batch_rows: usize,
     handled_rows: u64,
-    turn: Option<Place>,
     growth: Option<u32>,
     is_even: bool,
 }
@@ -78,6 +74,7 @@ impl Context {
     /// `ids_per_row` is how many the pipeline holds at once for each row of its batch size.
     pub fn new(
         engine: Arc<Engine>,
+        job: Arc<Job>,
         header: Arc<Header>,
         shard: ShardIndex,
         task: u32,
@@ -104,11 +101,11 @@ impl Context {
                 row_bytes,
                 batch_rows,
                 handled_rows: 0,
-                turn: None,
                 growth: None,
                 is_even: true,
             }),
             engine,
+            job,
             header,
             state,
             shard,
@@ -143,28 +140,29 @@ impl Context {
         working.batch_rows
     }
 
-    /// To be called as work gets done. It lets other tasks run, and makes a long one wait for its turn.
+    /// Operators call this as they get work done. It is where the scheduler may let another job run, and where a
+    /// query that has been abandoned or is out of time stops.
     pub async fn pace(&self, rows: usize) -> Result<()> {
         {
             let mut working = self.working.lock();
-            let (before, rows) = (working.handled_rows, rows as u64 + 1);
+            let rows = rows as u64 + 1;
             working.handled_rows += rows;
             // At every call, so that a long task is known before its batches have grown.
             let coming_rows = working.handled_rows.saturating_mul(u64::from(working.growth.unwrap_or(1) - 1));
             self.state.share.count_rows(rows, coming_rows);
-            if before / TURN_ROWS == working.handled_rows / TURN_ROWS {
-                return Ok(());
-            }
+        }
+        if let Some(times) = self.state.share.times_long() {
+            self.job.expect_long(times);
         }
         if self.state.is_closed() {
             return Err(self.engine.cannot("the attempt was abandoned"));
         }
-        tokio::task::yield_now().await;
-        let last = self.working.lock().turn.take();
-        let turn =
-            self.state.share.next_turn(last, self.header.client, self.header.context.now_unix_ms).await;
-        self.working.lock().turn = turn;
-        Ok(())
+        self.engine.scheduler.checkpoint(&self.job, rows).await
+    }
+
+    /// As [`Context::pace`], for work that handles no rows. The coordinator calls it at each step of a plan.
+    pub async fn checkpoint(&self) -> Result<()> {
+        self.engine.scheduler.checkpoint(&self.job, 0).await
     }
 
     /// Notes that the task has taken in `done` of its `all` rows. If it has several sources, the one that is
@@ -190,26 +188,9 @@ impl Context {
         Growth { times: working.growth.unwrap_or(1), is_even: working.is_even }
     }
 
-    /// Waits for something that may take any time, or need a turn itself, without keeping this task's turn.
-    pub async fn stand_aside_for<T>(&self, future: impl Future<Output = T>) -> T {
-        let mut future = pin!(future);
-        poll_fn(|waker| {
-            let poll = future.as_mut().poll(waker);
-            if poll.is_pending() {
-                self.end_turn();
-            }
-            poll
-        })
-        .await
-    }
-
-    pub fn end_turn(&self) {
-        self.working.lock().turn = None;
-    }
-
     pub async fn await_input(&self, input: Input) -> Result<()> {
         let relation = input.relation;
-        let buffer = self.state.collect(&self.header, self.shard, input).await?;
+        let buffer = self.state.collect(&self.engine, &self.header, self.shard, input).await?;
         self.count_spill(&buffer);
         self.inputs.lock().insert(relation, buffer);
         Ok(())
@@ -234,18 +215,18 @@ impl Context {
         self.usage.lock().spilled_bytes += buffer.spilled_bytes();
     }
 
-    pub fn patience(&self) -> Duration {
-        let first = Duration::from_millis(self.header.patience_ms.into());
-        first.max(hexad_runtime::Health::patience_at(self.state.started_at.elapsed()))
+    /// Names `shard` in a call that this task is about to make.
+    pub fn target(&self, shard: ShardIndex) -> Target {
+        self.header.target(shard, self.job.priority())
     }
 
-    /// It keeps its turn meanwhile, so the handler must not need one.
+    /// Calls this attempt's replica of `shard`.
     pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
         let (me, node) = (self.engine.env.node, self.header.node(shard));
         if node != me {
             self.measure(node, &message);
         }
-        let reply = self.engine.health.call(node, message, self.patience()).await?;
+        let reply = self.engine.call(self.header.id, node, message).await?;
         if node != me {
             self.measure(me, &reply);
         }
@@ -260,9 +241,11 @@ impl Context {
         self.call(shard, message).await
     }
 
-    pub fn send<M: Message>(&self, node: NodeId, message: M) {
+    /// Sends a message one way. If the queues are full it waits, so that rows slow their sender and are not lost.
+    pub async fn send<M: Message>(&self, shard: ShardIndex, message: M) -> Result<()> {
+        let node = self.header.node(shard);
         self.measure(node, &message);
-        self.engine.env.net.send(node, message);
+        self.engine.watching(self.header.id, node, self.engine.env.net.send_when_room(node, message)).await
     }
 
     pub(super) fn measure(&self, to: NodeId, message: &impl Serialize) {

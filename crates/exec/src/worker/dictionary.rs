@@ -102,7 +102,9 @@ mod tests {
     use futures::future::BoxFuture;
     use hexad_model::{BUCKETS, Bucket, Commit, Layout, ShardChanges, ShardId, Term};
     use hexad_runtime::sim;
+    use hexad_scheduler::{Class, Job, Peers, Scheduler};
     use hexad_store::{Cache, ShardStore};
+    use tokio::time::Instant;
 
     use super::*;
     use crate::protocol::Target;
@@ -149,12 +151,14 @@ mod tests {
                 long_tasks: 1,
             };
             let host = SlowOnce { store: store.clone(), was_read: false.into() };
+            let scheduler = Scheduler::new(&env);
             let engine =
-                Engine::start(&env, &hexad_runtime::Health::start(&env, || 1), host, limits).unwrap();
+                Engine::start(&env, &scheduler, &Peers::start(&env, &scheduler), host, limits).unwrap();
+            let priority = Job::for_query(Class::default(), Instant::now(), Instant::now(), 1).priority();
 
             let (term, target) = (
                 Term::iri("urn:new"),
-                Target { attempt: engine.begin(), shard: SHARD, commit: 0, lag_ms: 3_000 },
+                Target { attempt: engine.begin(Box::new(drop)), shard: SHARD, commit: 0, priority },
             );
             let terms: TermList = [term.as_ref()].into_iter().collect();
             let compute =

@@ -107,7 +107,9 @@ impl<'a> Exchange<'a> {
             self.flush().await?;
         }
         let Self { context, sent, outgoing, pending, .. } = self;
-        outgoing.into_iter().for_each(|push| context.send(context.header.node(push.to), push));
+        for push in outgoing {
+            context.send(push.to, push).await?;
+        }
         self.report.sent.extend(sent.into_iter().map(|((relation, to), batches)| Sent {
             relation,
             to,

@@ -3,32 +3,29 @@
 //! A member that fails is named in the head's error, just as if the coordinator had called it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Error, Hubs, Result};
+use hexad_scheduler::Job;
+use hexad_scheduler::tuning::STEERING_MARGIN;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::Instant;
 
 use super::exchange::Exchange;
 use super::{Addressed, Context, Engine, Tidy};
 use crate::protocol::{Delivery, Report, RunCell, RunTask, ShardIndex, Task};
 use crate::rows::Buffer;
 
-/// The last member to answer straggles if it comes this long after the one before.
-const STRAGGLE: Duration = Duration::from_millis(15);
-
-pub(super) async fn run(engine: Arc<Engine>, cell: RunCell) -> Result<Report> {
-    let RunCell { header, head, number, pipelines, output, deliveries, mut tasks } = cell;
+pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
+    let RunCell { header, priority, head, number, pipelines, output, deliveries, mut tasks } = cell;
     let is_unknown = |shard| usize::from(shard) >= header.routes.len();
     if is_unknown(head) || tasks.iter().any(|task| is_unknown(task.shard) || task.branch >= pipelines.len()) {
         return Err(Error::Internal("a stage for a shard or a branch that is not in the attempt".into()));
     }
     let _tidy = Tidy { engine: engine.clone(), attempt: header.id };
-    let layout = engine.catch_up(header.target(head), engine.host.layout(header.layout_version)).await?;
+    let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
     let width = pipelines.iter().map(|pipeline| pipeline.width).max().unwrap_or(0);
-    let context = Context::new(engine, header, head, number, 2 * (width + 1))?;
+    let context = Context::new(engine, job, header, head, number, 2 * (width + 1))?;
 
     let (mut grant, mut delivered_bytes) = (context.grant(), 0);
     for delivery in deliveries {
@@ -37,7 +34,7 @@ pub(super) async fn run(engine: Arc<Engine>, cell: RunCell) -> Result<Report> {
     }
     let calls = tasks.into_iter().map(|task| {
         let (header, pipeline) = (context.header.clone(), pipelines[task.branch].clone());
-        (task.shard, RunTask { header, pipeline, output: output.clone(), task })
+        (task.shard, RunTask { header, priority, pipeline, output: output.clone(), task })
     });
     let (report, returned) = run_tasks(&context, calls.collect()).await?;
     drop(grant);
@@ -81,13 +78,14 @@ async fn deliver(context: &Context, hubs: &Hubs, delivery: Delivery, tasks: &mut
 async fn run_tasks(context: &Context, calls: Vec<(ShardIndex, RunTask)>) -> Result<(Report, Buffer)> {
     let (mut total, mut returned) = (Report::default(), context.buffer());
     let mut running: FuturesUnordered<_> = context.calls(calls).collect();
-    let mut answered_at = Instant::now();
     while let Some(finished) = running.next().await {
         let (shard, report) = finished?;
-        let (node, gap) =
-            (context.header.node(shard), std::mem::replace(&mut answered_at, Instant::now()).elapsed());
-        if running.is_empty() && gap > STRAGGLE && !context.is_here(shard) {
-            total.usage.stragglers.push(node);
+        // The last to answer is the one that holds the stage up.
+        if running.is_empty() && !context.is_here(shard) {
+            let node = context.header.node(shard);
+            if context.engine.peers.condition(node, context.job.class()).latency > STEERING_MARGIN {
+                total.usage.slow_nodes.push(node);
+            }
         }
         if let Some(rows) = report.returned {
             context.count_shipped(shard, rows.len);

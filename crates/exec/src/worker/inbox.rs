@@ -5,21 +5,19 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use hexad_model::{Error, Result};
+use hexad_scheduler::tuning::UNAVAILABLE_AFTER;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use super::Engine;
 use super::dictionary::TemporaryTerms;
 use crate::budget::{Budget, Forecast, Grant, Growth, Share};
 use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex};
 use crate::rows::{Buffer, Table};
-
-/// A sender reports a batch as soon as it is queued, and it may be queued behind other queries' rows.
-const BATCH_DELAY: Duration = Duration::from_millis(200);
 
 /// One shard's part of a relation.
 type Part = (RelationId, ShardIndex);
@@ -134,9 +132,14 @@ impl AttemptState {
     }
 
     /// Waits until exactly the batches that are due have come.
-    pub async fn collect(&self, header: &Header, shard: ShardIndex, mut input: Input) -> Result<Arc<Buffer>> {
+    pub async fn collect(
+        &self,
+        engine: &Engine,
+        header: &Header,
+        shard: ShardIndex,
+        mut input: Input,
+    ) -> Result<Arc<Buffer>> {
         let inbox = self.inbox(input.relation, shard);
-        let patience = Duration::from_millis(header.patience_ms.into()) * 2 + BATCH_DELAY;
         loop {
             let mut arrival = pin!(self.arrival.notified());
             arrival.as_mut().enable();
@@ -146,7 +149,8 @@ impl AttemptState {
                 let Some(missing) = inbox.first_missing(&input.due) else { break };
                 header.node(missing.from)
             };
-            if timeout(patience, arrival).await.is_err() {
+            // A batch is reported once it is queued, and is lost only if its connection breaks.
+            if timeout(UNAVAILABLE_AFTER, engine.wait_for(header.id, sender, arrival)).await.is_err() {
                 return Err(Error::Unreachable { node: sender, reason: "its rows did not arrive".into() });
             }
         }

@@ -7,6 +7,7 @@ mod dictionary;
 mod exchange;
 mod head;
 mod inbox;
+mod stalls;
 mod task;
 mod terms;
 
@@ -18,20 +19,25 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
-use hexad_runtime::{Env, Health, Message};
+use hexad_runtime::{Env, Message};
+use hexad_scheduler::{Job, Peers, Priority, Scheduler};
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::address::Addressed;
 pub(crate) use self::context::Context;
 pub(crate) use self::inbox::AttemptState;
+pub(crate) use self::stalls::OnStall;
 pub(crate) use self::terms::Terms;
 use crate::budget::{Budget, Limits};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
-use crate::protocol::{AttemptId, Estimate, Finish, Intern, IsRunning, Push, RunTask, Target, TermsOf};
+use crate::protocol::{
+    AttemptId, Estimate, Finish, Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask, Target,
+    TermsOf,
+};
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
 const FINISH_DELAY: Duration = Duration::from_millis(20);
@@ -53,7 +59,8 @@ pub struct Engine {
     pub(crate) env: Env,
     pub(crate) budget: Arc<Budget>,
     pub(crate) caches: Caches,
-    pub(crate) health: Health,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
     host: Box<dyn Host>,
@@ -66,37 +73,56 @@ struct Attempts {
     states: FxHashMap<AttemptId, Arc<AttemptState>>,
     abandoned: VecDeque<AttemptId>,
     /// Those that this node coordinates.
-    running: FxHashSet<AttemptId>,
+    running: FxHashMap<AttemptId, OnStall>,
     unannounced: FxHashMap<NodeId, Vec<(AttemptId, Vec<NodeId>)>>,
 }
 
 impl Engine {
-    pub fn start(env: &Env, health: &Health, host: impl Host, limits: Limits) -> Result<Arc<Self>> {
+    pub fn start(
+        env: &Env,
+        scheduler: &Scheduler,
+        peers: &Peers,
+        host: impl Host,
+        limits: Limits,
+    ) -> Result<Arc<Self>> {
         let engine = Arc::new(Self {
             env: env.clone(),
             budget: Budget::new(env, limits)?,
             caches: Caches::new(env),
-            health: health.clone(),
+            scheduler: scheduler.clone(),
+            peers: peers.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),
             attempts: Mutex::default(),
             tasks_running: AtomicUsize::new(0),
         });
-        engine.serve(head::run);
+        engine.serve(|engine, cell: RunCell| {
+            engine.run_reporting(cell.priority, |engine, job| head::run(engine, job, cell))
+        });
         engine.serve(|engine, task: RunTask| {
-            engine.clone().making_way(task.header.id, task::run(engine, task))
+            engine.run_reporting(task.priority, |engine, job| task::run(engine, job, task))
         });
-        engine.serve(|engine, request: TermsOf| {
-            engine.clone().making_way(request.target.attempt, dictionary::terms_of(engine, request))
+        engine.serve(|engine, call: TermsOf| {
+            engine.clone().run_call(call.target, dictionary::terms_of(engine, call))
         });
-        engine.serve(dictionary::intern);
-        engine.serve(task::estimate);
+        engine.serve(|engine, call: Intern| {
+            engine.clone().run_call(call.target, dictionary::intern(engine, call))
+        });
+        engine.serve(|engine, call: Estimate| {
+            engine.clone().run_call(call.target, task::estimate(engine, call))
+        });
         engine.serve(calls::pass_on::<Push>);
         engine.serve(calls::pass_on::<TermsOf>);
         engine.serve(calls::pass_on::<Intern>);
         engine.serve(calls::pass_on::<Estimate>);
         engine.serve(|engine, push: Push| async move { engine.state(push.attempt)?.accept(push) });
-        engine.serve(|engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains(&id)) });
+        engine.serve(
+            |engine, IsRunning(id)| async move { Ok(engine.attempts.lock().running.contains_key(&id)) },
+        );
+        engine.serve(|engine, ReportStall(id, stall)| async move {
+            engine.attempts.lock().running.get(&id).inspect(|on_stall| on_stall(stall));
+            Ok(())
+        });
         engine.serve(|engine, Finish { attempts, abandoned }| async move {
             for (id, others) in attempts {
                 engine.end(id, others.into_iter().map(|node| (node, Vec::new())), abandoned);
@@ -131,13 +157,27 @@ impl Engine {
         self.env.net.handle(move |_, message| handler(engine.clone(), message));
     }
 
-    /// Moves an attempt's work to the background as soon as the attempt is long.
-    async fn making_way<F>(self: Arc<Self>, id: AttemptId, work: F) -> F::Output
+    /// Runs a short call as a job of the scheduler.
+    async fn run_call<F>(self: Arc<Self>, target: Target, work: F) -> F::Output
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        let is_long = || self.attempts.lock().states.get(&id).is_some_and(|state| state.share.is_long());
-        self.env.tasks.making_way(is_long, work).await
+        self.scheduler.run_movable(Arc::new(Job::for_call(target.priority)), work).await
+    }
+
+    /// Runs part of a stage as a job of the scheduler, and adds the CPU time that it took to its report.
+    async fn run_reporting<F>(
+        self: Arc<Self>,
+        priority: Priority,
+        work: impl FnOnce(Arc<Self>, Arc<Job>) -> F,
+    ) -> Result<Report>
+    where
+        F: Future<Output = Result<Report>> + Send + 'static,
+    {
+        let job = Arc::new(Job::for_call(priority));
+        let mut report = self.scheduler.run_movable(job.clone(), work(self.clone(), job.clone())).await?;
+        report.usage.expense.add_serial(job.expense());
+        Ok(report)
     }
 
     pub(crate) fn state(&self, id: AttemptId) -> Result<Arc<AttemptState>> {
@@ -172,24 +212,21 @@ impl Engine {
 
     /// Waits for something that the log has yet to deliver. A replica whose feed is cut still answers pings,
     /// so only it can tell that the attempt had better go elsewhere.
-    async fn catch_up<T>(&self, target: Target, wait: impl Future<Output = Result<T>>) -> Result<T> {
-        match timeout(Duration::from_millis(target.lag_ms.into()), wait).await {
-            Ok(Err(Error::Unavailable(reason))) => Err(self.cannot(reason)),
-            Ok(outcome) => outcome,
-            Err(_) => {
-                Err(self.cannot(format!("shard {} has not reached commit {}", target.shard, target.commit)))
-            }
+    async fn catch_up<T>(&self, attempt: AttemptId, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        match self.wait_for(attempt, self.env.node, wait).await {
+            Err(Error::Unavailable(reason)) => Err(self.cannot(reason)),
+            outcome => outcome,
         }
     }
 
     async fn read<T>(&self, target: Target, read: impl FnOnce(&Snapshot) -> Result<T>) -> Result<T> {
-        let snapshot = self.catch_up(target, self.host.snapshot(target.shard, target.commit)).await?;
+        let snapshot = self.catch_up(target.attempt, self.host.snapshot(target.shard, target.commit)).await?;
         read(&snapshot).map_err(|error| self.blame_disk(target.shard, error))
     }
 
-    pub(crate) fn begin(&self) -> AttemptId {
+    pub(crate) fn begin(&self, on_stall: OnStall) -> AttemptId {
         let id = AttemptId { entry: self.env.node, nonce: self.env.random.u64() };
-        self.attempts.lock().running.insert(id);
+        self.attempts.lock().running.insert(id, on_stall);
         id
     }
 

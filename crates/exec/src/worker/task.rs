@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use hexad_model::{Error, Result, ShardId};
+use hexad_scheduler::Job;
 use tokio::time::Instant;
 
 use super::exchange::Exchange;
@@ -19,7 +20,7 @@ const SLOW_TASK: Duration = Duration::from_secs(1);
 /// A batch of this many rows stays in the processor's cache from one operator to the next.
 const CACHED_BATCH_ROWS: usize = 4 << 10;
 
-pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
+pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, task: RunTask) -> Result<Report> {
     let Some(&(shard, _)) = task.header.routes.get(usize::from(task.task.shard)) else {
         return Err(Error::Internal("a task for a shard that is not in the attempt".into()));
     };
@@ -27,7 +28,7 @@ pub(super) async fn run(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
     let running =
         Running { engine: engine.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
     let _tidy = Tidy { engine: engine.clone(), attempt: task.header.id };
-    let report = run_counted(engine, task).await;
+    let report = run_counted(engine, job, task).await;
     report.map_err(|error| running.engine.blame_disk(shard, error))
 }
 
@@ -48,17 +49,22 @@ impl Drop for Running {
     }
 }
 
-async fn run_counted(engine: Arc<Engine>, task: RunTask) -> Result<Report> {
-    let RunTask { header, pipeline, output, task: Task { shard, number, overlay, source, inputs, .. } } =
-        task;
-    let target = header.target(shard);
-    let snapshot = engine.catch_up(target, engine.host.snapshot(target.shard, target.commit)).await?;
-    let hubs = engine.catch_up(target, engine.host.layout(header.layout_version)).await?.hubs.clone();
+async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask) -> Result<Report> {
+    let RunTask {
+        header,
+        priority,
+        pipeline,
+        output,
+        task: Task { shard, number, overlay, source, inputs, .. },
+    } = task;
+    let target = header.target(shard, priority);
+    let snapshot = engine.catch_up(header.id, engine.host.snapshot(target.shard, target.commit)).await?;
+    let hubs = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?.hubs.clone();
 
     // The source and the exchange each hold a batch too.
     let ids_per_row = (pipeline.width + 1) * (pipeline.ops.len() + 2)
         + pipeline.ops.iter().map(Op::scratch_ids).sum::<usize>();
-    let mut context = Context::new(engine, header, shard, number, ids_per_row)?;
+    let mut context = Context::new(engine, job, header, shard, number, ids_per_row)?;
     context.snapshot = Some(match overlay {
         Some(changes) => context
             .state

@@ -134,7 +134,7 @@ impl Context {
         let ask = |(shard, ids): (ShardIndex, &mut Vec<Id>)| {
             let max_bytes = (max_bytes / total).saturating_mul(ids.len()).max(FETCH_BYTES_MIN.min(max_bytes));
             let ids = Batch::blank(ids.len()).bind([(0, std::mem::take(ids))]);
-            (shard, TermsOf { target: self.header.target(shard), ids, max_bytes })
+            (shard, TermsOf { target: self.target(shard), ids, max_bytes })
         };
         let mut calls = Vec::new();
         for of_turn in wanted.chunks_mut(shards) {
@@ -175,7 +175,7 @@ impl Context {
             found.push((inline.unwrap_or_default(), 0));
         }
         let calls = requests.iter_mut().map(|(&shard, (terms, _))| {
-            (shard, Intern { target: self.header.target(shard), terms: std::mem::take(terms) })
+            (shard, Intern { target: self.target(shard), terms: std::mem::take(terms) })
         });
         for (shard, (interned, epoch)) in self.call_each(calls.collect()).await? {
             self.note_epoch(shard, epoch);

@@ -204,7 +204,7 @@ impl Bootstrap {
         match timeout(FULL_TIMEOUT, self.env().net.call(member, AskFounding)).await {
             Ok(Ok(Some((theirs, founding)))) if theirs == epoch => Ok(founding),
             _ => Err(Error::Unavailable(format!(
-                "this node's folder is empty, and it waits for node {member}"
+                "this node's folder is empty, and it waits for node {member} to lead it to the commit log"
             ))),
         }
     }

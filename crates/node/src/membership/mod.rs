@@ -159,8 +159,8 @@ impl Bootstrap {
         let census = Census::of_sample(self).await;
         let Some((member, epoch)) = census.member_to_join() else {
             return Err(Error::Unavailable(
-                "this node's folder is empty, and it can reach no member of the cluster. If the cluster is new, \
-                 found it with `hexad cluster init`; otherwise start a node that holds its data"
+                "this node's folder is empty, and it can reach no member of the cluster, and so no commit log. If the \
+                 cluster is new, found it with `hexad cluster init`; otherwise start a node that holds its data"
                     .into(),
             ));
         };

@@ -1,33 +1,26 @@
 //! Takes a query from its algebra to its answer, whatever fails on the way.
 //!
-//! A query gets a snapshot from the log, is admitted, and is then attempted on one replica of each shard.
-//! An attempt either gives the whole answer or names a node that let it down. The next attempt starts from
-//! nothing, with a new sink and without that node, and at a newer snapshot if replicas may have lost the old
-//! one. No rows of two attempts ever meet, which is why retries cannot change an answer.
+//! A query gets a snapshot from the log. `routing` picks one replica of each shard, and the query is refused if the
+//! queues of those replicas are too long. Otherwise it runs as a job of the scheduler, in one or more `attempts`.
 
-mod admission;
-mod gate;
-mod queue;
-mod routes;
+mod attempts;
+mod routing;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
 
 use futures::future::BoxFuture;
-use hexad_exec::{AnswerSink, Attempt, Engine, Explain, Federation, Host, Limits, Overlay};
+use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay};
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result, ShardId};
-use hexad_plan::Program;
-use hexad_runtime::{ClientKey, Env, Health, Pool};
+use hexad_runtime::Env;
+use hexad_scheduler::{Admission, ClientKey, Job, Peers, RetryBudget, Scheduler};
 use hexad_store::Snapshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use self::admission::Admission;
-use self::gate::{Gate, Ticket};
-use self::routes::Zones;
-use crate::node::shard_count;
+use self::attempts::{Plan, Query};
+use self::routing::Router;
 use crate::{Node, Replicas, Settings};
 
 pub struct QueryRequest {
@@ -53,8 +46,9 @@ pub struct Answer<S> {
 
 pub(crate) struct Queries {
     engine: Arc<Engine>,
+    scheduler: Scheduler,
     admission: Admission,
-    zones: Zones,
+    retry_budget: RetryBudget,
     failed_attempts: AtomicU64,
 }
 
@@ -82,40 +76,38 @@ impl Queries {
         env: &Env,
         settings: &Settings,
         log: &Log,
-        health: &Health,
+        scheduler: &Scheduler,
+        peers: &Peers,
         replicas: &Replicas,
     ) -> Result<Self> {
-        let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let limits = Limits {
             operator_bytes: settings.operator_bytes_max,
             batch_rows: settings.batch_rows_max,
             scramble_plans: settings.scramble_plans,
             spill_bytes: settings.spill_bytes_max,
-            long_tasks: (threads / 2).max(2),
+            long_tasks: env.cpu.cores().max(2),
         };
-        let engine =
-            Engine::start(env, health, NodeHost { log: log.clone(), replicas: replicas.clone() }, limits)?;
-        let shards = shard_count(log);
-        Gate::start(env, move || gate::places(threads, shards()));
+        let host = NodeHost { log: log.clone(), replicas: replicas.clone() };
         Ok(Self {
-            engine,
-            admission: Admission::new(threads, env.memory.limit(Pool::Query)),
-            zones: Zones::new(threads),
+            engine: Engine::start(env, scheduler, peers, host, limits)?,
+            scheduler: scheduler.clone(),
+            admission: Admission::new(env),
+            retry_budget: RetryBudget::default(),
             failed_attempts: 0.into(),
         })
     }
 }
 
-/// Notes whether any rows have been passed on.
-struct Watched<S> {
-    sink: S,
-    has_rows: bool,
+/// Tells admission what a query has cost, also if it is cancelled or runs out of time.
+struct CostReport<'a> {
+    admission: &'a Admission,
+    shape: u64,
+    job: &'a Job,
 }
 
-impl<S: AnswerSink> AnswerSink for Watched<S> {
-    fn rows(&mut self, rows: hexad_model::AnswerRows) -> impl Future<Output = Result<()>> + Send {
-        self.has_rows = true;
-        self.sink.rows(rows)
+impl Drop for CostReport<'_> {
+    fn drop(&mut self) {
+        self.admission.record(self.shape, self.job.service());
     }
 }
 
@@ -126,18 +118,41 @@ impl Node {
         request: QueryRequest,
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
-        let began = Instant::now();
-        let deadline = request.deadline.min(began + self.settings().query_time_max);
-        let admitted = async {
-            let program = crate::lowering::lower(&self.env().tasks, &request.query).await?;
-            // Before admission, or all that had waited for an election would start at once.
-            let point = self.read_point(&request).await?;
-            let attempts = Box::pin(self.attempts(&request, &program, began, point, new_sink));
-            self.queries.admission.run(ClientKey::of(&request.client), began.elapsed(), attempts).await
-        };
-        timeout_at(deadline, admitted)
+        let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
+        timeout_at(deadline, Box::pin(self.admit_and_run(&request, deadline, new_sink)))
             .await
             .unwrap_or_else(|_| Err(Error::Timeout("the query ran out of time".into())))
+    }
+
+    async fn admit_and_run<S: AnswerSink>(
+        &self,
+        request: &QueryRequest,
+        deadline: Instant,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<Answer<S>> {
+        let Queries { scheduler, admission, retry_budget, .. } = &self.queries;
+        let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
+        let asked_at = Instant::now();
+        let point = self.read_point(request).await?;
+        let backoff = Admission::backoff(asked_at.elapsed()).min((deadline - Instant::now()) / 2);
+        if !backoff.is_zero() {
+            sleep(backoff).await;
+        }
+        let layout = self.log().layout_at_least(point.layout_version).await?;
+
+        let (shape, shards) = (program.shape(), layout.placement.shards().len());
+        let estimate = admission.estimate(ClientKey::of(&request.client), shape, shards, deadline);
+        let (me, zone) = (self.env().node, &self.config().me.zone);
+        let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
+        let route = router.choose(&layout.placement)?;
+        admission.admit(&estimate, route.backlog.max(scheduler.total_delay(estimate.main_class)))?;
+        retry_budget.deposit();
+
+        let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
+        let _report = CostReport { admission, shape, job: &job };
+        let query = Query { node: self, request, program, job: job.clone() };
+        let first = Plan { point, layout, replicas: route.replicas };
+        scheduler.run(&job, query.attempts(router, first, new_sink)).await
     }
 
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.
@@ -154,7 +169,7 @@ impl Node {
         self.queries.engine.spilled_bytes()
     }
 
-    /// Of the queries that entered here. Their work was thrown away.
+    /// How often a query that entered here had to be started again on other replicas.
     pub fn failed_attempts(&self) -> u64 {
         self.queries.failed_attempts.load(Relaxed)
     }
@@ -167,86 +182,13 @@ impl Node {
         let point = self.log().read_commit().await?;
         // A query that has waited out an election should not go on to wait for the node that caused it.
         if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
-            self.suspect(&self.log().layout().placement, deposed);
+            self.blame_machine_of(&self.log().layout().placement, deposed);
         }
         Ok(point)
     }
 
-    /// Whole machines and zones fail, and a query cannot wait for each of their nodes in turn.
-    fn suspect(&self, placement: &Placement, node: NodeId) {
-        placement.neighbours(node).for_each(|node| self.health().report_failure(node));
-        self.queries.zones.note_failure(placement, node);
-    }
-
-    async fn attempts<S: AnswerSink>(
-        &self,
-        request: &QueryRequest,
-        program: &Program,
-        began: Instant,
-        mut point: ReadPoint,
-        new_sink: impl Fn() -> Result<S>,
-    ) -> Result<Answer<S>> {
-        let (Queries { engine, zones, .. }, health) = (&self.queries, self.health());
-        let client = ClientKey::of(&request.client);
-        let mut layout = self.log().layout_at_least(point.layout_version).await?;
-        let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64);
-        let mut routes = zones.enter(&layout.placement, &self.config().me.zone, request.id);
-        loop {
-            let replicas = routes.choose(&layout.placement, |node| health.is_suspect(node))?;
-            let is_last_resort = routes.is_last_resort(&layout.placement, &replicas);
-            if is_last_resort && routes.review(health).await {
-                continue;
-            }
-            let patience = routes.patience(health, is_last_resort);
-            let mut ticket = None;
-            let pass_gate = async {
-                let gate = routes::gate(&layout.placement, &replicas);
-                ticket = Some(
-                    Ticket::take(self.env(), health, gate, client, began.elapsed(), patience.silence).await?,
-                );
-                Ok(())
-            };
-            let attempt = Attempt {
-                query_id: request.id,
-                client,
-                program,
-                commit: point.commit,
-                layout: layout.clone(),
-                patience,
-                gate: Box::pin(pass_gate),
-                replicas: &replicas,
-                union_default_graph: request.union_default_graph,
-                overlay: request.overlay.as_deref(),
-                explain: request.explain,
-                now_unix_ms,
-            };
-            let mut watched = Watched { sink: new_sink()?, has_rows: false };
-            let (node, reason) = match engine.run(attempt, &mut watched).await {
-                Ok(explain) => return Ok(Answer { sink: watched.sink, commit: point.commit, explain }),
-                Err(Error::Unreachable { node, reason }) => (node, reason),
-                Err(error) => return Err(error),
-            };
-            self.queries.failed_attempts.fetch_add(1, Relaxed);
-            tracing::info!(node, reason, commit = point.commit, "an attempt failed");
-            self.suspect(&layout.placement, node);
-            if watched.has_rows && !request.restartable {
-                return Err(Error::Unavailable(format!(
-                    "node {node} failed while the answer was being sent: {reason}"
-                )));
-            }
-            drop((watched, ticket));
-            let pause = match routes.add_failure(&layout.placement, node, &reason) {
-                Err(_) if routes.pardon(&layout.placement, health).await => routes::RETRY_GAP,
-                pause => pause?,
-            };
-            if !pause.is_zero() {
-                sleep(pause).await;
-            }
-            // A replica that has moved, split or been rebuilt has no history from before then.
-            if !pause.is_zero() || self.log().layout().placement != layout.placement {
-                point = self.read_point(request).await?;
-            }
-            layout = self.log().layout_at_least(point.layout_version).await?;
-        }
+    /// Whole machines fail, and a query cannot wait for each of their nodes in turn.
+    fn blame_machine_of(&self, placement: &Placement, node: NodeId) {
+        placement.neighbours(node).for_each(|node| self.peers().blame(node));
     }
 }

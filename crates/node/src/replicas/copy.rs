@@ -41,7 +41,7 @@ pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_
 fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     let placement = shared.log.layout().placement.clone();
     let serving =
-        placement.shard(shard).map(|shard| shared.health.preferred_replicas(&placement, shard, &shared.zone));
+        placement.shard(shard).map(|shard| shared.peers.preferred_replicas(&placement, shard, &shared.zone));
     let mut lenders = serving.unwrap_or_default();
     let other = shared.env.random.choose(placement.members()).map(|member| member.id);
     lenders.extend(other.filter(|other| !lenders.contains(other)));

@@ -28,7 +28,8 @@ use std::time::Duration;
 
 use hexad_log::Log;
 use hexad_model::{Commit, Error, Id, Result, ShardId};
-use hexad_runtime::{Env, Health, Task};
+use hexad_runtime::{Env, Task};
+use hexad_scheduler::Peers;
 use hexad_store::{Cache, ShardStore, Snapshot};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
@@ -55,7 +56,7 @@ pub struct Replicas(Arc<Shared>);
 struct Shared {
     env: Env,
     log: Log,
-    health: Health,
+    peers: Peers,
     settings: Settings,
     zone: String,
     cache: Cache,
@@ -78,14 +79,14 @@ impl Replicas {
         zone: &str,
         settings: &Settings,
         log: &Log,
-        health: &Health,
+        peers: &Peers,
     ) -> Result<Self> {
         let found = env.retry_io(folders::recover).await?;
         let generation = found.iter().map(|folder| folder.generation + 1).max().unwrap_or_default();
         let shared = Arc::new(Shared {
             env: env.clone(),
             log: log.clone(),
-            health: health.clone(),
+            peers: peers.clone(),
             settings: settings.clone(),
             zone: zone.to_owned(),
             cache: Cache::new(&env.memory),

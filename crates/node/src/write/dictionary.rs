@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use hexad_log::Log;
 use hexad_model::{Bucket, Commit, Error, Id, NodeId, Placement, Result, Shard, ShardId, TermList};
-use hexad_runtime::{Env, Health, Lane, Message};
+use hexad_runtime::{Env, Lane, Message};
+use hexad_scheduler::Peers;
+use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -19,19 +21,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::WriteRequest;
 use super::cache::TermCache;
-use super::hedge::Hedge;
 use crate::Replicas;
 
 /// With more shards than this, look-ups go through deputies.
 const DIRECT_SHARDS_MAX: usize = 48;
-/// The least time that a replica has before the next one is asked as well, and how much more for each term.
-const REPLICA_DELAY_MIN: Duration = Duration::from_millis(60);
+/// About the longest that looking up one term takes, which is added to the time after which a look-up is late.
 const DELAY_PER_TERM: Duration = Duration::from_micros(50);
-/// The same for a deputy, which may have to ask a second replica.
-const DEPUTY_DELAY_MIN: Duration = Duration::from_millis(180);
-/// How long a shard may go on failing on every replica before the caller is told.
-const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
-const RETRY_GAP: Duration = Duration::from_millis(100);
 /// How long a shard's word that it can take writes is trusted. Until then, writes that need no terms from it
 /// do not ask again.
 const ALL_CLEAR_LIFETIME: Duration = Duration::from_millis(500);
@@ -90,26 +85,22 @@ pub(crate) struct Dictionary {
     node: NodeId,
     zone: String,
     log: Log,
-    health: Health,
+    peers: Peers,
     cache: TermCache,
-    replicas: Hedge,
-    deputies: Hedge,
     /// When each shard last took a write without asking for a pause.
     all_clear: Mutex<FxHashMap<ShardId, Instant>>,
 }
 
 impl Dictionary {
-    pub fn start(env: &Env, zone: &str, log: &Log, health: &Health, replicas: &Replicas) -> Arc<Self> {
+    pub fn start(env: &Env, zone: &str, log: &Log, peers: &Peers, replicas: &Replicas) -> Arc<Self> {
         let (handler_env, replicas) = (env.clone(), replicas.clone());
         env.net.handle(move |_, request| answer(handler_env.clone(), replicas.clone(), request));
         let dictionary = Arc::new(Self {
             node: env.node,
             zone: zone.to_owned(),
             log: log.clone(),
-            health: health.clone(),
+            peers: peers.clone(),
             cache: TermCache::new(&env.memory),
-            replicas: Hedge::new(env, health, REPLICA_DELAY_MIN),
-            deputies: Hedge::new(env, health, DEPUTY_DELAY_MIN),
             all_clear: Mutex::default(),
         });
         let deputy = dictionary.clone();
@@ -135,8 +126,8 @@ impl Dictionary {
                     self.ask_shards(placement, &question).await
                 };
                 match found {
-                    Err(Error::Unavailable(_)) if Instant::now() < give_up => sleep(RETRY_GAP).await,
-                    Err(Error::Overloaded(_)) => sleep(RETRY_GAP).await,
+                    Err(Error::Unavailable(_)) if Instant::now() < give_up => sleep(TIMEOUT_MIN).await,
+                    Err(Error::Overloaded(_)) => sleep(TIMEOUT_MIN).await,
                     found => return found,
                 }
             }
@@ -167,8 +158,8 @@ impl Dictionary {
         let calls = due.map(|(shard, part)| async move {
             let request =
                 LookUp { shard: shard.id, at_least: question.at_least, terms: part.terms(question) };
-            let replicas = self.health.preferred_replicas(placement, shard, &self.zone);
-            let reply = self.replicas.ask(&replicas, request, part.work()).await;
+            let replicas = self.peers.preferred_replicas(placement, shard, &self.zone);
+            let reply = self.peers.first_answer(&replicas, request, part.work()).await;
             let reply = reply.map_err(|failures| all_failed(&format!("shard {}", shard.id), failures))?;
             if reply.pause.is_zero() {
                 self.all_clear.lock().insert(shard.id, Instant::now());
@@ -192,15 +183,16 @@ impl Dictionary {
             // Any node can stand in for a deputy: best one on the group's machine in another zone, at last this.
             let middle =
                 &placement.shards()[placement.index_of(group.buckets.start.midpoint(group.buckets.end))];
-            let mut nodes: Vec<NodeId> = self.health.preferred_replicas(placement, middle, &self.zone);
+            let mut nodes: Vec<NodeId> = self.peers.preferred_replicas(placement, middle, &self.zone);
             if let Some(deputy) = group.deputy {
                 nodes.retain(|&node| placement.machine_of(node) != placement.machine_of(deputy));
-                nodes.insert(if self.health.is_suspect(deputy) { nodes.len() } else { 0 }, deputy);
+                nodes.insert(if self.peers.is_down(deputy) { nodes.len() } else { 0 }, deputy);
             }
             nodes.extend(Some(self.node).filter(|node| !nodes.contains(node)));
             let written = part.written.clone();
             let request = Question { terms: part.terms(question), at_least: question.at_least, written };
-            let reply = self.deputies.ask(&nodes, request, part.work()).await;
+            // The deputy may itself have to ask a second replica.
+            let reply = self.peers.first_answer(&nodes, request, part.work() + self.peers.timeout()).await;
             Ok::<_, Error>((
                 part,
                 reply.map_err(|failures| all_failed(&format!("buckets {}", group.buckets), failures))?,

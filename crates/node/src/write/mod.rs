@@ -9,7 +9,6 @@
 
 mod cache;
 mod dictionary;
-mod hedge;
 mod request;
 
 use hexad_log::{Outcome, Record, Write};

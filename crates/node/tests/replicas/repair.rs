@@ -182,7 +182,7 @@ fn damage_that_a_lender_has_not_noticed_is_not_copied() {
         world.disk(4).wipe();
         let placement = cluster.layout().placement.clone();
         let node = cluster.restart(4).await.unwrap();
-        let first_choice = node.health().preferred_replicas(&placement, &placement.shards()[1], "zone1")[1];
+        let first_choice = node.peers().preferred_replicas(&placement, &placement.shards()[1], "zone1")[1];
         let disk = cluster.node(first_choice).env().disk.clone();
         let files = shard_files(world, first_choice);
         let largest = files.iter().max_by_key(|file| disk.open(file).unwrap().len().unwrap());

@@ -61,10 +61,10 @@ fn writes_go_round_a_paused_replica() {
         let triples: Vec<_> =
             (0..20).map(|number| [format!("<s{number}"), "<p".into(), "<o".into()]).collect();
         cluster.insert(1, &triples).await.unwrap();
-        assert!(cluster.node(1).health().is_suspect(4));
+        assert!(cluster.node(1).peers().is_down(4));
 
         world.resume(4);
-        cluster.wait_until("it is trusted again", || !cluster.node(1).health().is_suspect(4)).await;
+        cluster.wait_until("it is trusted again", || !cluster.node(1).peers().is_down(4)).await;
     });
 }
 

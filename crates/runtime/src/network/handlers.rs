@@ -24,6 +24,8 @@ pub(super) fn message_type<M: Message>() -> u32 {
 pub(super) trait AnyHandler: Any + Send + Sync {
     fn lane(&self) -> Lane;
     fn is_cancellable(&self) -> bool;
+    /// Starts tasks on the threads of the message's lane.
+    fn tasks(&self) -> &Tasks;
     fn decode_only(&self, payload: &[u8]);
     /// The future gives the encoded reply.
     fn begin_frame(&self, from: NodeId, request: &Frame) -> Result<BoxFuture<'static, Result<Vec<u8>>>>;
@@ -62,6 +64,10 @@ impl<M: Message> AnyHandler for Handler<M> {
         M::CANCELLABLE
     }
 
+    fn tasks(&self) -> &Tasks {
+        &self.tasks
+    }
+
     fn decode_only(&self, payload: &[u8]) {
         let _ = (postcard::from_bytes::<M>(payload), postcard::from_bytes::<Result<M::Reply>>(payload));
     }
@@ -84,7 +90,7 @@ impl Handlers {
         Reply: Future<Output = Result<M::Reply>> + Send + 'static,
     {
         let function = Box::new(move |from, message| function(from, message).boxed());
-        let handler = Arc::new(Handler::<M> { function, tasks: tasks.clone() });
+        let handler = Arc::new(Handler::<M> { function, tasks: tasks.in_pool(M::LANE.pool()) });
         let replaced = self.0.write().insert(message_type::<M>(), handler);
         let is_same_type = |old: Arc<dyn AnyHandler>| (&*old as &dyn Any).is::<Handler<M>>();
         assert!(replaced.is_none_or(is_same_type), "another type of message has the name {}", M::NAME);
@@ -103,15 +109,10 @@ impl Handlers {
         self.0.read().values().nth(index).cloned()
     }
 
-    pub async fn call_locally<M: Message>(
-        &self,
-        tasks: &Tasks,
-        node: NodeId,
-        message: M,
-    ) -> Result<M::Reply> {
+    pub async fn call_locally<M: Message>(&self, node: NodeId, message: M) -> Result<M::Reply> {
         let handler = self.typed::<M>(node)?;
         let (sender, reply) = oneshot::channel();
-        let task = tasks.spawn(async move {
+        let task = handler.tasks.clone().spawn(async move {
             let _ = sender.send(handler.begin(node, message).await);
         });
         let _aborted_with_the_call = if M::CANCELLABLE {
@@ -127,9 +128,9 @@ impl Handlers {
         self.typed::<M>(node)?.begin(node, message).await
     }
 
-    pub fn send_locally<M: Message>(&self, tasks: &Tasks, node: NodeId, message: M) {
+    pub fn send_locally<M: Message>(&self, node: NodeId, message: M) {
         if let Ok(handler) = self.typed::<M>(node) {
-            tasks.spawn(async move { drop(handler.begin(node, message).await) }).detach();
+            handler.tasks.clone().spawn(async move { drop(handler.begin(node, message).await) }).detach();
         }
     }
 

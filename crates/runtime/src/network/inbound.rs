@@ -112,13 +112,13 @@ impl Inbound {
             if self.peer.is_discovery && handler.lane() != Lane::Discovery {
                 return Err(Error::Invalid("this connection is for discovery only".to_owned()));
             }
-            Ok((handler.begin_frame(self.peer.id, &request)?, handler.is_cancellable()))
+            Ok((handler.begin_frame(self.peer.id, &request)?, handler))
         });
-        let (handling, is_cancellable) = match begun {
+        let (handling, handler) = match begun {
             Ok(begun) => begun,
             Err(error) => return self.reply(call, Err(error)),
         };
-        let cancellable_call = call.filter(|_| is_cancellable);
+        let cancellable_call = call.filter(|_| handler.is_cancellable());
         let connection = self.clone();
         let work = async move {
             connection.reply(call, handling.await);
@@ -131,10 +131,10 @@ impl Inbound {
         match cancellable_call {
             // Spawned under the lock, so that the task cannot finish before it is listed.
             Some(call) => {
-                let _replaced = self.cancellable.lock().insert(call, self.network.tasks.spawn(work));
+                let _replaced = self.cancellable.lock().insert(call, handler.tasks().spawn(work));
                 self.awaited.notify_one();
             }
-            None => self.network.tasks.spawn(work).detach(),
+            None => handler.tasks().spawn(work).detach(),
         }
     }
 

@@ -44,7 +44,7 @@ use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
-use crate::Tasks;
+use crate::{Tasks, ThreadPool};
 
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -70,6 +70,19 @@ pub enum Lane {
     Bulk,
     /// Finding out which cluster a node belongs to. It is the only lane between nodes of different epochs.
     Discovery,
+}
+
+impl Lane {
+    /// In the order of the numbers that name them on the wire.
+    const ALL: [Self; 5] = [Self::Control, Self::Log, Self::Query, Self::Bulk, Self::Discovery];
+
+    /// The threads that run this lane's connections and handlers.
+    fn pool(self) -> ThreadPool {
+        match self {
+            Self::Control | Self::Log | Self::Discovery => ThreadPool::Control,
+            Self::Query | Self::Bulk => ThreadPool::Ordinary,
+        }
+    }
 }
 
 /// What a node has exchanged with others since it started. Replies count as messages; bytes include headers.
@@ -99,7 +112,7 @@ pub(crate) struct Stream {
 
 /// The seam between the protocol and real or simulated sockets.
 pub(crate) trait Dialer: Send + Sync {
-    fn dial(&self, to: NodeId, address: Option<String>) -> BoxFuture<'_, io::Result<Stream>>;
+    fn dial(&self, to: NodeId, address: Option<String>, lane: Lane) -> BoxFuture<'_, io::Result<Stream>>;
 }
 
 #[derive(Clone)]
@@ -170,7 +183,7 @@ impl Network {
     pub(crate) fn offline(node: NodeId, tasks: &Tasks) -> Self {
         struct Offline;
         impl Dialer for Offline {
-            fn dial(&self, _: NodeId, _: Option<String>) -> BoxFuture<'_, io::Result<Stream>> {
+            fn dial(&self, _: NodeId, _: Option<String>, _: Lane) -> BoxFuture<'_, io::Result<Stream>> {
                 Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) })
             }
         }
@@ -182,13 +195,9 @@ impl Network {
     /// seconds if the peer falls silent. A call to this node itself is not serialised.
     pub async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
         if to == self.0.node {
-            return self.0.handlers.call_locally(&self.0.tasks, to, message).await;
+            return self.0.handlers.call_locally(to, message).await;
         }
-        let mut connection = self.connection(to, M::LANE);
-        connection.outbox.has_room().await;
-        if M::LANE != Lane::Control {
-            self.0.leaving.has_room_for(0).await;
-        }
+        let mut connection = self.connection_with_room(to, M::LANE).await;
         let mut request = encode(&message)?;
         drop(message);
         let request_bytes = request.len();
@@ -213,7 +222,7 @@ impl Network {
     /// Sends `message` one way. It is lost if the connection fails, or if it or the whole node is far behind.
     pub fn send<M: Message>(&self, to: NodeId, message: M) {
         if to == self.0.node {
-            return self.0.handlers.send_locally(&self.0.tasks, to, message);
+            return self.0.handlers.send_locally(to, message);
         }
         match encode(&message) {
             Ok(request) if !self.0.leaving.takes(request.len()) => {}
@@ -223,6 +232,20 @@ impl Network {
             }
             Err(error) => tracing::error!(%error, message = M::NAME, "cannot send"),
         }
+    }
+
+    /// Sends `message` one way, after waiting for room in the queues. It is lost only if the connection fails.
+    pub async fn send_when_room<M: Message>(&self, to: NodeId, message: M) -> Result<()> {
+        if to == self.0.node {
+            self.0.handlers.send_locally(to, message);
+            return Ok(());
+        }
+        self.connection_with_room(to, M::LANE).await;
+        let request = encode(&message)?;
+        self.0.sent.count(request.len());
+        // The connection that had room may have closed since.
+        self.connection(to, M::LANE).push(frame::seal(request, Kind::Send, message_type::<M>(), 0));
+        Ok(())
     }
 
     /// Handles messages of one type from now on, in place of any earlier handler. Until then, their callers
@@ -288,7 +311,8 @@ impl Network {
     /// Whether another process answers at `address` as this very node, of this very epoch.
     pub async fn has_duplicate_at(&self, address: &str) -> bool {
         let greeting = async {
-            let Stream { reader, mut writer } = self.0.dialer.dial(self.0.node, Some(address.into())).await?;
+            let Stream { reader, mut writer } =
+                self.0.dialer.dial(self.0.node, Some(address.into()), Lane::Discovery).await?;
             let mut reader = FrameReader::new(reader, &self.0.arriving);
             handshake::greet(&self.0, self.0.node, Lane::Control, &mut reader, &mut writer).await
         };
@@ -311,13 +335,26 @@ impl Network {
     }
 
     /// Serves a connection that a peer has dialled.
-    pub(crate) fn accept(&self, stream: impl Future<Output = io::Result<Stream>> + Send + 'static) {
-        self.0.tasks.spawn(inbound::serve(self.0.clone(), stream)).detach();
+    pub(crate) fn accept(
+        &self,
+        lane: Lane,
+        stream: impl Future<Output = io::Result<Stream>> + Send + 'static,
+    ) {
+        self.0.tasks.in_pool(lane.pool()).spawn(inbound::serve(self.0.clone(), stream)).detach();
     }
 
     /// Drops every handler, with all that it keeps alive. Callers get [`Error::Unreachable`] from now on.
     pub fn stop_handling(&self) {
         self.0.handlers.clear();
+    }
+
+    async fn connection_with_room(&self, to: NodeId, lane: Lane) -> Arc<Outbound> {
+        let connection = self.connection(to, lane);
+        connection.outbox.has_room().await;
+        if lane != Lane::Control {
+            self.0.leaving.has_room_for(0).await;
+        }
+        connection
     }
 
     fn connection(&self, to: NodeId, lane: Lane) -> Arc<Outbound> {

@@ -81,7 +81,7 @@ impl Outbound {
     pub fn start(self: &Arc<Self>, network: &Arc<Shared>) {
         let reason = format!("{NEVER_SENT}: this node is stopping");
         let mut running = Running { connection: self.clone(), network: network.clone(), reason };
-        network.tasks.spawn(async move { running.run().await }).detach();
+        network.tasks.in_pool(self.lane.pool()).spawn(async move { running.run().await }).detach();
     }
 
     /// Queues a request, or gives it back if the connection has just closed for being idle.
@@ -101,11 +101,17 @@ impl Outbound {
         Ok(Call { connection: self, number, cancellable, reply })
     }
 
+    /// Queues a one-way message, unless too much is queued already.
     pub fn send(&self, frame: Vec<u8>) {
         if self.outbox.queued_bytes() <= QUEUED_BYTES_MAX {
-            self.outbox.push(frame);
-            self.used.notify_one();
+            self.push(frame);
         }
+    }
+
+    /// Queues a one-way message whose sender has waited for room.
+    pub fn push(&self, frame: Vec<u8>) {
+        self.outbox.push(frame);
+        self.used.notify_one();
     }
 
     async fn read_replies(
@@ -186,7 +192,7 @@ impl Running {
         let (connection, network) = (&*self.connection, &*self.network);
         let mut resumptions = network.resumptions.subscribe();
         let connect_to = async |address: Option<String>| {
-            let dialling = network.dialer.dial(connection.peer, address.clone());
+            let dialling = network.dialer.dial(connection.peer, address.clone(), connection.lane);
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
             let mut reader = FrameReader::new(reader, &network.arriving);
             let greeting =

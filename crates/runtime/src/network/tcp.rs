@@ -1,4 +1,7 @@
 //! Real sockets, with or without TLS.
+//!
+//! A connection begins with one byte that names its lane, so that the listener can hand the socket to that lane's
+//! threads before anything else is read.
 
 use std::future::ready;
 use std::io;
@@ -8,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Error, NodeId, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -16,8 +20,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::inbound::GREETING_TIMEOUT;
 use super::strangers::Strangers;
-use super::{Dialer, Network, Stream};
-use crate::{EnvConfig, Tasks};
+use super::{Dialer, Lane, Network, Stream};
+use crate::{EnvConfig, Tasks, ThreadPool};
 
 /// Every node of a large cluster may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -39,7 +43,9 @@ pub struct PeerTls {
 impl Network {
     pub(crate) async fn listen(config: &EnvConfig, tasks: &Tasks) -> Result<Self> {
         let cannot_listen = |error| Error::Invalid(format!("cannot listen on {}: {error}", config.listen));
-        let listener = bind(&config.listen).await.map_err(cannot_listen)?;
+        // A socket belongs to the threads that made it, and this one must not wait for queries.
+        let control = tasks.in_pool(ThreadPool::Control);
+        let listener = control.spawn(bind(config.listen.clone())).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
         let network = Self::new(
             config.node,
@@ -50,23 +56,23 @@ impl Network {
         );
         network.set_address(config.node, &address.to_string());
         let strangers = Strangers::new(config.memory_bytes);
-        tasks.spawn(network.clone().accept_from(listener, config.tls.clone(), strangers)).detach();
+        control.spawn(network.clone().accept_from(listener, config.tls.clone(), strangers)).detach();
         Ok(network)
     }
 
     async fn accept_from(self, listener: TcpListener, tls: Option<PeerTls>, mut strangers: Strangers) {
+        let control = self.0.tasks.in_pool(ThreadPool::Control);
         loop {
             match listener.accept().await {
-                // Without TLS there are no strangers: whoever reaches the port is trusted.
-                Ok((socket, _)) if tls.is_none() => self.accept(accepted(socket, None)),
                 Ok((socket, from)) => {
-                    let (network, stream) = (self.clone(), accepted(socket, tls.clone()));
-                    let handshake = async move {
-                        if let Ok(stream) = timeout(GREETING_TIMEOUT, stream).await {
-                            network.accept(ready(stream));
-                        }
-                    };
-                    strangers.add(from.ip(), self.0.tasks.spawn(handshake));
+                    let handshake = timeout(GREETING_TIMEOUT, self.clone().hand_to_lane(socket, tls.clone()));
+                    let handshake = control.spawn(async { _ = handshake.await });
+                    // Without TLS there are no strangers: whoever reaches the port is trusted.
+                    if tls.is_none() {
+                        handshake.detach();
+                        continue;
+                    }
+                    strangers.add(from.ip(), handshake);
                     // A burst of real peers gets on with its handshakes before more are let in.
                     tokio::task::yield_now().await;
                 }
@@ -77,6 +83,14 @@ impl Network {
             }
         }
     }
+
+    async fn hand_to_lane(self, mut socket: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
+        let number = socket.read_u8().await?;
+        let lane = *Lane::ALL.get(usize::from(number)).ok_or(io::ErrorKind::InvalidData)?;
+        let stream = self.0.tasks.in_pool(lane.pool()).spawn(accepted(socket.into_std()?, tls)).await?;
+        self.accept(lane, ready(Ok(stream)));
+        Ok(())
+    }
 }
 
 struct Tcp {
@@ -85,7 +99,7 @@ struct Tcp {
 }
 
 impl Dialer for Tcp {
-    fn dial(&self, _: NodeId, address: Option<String>) -> BoxFuture<'_, io::Result<Stream>> {
+    fn dial(&self, _: NodeId, address: Option<String>, lane: Lane) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
             let peer = lookup_host(&address)
@@ -109,8 +123,9 @@ impl Dialer for Tcp {
                 nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
                 socket.bind(SocketAddr::new(self.own_address, 0))?;
             }
-            let socket = socket.connect(peer).await?;
+            let mut socket = socket.connect(peer).await?;
             socket.set_nodelay(true)?;
+            socket.write_u8(lane as u8).await?;
             let Some(tls) = &self.tls else { return Ok(plain(socket)) };
             let name = tls.name.clone().map_or_else(|| host_name(&address), Ok)?;
             Ok(encrypted(TlsConnector::from(tls.client.clone()).connect(name, socket).await?.into()))
@@ -118,7 +133,7 @@ impl Dialer for Tcp {
     }
 }
 
-async fn bind(address: &str) -> io::Result<TcpListener> {
+async fn bind(address: String) -> io::Result<TcpListener> {
     let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = socket_for(address)?;
     socket.set_reuseaddr(true)?;
@@ -135,7 +150,8 @@ fn host_name(address: &str) -> io::Result<ServerName<'static>> {
     ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 
-async fn accepted(socket: TcpStream, tls: Option<PeerTls>) -> io::Result<Stream> {
+async fn accepted(socket: std::net::TcpStream, tls: Option<PeerTls>) -> io::Result<Stream> {
+    let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
     match tls {
         Some(tls) => Ok(encrypted(Box::pin(TlsAcceptor::from(tls.server).accept(socket)).await?.into())),

@@ -4,7 +4,8 @@
 //! dances that run here are the ones that run on real machines. Time is tokio's paused clock, which jumps
 //! ahead whenever every task is waiting; an hour of timeouts costs no more than the work done in it.
 //!
-//! Left out: threads (so no data race can show here), the cost of computing, and clocks that differ.
+//! Left out: threads (so no data race can show here), and clocks that differ. Computing takes no time, unless a
+//! test says otherwise with [`World::set_slowness`].
 
 mod delays;
 mod disk;
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 pub(crate) use self::delays::Delays;
 pub use self::disk::{DiskImage, ReadFaults, SimDisk};
 use self::network::Switch;
-use crate::{Env, Memory, Random, Tasks};
+use crate::{Cpu, Env, Memory, Random, Tasks};
 
 const DEFAULT_MEMORY_BYTES: usize = 256 << 20;
 
@@ -92,6 +93,7 @@ impl World {
             net: self.0.switch.plug_in(node, memory_bytes, &tasks),
             disk: self.disk(node).mount(&tasks),
             memory: Memory::new(memory_bytes),
+            cpu: Cpu::simulated(),
             tasks,
             random: self.0.random.fork(),
             fatal: Default::default(),
@@ -127,6 +129,11 @@ impl World {
 
     pub fn resume(&self, node: NodeId) {
         self.set_paused(node, false);
+    }
+
+    /// From now on the running process's queries take `slowness` times as long to compute as on a real core.
+    pub fn set_slowness(&self, node: NodeId, slowness: u32) {
+        self.0.machines.lock().running[&node].cpu.set_slowness(slowness);
     }
 
     pub fn disk(&self, node: NodeId) -> SimDisk {

@@ -1,0 +1,242 @@
+//! Runs a query on one set of replicas after another, until one of these attempts gives the whole answer.
+//!
+//! An attempt that stalls on a node is not cancelled, because the node may only be slow. It is *hedged*: another
+//! attempt starts beside it, without that node, and the first to finish counts. Each attempt starts from nothing
+//! and has a sink of its own. No rows of two attempts ever meet, which is why retries cannot change an answer.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hexad_exec::{AnswerSink, Attempt, Stall};
+use hexad_log::ReadPoint;
+use hexad_model::{AnswerRows, Error, Layout, NodeId, Result};
+use hexad_plan::Program;
+use hexad_scheduler::tuning::{ATTEMPTS_AT_ONCE_MAX, TIMEOUT_MAX, TIMEOUT_MIN, TOLERATED_LOSS_PARTS};
+use hexad_scheduler::{Admission, Job};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::routing::Router;
+use super::{Answer, QueryRequest};
+use crate::Node;
+
+/// A stall is reported again and again while it lasts, so the reports that find no room are not missed.
+const STALLS_QUEUED_MAX: usize = 16;
+
+/// What all attempts of one query share.
+pub(super) struct Query<'a> {
+    pub node: &'a Node,
+    pub request: &'a QueryRequest,
+    pub program: &'a Program,
+    pub job: Arc<Job>,
+}
+
+/// The snapshot and the replicas of one attempt.
+#[derive(Clone)]
+pub(super) struct Plan {
+    pub point: ReadPoint,
+    pub layout: Arc<Layout>,
+    pub replicas: Vec<NodeId>,
+}
+
+/// An attempt that is under way.
+struct Running {
+    number: usize,
+    plan: Plan,
+    began: Instant,
+    stalled_on: Option<NodeId>,
+}
+
+/// What decides the next step of a query.
+enum Event<S> {
+    Ended {
+        number: usize,
+        outcome: Result<Answer<S>>,
+    },
+    Stalled {
+        number: usize,
+        stall: Stall,
+    },
+    /// The snapshot for another try, after a failure.
+    Renewed(Result<(ReadPoint, Arc<Layout>)>),
+}
+
+/// Passes rows on to a sink. If they go straight to the client, only the first attempt to have any may do so.
+struct Exclusive<'a, S> {
+    sink: S,
+    number: usize,
+    winner: Option<&'a OnceLock<usize>>,
+}
+
+impl<S: AnswerSink> AnswerSink for Exclusive<'_, S> {
+    async fn rows(&mut self, rows: AnswerRows) -> Result<()> {
+        self.claim().await;
+        self.sink.rows(rows).await
+    }
+}
+
+impl<S> Exclusive<'_, S> {
+    /// Never completes if another attempt has been first.
+    fn claim(&self) -> impl Future<Output = ()> + use<S> {
+        let has_lost = self.winner.is_some_and(|winner| *winner.get_or_init(|| self.number) != self.number);
+        async move {
+            if has_lost {
+                std::future::pending().await
+            }
+        }
+    }
+}
+
+impl Query<'_> {
+    pub async fn attempts<S: AnswerSink>(
+        &self,
+        mut router: Router<'_>,
+        first: Plan,
+        new_sink: impl Fn() -> Result<S>,
+    ) -> Result<Answer<S>> {
+        let now_unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as i64);
+        let (stall_sender, mut stalls) = mpsc::channel(STALLS_QUEUED_MAX);
+        let streaming_attempt = OnceLock::new();
+        let (mut attempts, mut renewals) = (FuturesUnordered::new(), FuturesUnordered::new());
+        // The newest is last. All the others have stalled.
+        let (mut running, mut started): (Vec<Running>, usize) = (Vec::new(), 0);
+        let mut next = Some(first);
+        loop {
+            if let Some(plan) = next.take() {
+                let (number, winner) =
+                    (started, Some(&streaming_attempt).filter(|_| !self.request.restartable));
+                let sink = Exclusive { sink: new_sink()?, number, winner };
+                attempts.push(self.attempt(plan.clone(), sink, now_unix_ms, stall_sender.clone()));
+                running.push(Running { number, plan, began: Instant::now(), stalled_on: None });
+                started += 1;
+            }
+            let event = tokio::select! {
+                biased;
+                Some((number, outcome)) = attempts.next() => Event::Ended { number, outcome },
+                Some(renewed) = renewals.next() => Event::Renewed(renewed),
+                Some((number, stall)) = stalls.recv() => Event::Stalled { number, stall },
+            };
+            let can_restart = streaming_attempt.get().is_none();
+            match event {
+                Event::Ended { outcome: Ok(answer), .. } => return Ok(answer),
+                Event::Ended { number, outcome: Err(error) } => {
+                    let position = running.iter().position(|it| it.number == number).expect("it was running");
+                    let (plan, was_newest) = (running.remove(position).plan, position == running.len());
+                    let is_streaming = streaming_attempt.get() == Some(&number);
+                    let (node, reason) = match error {
+                        Error::Unreachable { node, reason } if is_streaming => {
+                            let failure =
+                                format!("node {node} failed while the answer was being sent: {reason}");
+                            return Err(Error::Unavailable(failure));
+                        }
+                        _ if !can_restart && !is_streaming => continue,
+                        Error::Unreachable { node, reason } => (node, reason),
+                        // A hedge may lack only the memory that its rival holds.
+                        Error::Overloaded(_) if !running.is_empty() => continue,
+                        error => return Err(error),
+                    };
+                    self.blame(&plan, node, &reason);
+                    let failing_for =
+                        router.note_failure(&plan.layout.placement, &plan.replicas, node, &reason)?;
+                    if renewals.is_empty() && was_newest {
+                        renewals.push(self.renew(plan, failing_for));
+                    }
+                }
+                Event::Renewed(renewed) if can_restart => {
+                    let (point, layout) = renewed?;
+                    next = Some(Plan { replicas: router.choose(&layout.placement)?.replicas, point, layout });
+                }
+                Event::Stalled { number, stall } if can_restart && renewals.is_empty() => {
+                    next = self.hedge(&mut router, &mut running, number, stall)?;
+                }
+                Event::Renewed(_) | Event::Stalled { .. } => {}
+            }
+        }
+    }
+
+    async fn attempt<S: AnswerSink>(
+        &self,
+        plan: Plan,
+        mut sink: Exclusive<'_, S>,
+        now_unix_ms: i64,
+        stalls: mpsc::Sender<(usize, Stall)>,
+    ) -> (usize, Result<Answer<S>>) {
+        let (number, commit) = (sink.number, plan.point.commit);
+        let attempt = Attempt {
+            query_id: self.request.id,
+            job: self.job.clone(),
+            program: self.program,
+            commit,
+            layout: plan.layout,
+            replicas: &plan.replicas,
+            on_stall: Box::new(move |stall| _ = stalls.try_send((number, stall))),
+            union_default_graph: self.request.union_default_graph,
+            overlay: self.request.overlay.as_deref(),
+            explain: self.request.explain,
+            now_unix_ms,
+        };
+        let outcome = self.node.queries.engine.run(attempt, &mut sink).await;
+        if outcome.is_ok() {
+            sink.claim().await;
+        }
+        (number, outcome.map(|explain| Answer { sink: sink.sink, commit, explain }))
+    }
+
+    /// Decides whether a stall is worth another attempt, and gives that attempt's plan.
+    fn hedge(
+        &self,
+        router: &mut Router<'_>,
+        running: &mut [Running],
+        number: usize,
+        Stall { node, waited }: Stall,
+    ) -> Result<Option<Plan>> {
+        let peers = self.node.peers();
+        peers.check(node);
+        let Some(stalled) = running.iter_mut().find(|attempt| attempt.number == number) else {
+            return Ok(None);
+        };
+        // The longer an attempt has run, the more it costs to do its work again.
+        if waited < stalled.began.elapsed() / TOLERATED_LOSS_PARTS {
+            return Ok(None);
+        }
+        stalled.stalled_on = Some(node);
+        let newest = running.last().expect("one has stalled");
+        if newest.number != number || running.len() >= ATTEMPTS_AT_ONCE_MAX {
+            return Ok(None);
+        }
+        router.note_stall(node);
+        let replicas = router.choose(&newest.plan.layout.placement)?.replicas;
+        // After an outage every replica is behind, and a second attempt would only wait beside the first.
+        let mut changes = newest.plan.replicas.iter().zip(&replicas);
+        let has_no_substitute = changes.any(|(&old, &new)| old == node && peers.is_down(new));
+        let is_futile = has_no_substitute
+            || running.iter().filter_map(|it| it.stalled_on).any(|node| replicas.contains(&node));
+        if is_futile || !(peers.fails_pings(node) || self.node.queries.retry_budget.try_withdraw()) {
+            return Ok(None);
+        }
+        self.blame(&newest.plan, node, "it has stalled");
+        Ok(Some(Plan { replicas, ..newest.plan.clone() }))
+    }
+
+    fn blame(&self, plan: &Plan, node: NodeId, reason: &str) {
+        self.node.queries.failed_attempts.fetch_add(1, Relaxed);
+        tracing::info!(node, reason, commit = plan.point.commit, "an attempt failed");
+        self.node.blame_machine_of(&plan.layout.placement, node);
+    }
+
+    /// Gives the snapshot and the layout for the attempt after `failed`. `failing_for` is set if the
+    /// node that ended it had failed this query before.
+    async fn renew(&self, failed: Plan, failing_for: Option<Duration>) -> Result<(ReadPoint, Arc<Layout>)> {
+        let log = self.node.log();
+        if let Some(failing_for) = failing_for {
+            sleep(Admission::backoff(failing_for).clamp(TIMEOUT_MIN, TIMEOUT_MAX)).await;
+        }
+        // A replica that has moved, split or been rebuilt has no history from before then.
+        let is_outdated = failing_for.is_some() || log.layout().placement != failed.layout.placement;
+        let point = if is_outdated { self.node.read_point(self.request).await? } else { failed.point };
+        Ok((point, log.layout_at_least(point.layout_version).await?))
+    }
+}

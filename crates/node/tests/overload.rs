@@ -1,0 +1,120 @@
+//! Clusters whose cores are the limit. The simulation charges for computing here, so queues build up as on real
+//! machines. All times are the simulation's, and do not depend on the machine that runs the test.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Error, NodeId, Result};
+use hexad_node::testing::{TestCluster, try_count_rows};
+use hexad_runtime::sim::{self, World};
+use tokio::time::{Instant, sleep};
+
+const NODES: NodeId = 9;
+const SUBJECTS: usize = 300;
+const DEGREE: usize = 6;
+/// The cores are this many times slower than real ones, so that few queries are enough to fill them.
+const SLOWNESS: u32 = 20;
+const SECONDS: u32 = 4;
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Outcome {
+    is_chain: bool,
+    result: Result<()>,
+    wait: Duration,
+}
+
+async fn loaded(world: &World) -> TestCluster {
+    let (cluster, mut triples) = (TestCluster::start(world, NODES).await, Vec::new());
+    for from in 0..SUBJECTS {
+        let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
+        triples.extend((1..=DEGREE).map(edge));
+    }
+    cluster.insert(1, &triples).await.unwrap();
+    (1..=NODES).for_each(|node| world.set_slowness(node, SLOWNESS));
+    cluster
+}
+
+/// Every third query is a chain, and the others are look-ups. An answer that comes is always checked.
+async fn ask(cluster: &TestCluster, entries: &[NodeId], number: usize) -> Outcome {
+    let (is_chain, subject) = (number.is_multiple_of(3), number % SUBJECTS);
+    let (pattern, rows) = match is_chain {
+        true => (format!("<x:{subject}> <x:p> ?a . ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d"), DEGREE.pow(4)),
+        false => (format!("<x:{subject}> <x:p> ?a"), DEGREE),
+    };
+    let (entry, began) = (cluster.node(*cluster.world.random().choose(entries).unwrap()), Instant::now());
+    let result = try_count_rows(&entry, &pattern).await.map(|found| assert_eq!(found, rows));
+    Outcome { is_chain, result, wait: began.elapsed() }
+}
+
+/// Queries arrive at `rate` a second, however the cluster is doing.
+async fn offer(cluster: &TestCluster, entries: &[NodeId], rate: u32) -> Vec<Outcome> {
+    let queries = (0..rate * SECONDS).map(async |number| {
+        sleep(SECOND * number / rate).await;
+        ask(cluster, entries, number as usize).await
+    });
+    join_all(queries).await
+}
+
+/// The queries a second that the cluster serves to clients who wait for each answer.
+async fn capacity(cluster: &TestCluster) -> u32 {
+    let (entries, began) = (Vec::from_iter(1..=NODES), Instant::now());
+    let client = async |first: usize| {
+        for number in first..first + 18 {
+            ask(cluster, &entries, number).await.result.unwrap();
+        }
+    };
+    join_all((0..40).map(client)).await;
+    (40.0 * 18.0 / began.elapsed().as_secs_f64()) as u32
+}
+
+#[test]
+fn at_three_times_its_capacity_a_cluster_refuses_the_heaviest_early_and_throws_no_work_away() {
+    sim::run(1, async |world| {
+        let cluster = loaded(&world).await;
+        let capacity = capacity(&cluster).await;
+        let began = Instant::now();
+        let outcomes = offer(&cluster, &Vec::from_iter(1..=NODES), 3 * capacity).await;
+        let (served, refused): (Vec<_>, Vec<_>) = outcomes.iter().partition(|it| it.result.is_ok());
+
+        assert!(served.len() as f64 / began.elapsed().as_secs_f64() > 0.9 * f64::from(capacity));
+        assert!(served.iter().all(|it| it.wait < if it.is_chain { 4 * SECOND } else { SECOND }));
+        let (chains, look_ups): (Vec<&Outcome>, Vec<_>) = refused.iter().partition(|it| it.is_chain);
+        assert!(chains.len() > 5 * look_ups.len(), "the chains were not the first to be refused");
+        for refusal in refused {
+            assert!(matches!(refusal.result, Err(Error::Overloaded(_))));
+            assert!(refusal.wait < SECOND / 10);
+        }
+        assert_eq!(cluster.running().iter().map(|node| node.failed_attempts()).sum::<u64>(), 0);
+    });
+}
+
+/// Node 9 fails after a second, while the others get two thirds of what all could serve.
+fn lose_a_node_under_load(fault: fn(&World)) {
+    sim::run(2, async |world| {
+        let cluster = loaded(&world).await;
+        let (rate, entries) = (capacity(&cluster).await * 2 / 3, Vec::from_iter(1..NODES));
+        let fault = async {
+            sleep(SECOND).await;
+            fault(&world);
+        };
+        for outcome in tokio::join!(offer(&cluster, &entries, rate), fault).0 {
+            outcome.result.unwrap();
+            assert!(outcome.wait < SECOND, "a query took {:?}", outcome.wait);
+        }
+    });
+}
+
+#[test]
+fn a_node_that_is_killed_under_load_costs_no_error() {
+    lose_a_node_under_load(|world| world.kill(NODES));
+}
+
+#[test]
+fn a_node_that_freezes_under_load_costs_no_error() {
+    lose_a_node_under_load(|world| world.pause(NODES));
+}
+
+#[test]
+fn a_node_that_is_slowed_to_a_quarter_under_load_costs_no_error() {
+    lose_a_node_under_load(|world| world.set_slowness(NODES, 4 * SLOWNESS));
+}

@@ -1,0 +1,105 @@
+//! How much computing a node can do at once, and how much a piece of work has done.
+//!
+//! A real machine reads the thread's CPU clock, which stands still while the kernel runs somebody else. A
+//! simulation has no such clock, so it reckons the cost from the rows that the work reports.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Handle, RuntimeFlavor};
+
+/// In a simulation, the cost of being woken and handling a message, and that of each row.
+const SIMULATED_WAKE_COST: Duration = Duration::from_micros(20);
+const SIMULATED_ROW_COST: Duration = Duration::from_nanos(30);
+
+thread_local! {
+    static GIVE_UP_CORE: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
+}
+
+/// A node's processor.
+#[derive(Clone, Default)]
+pub struct Cpu(Option<Arc<Mutex<Simulated>>>);
+
+#[derive(Default)]
+struct Simulated {
+    /// Computing takes this many times its cost. With zero it takes no time.
+    slowness: u32,
+    /// Time that has been used and not yet waited for, because timers count whole milliseconds.
+    owed: Duration,
+}
+
+impl Cpu {
+    pub(crate) fn simulated() -> Self {
+        Self(Some(Arc::default()))
+    }
+
+    pub(crate) fn set_slowness(&self, slowness: u32) {
+        self.0.as_ref().expect("only a simulation sets the speed").lock().slowness = slowness;
+    }
+
+    /// How many threads should compute at once. It must be called on an ordinary thread.
+    pub fn cores(&self) -> usize {
+        crate::threads::cores(&Handle::current())
+    }
+
+    /// Runs `work`, and gives the CPU time that it took, apart from [`Cpu::simulated_cost`].
+    pub fn measure<T>(&self, work: impl FnOnce() -> T) -> (T, Duration) {
+        if self.0.is_some() {
+            return (work(), SIMULATED_WAKE_COST);
+        }
+        let before = thread_time();
+        (work(), thread_time().saturating_sub(before))
+    }
+
+    /// Says what the calling thread does before it next waits for the disk, if anything. If `give_up_core` returns
+    /// true, the thread's other tasks move to another thread, so that they do not wait as well.
+    pub fn before_disk_wait(&self, give_up_core: Option<fn() -> bool>) {
+        GIVE_UP_CORE.set(give_up_core);
+    }
+
+    /// What handling `rows` costs in a simulation. On a real machine it is zero, since the clock counts it.
+    pub fn simulated_cost(&self, rows: usize) -> Duration {
+        let rows = u32::try_from(rows).unwrap_or(u32::MAX);
+        if self.0.is_some() { SIMULATED_ROW_COST * rows } else { Duration::ZERO }
+    }
+
+    /// In a simulation, lets the time pass that work of this `cost` would have taken.
+    pub async fn simulate(&self, cost: Duration) {
+        let Some(simulated) = &self.0 else { return };
+        let due = {
+            let simulated = &mut *simulated.lock();
+            simulated.owed += cost * simulated.slowness;
+            let due = Duration::from_millis(simulated.owed.as_millis() as u64);
+            simulated.owed -= due;
+            due
+        };
+        if !due.is_zero() {
+            tokio::time::sleep(due).await;
+        }
+    }
+}
+
+/// Runs `read`, unless `try_read` can do the same without waiting for the disk. See [`Cpu::before_disk_wait`].
+pub(crate) fn read_without_stalling_others(
+    buffer: &mut [u8],
+    try_read: impl FnOnce(&mut [u8]) -> bool,
+    read: impl FnOnce(&mut [u8]) -> std::io::Result<()>,
+) -> std::io::Result<()> {
+    let Some(give_up_core) = GIVE_UP_CORE.get() else { return read(buffer) };
+    if try_read(buffer) {
+        return Ok(());
+    }
+    GIVE_UP_CORE.set(None);
+    if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread && give_up_core() {
+        return tokio::task::block_in_place(|| read(buffer));
+    }
+    read(buffer)
+}
+
+fn thread_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

@@ -1,0 +1,143 @@
+//! A node's three pools of threads.
+//!
+//! The kernel shares the cores evenly among the threads of all processes, and knows nothing of what they do. So
+//! work that must never wait, and work that should always give way, each need threads of their own.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+
+/// A thread that gives way gets about a ninth of another's share of a core. With much less, a lock that it holds
+/// would stay held for long.
+const NICENESS: i32 = 10;
+/// Planning and evaluating recurse on the depth of a query, which the parser bounds to fit in this. Pages
+/// that are never touched cost nothing.
+const STACK_BYTES: usize = 8 << 20;
+/// Threads that wait for the disk come and go, so that an idle node has only a handful.
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
+/// A node has one control thread for this many cores. They mostly sleep, except on the leader of a busy log.
+const CORES_PER_CONTROL_THREAD: usize = 4;
+
+/// Which of a node's threads run a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ThreadPool {
+    /// The commit log and the failure detector, with their connections. No query work runs here, so queries
+    /// cannot make a healthy node look dead.
+    Control,
+    /// Clients' connections, short queries, and all else.
+    Ordinary,
+    /// Long queries. These threads have a low priority, so the kernel interrupts them for any other work, even
+    /// that of another node on the same machine.
+    Background,
+}
+
+/// The [`ThreadPool::Ordinary`] threads of a node that computes on up to `cores` at once. There is one thread
+/// more, so that sockets are read and `/health` is answered while all the others compute.
+///
+/// If the machine `is_crowded` with other nodes, a control thread's fair share of the cores would be less than the
+/// commit log needs. The ordinary threads of all those nodes then give way to the control threads.
+pub fn ordinary_threads(cores: usize, is_crowded: bool) -> io::Result<Runtime> {
+    let niceness = own_niceness() + if is_crowded { NICENESS } else { 0 };
+    builder("hexad", cores + 1).on_thread_start(move || set_niceness(niceness)).enable_all().build()
+}
+
+fn own_niceness() -> i32 {
+    rustix::process::getpriority_process(None).unwrap_or_default()
+}
+
+/// Only Linux has a priority for each thread. Elsewhere this does nothing.
+fn set_niceness(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::setpriority_process(None, niceness);
+    }
+}
+
+fn builder(name: &str, threads: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_name(name);
+    builder.thread_stack_size(STACK_BYTES).thread_keep_alive(IDLE_THREAD_LIFE);
+    builder
+}
+
+/// The number of cores that was given to [`ordinary_threads`].
+pub(crate) fn cores(ordinary: &Handle) -> usize {
+    (ordinary.metrics().num_workers() - 1).max(1)
+}
+
+pub(crate) struct Threads {
+    ordinary: Handle,
+    /// `None` only while this is being dropped.
+    control: Option<Runtime>,
+    /// Started by its first task, since most nodes never have one. `None` if that failed.
+    background: OnceLock<Option<Runtime>>,
+}
+
+impl Threads {
+    /// The caller's runtime supplies the ordinary threads.
+    pub fn start() -> io::Result<Self> {
+        let ordinary = Handle::current();
+        let control_threads = cores(&ordinary).div_ceil(CORES_PER_CONTROL_THREAD);
+        let control = builder("hexad-control", control_threads).enable_all().build()?;
+        Ok(Self { ordinary, control: Some(control), background: OnceLock::new() })
+    }
+
+    pub fn spawn<F>(&self, pool: ThreadPool, future: F) -> JoinHandle<F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        match (pool, &self.control) {
+            (ThreadPool::Control, Some(control)) => control.spawn(future),
+            (ThreadPool::Background, _) if let Some(background) = self.background() => {
+                // The timers that it sets belong to the ordinary threads, where they fire on time.
+                let (ordinary, mut future) = (self.ordinary.clone(), Box::pin(future));
+                background.spawn(poll_fn(move |context| {
+                    let _entered = ordinary.enter();
+                    future.as_mut().poll(context)
+                }))
+            }
+            _ => self.ordinary.spawn(future),
+        }
+    }
+
+    fn background(&self) -> Option<&Runtime> {
+        let start = || {
+            let niceness = own_niceness() + NICENESS;
+            let mut builder = builder("hexad-long", cores(&self.ordinary));
+            builder.on_thread_start(move || set_niceness(niceness)).build().ok()
+        };
+        self.background.get_or_init(start).as_ref()
+    }
+}
+
+impl Drop for Threads {
+    /// A runtime that is simply dropped waits for its threads, and this may be one of them.
+    fn drop(&mut self) {
+        let runtimes = [self.control.take(), self.background.take().flatten()];
+        runtimes.into_iter().flatten().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tasks;
+
+    #[test]
+    fn a_task_runs_in_the_pool_that_was_named_wherever_it_is_started_from() {
+        ordinary_threads(1, false).unwrap().block_on(async {
+            let tasks = Tasks::with_own_threads().unwrap();
+            let thread_name = async || std::thread::current().name().unwrap().to_owned();
+            for (pool, name) in
+                [(ThreadPool::Control, "hexad-control"), (ThreadPool::Background, "hexad-long")]
+            {
+                let ordinary = tasks.clone();
+                let names = async move { [thread_name().await, ordinary.spawn(thread_name()).await] };
+                assert_eq!(tasks.in_pool(pool).spawn(names).await, [name, "hexad"]);
+            }
+        });
+    }
+}

@@ -1,0 +1,99 @@
+//! Admission control: a query that would wait too long for the cores is refused before it has done any work.
+//!
+//! Nothing is counted, and there is no limit on the number of queries. The only signal is the queueing delay of
+//! the query's own [`Class`]. Costly classes get the smaller share of the cores, so they are the first to back
+//! up, and the first to be refused.
+//!
+//! That needs a query's cost before it runs. Clients send the same few queries with other constants, so each node
+//! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
+//! outruns its class is moved down.
+
+use std::time::Duration;
+
+use hexad_model::{Error, Result};
+use hexad_runtime::{Env, Random};
+use quick_cache::sync::Cache;
+use tokio::time::Instant;
+
+use crate::tuning::{
+    LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TOLERATED_LOSS_PARTS,
+};
+use crate::{Class, ClientKey};
+
+/// Bounds the memory, at about forty bytes for each.
+const SHAPES_REMEMBERED: usize = 2_048;
+
+/// One node's memory of what queries cost, and its decision to refuse one.
+pub struct Admission {
+    /// The logarithm of the usual cost in seconds. Costs vary by orders of magnitude, and a plain mean would follow
+    /// the largest. The key `None` is for queries whose shape was new.
+    log_costs: Cache<Option<u64>, f64>,
+    random: Random,
+}
+
+/// What a query is expected to cost, and what follows from that.
+#[derive(Debug, Clone, Copy)]
+pub struct Estimate {
+    /// The class in which it starts. That is never a long query's, where a wrong guess would be very costly.
+    pub first_class: Class,
+    /// The class in which it is expected to do most of its waiting.
+    pub main_class: Class,
+    delay_max: Duration,
+}
+
+impl Admission {
+    /// It starts by expecting every query to be short.
+    pub fn new(env: &Env) -> Self {
+        Self { log_costs: Cache::new(SHAPES_REMEMBERED), random: env.random.clone() }
+    }
+
+    /// The estimate for a query of this `shape`, in a cluster of so many `shards`.
+    pub fn estimate(&self, client: ClientKey, shape: u64, shards: usize, deadline: Instant) -> Estimate {
+        let log_cost = self.log_costs.get(&Some(shape)).or_else(|| self.log_costs.get(&None));
+        let cost = log_cost.map_or(Duration::ZERO, |log_cost| Duration::from_secs_f64(log_cost.exp()));
+        let long_cost = LONG_QUERY * shards as u32;
+        if cost < long_cost {
+            let class = Class::of(client, cost);
+            return Estimate { first_class: class, main_class: class, delay_max: QUEUE_DELAY_MAX };
+        }
+        Estimate {
+            first_class: Class::of(client, long_cost / LEVEL_FACTOR),
+            main_class: Class::background(client),
+            delay_max: QUEUE_DELAY_MAX.max((deadline - Instant::now()) / TOLERATED_LOSS_PARTS / 2),
+        }
+    }
+
+    /// How long a query should wait before it asks to be admitted, if an outage has held it up already.
+    ///
+    /// All that piled up would otherwise start at one moment, before any queue had shown a delay, and would keep the
+    /// cores full for seconds. This replays the backlog at twice the rate at which it arrived, newest first. A
+    /// cluster with room serves all of it, and a busy one refuses the excess.
+    pub fn backoff(held_up: Duration) -> Duration {
+        held_up.saturating_sub(QUEUE_DELAY_MAX) / 2
+    }
+
+    /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
+    pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<()> {
+        // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
+        // queue had emptied, and then all admitted until it had overshot again.
+        let limit = estimate.delay_max;
+        if backlog > limit && backlog > self.random.duration(limit, 2 * limit) {
+            let waited_ms = backlog.as_millis();
+            return Err(Error::Overloaded(format!(
+                "queries like this one have waited {waited_ms} ms for a core"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Learns from a query that took this much CPU time in the whole cluster.
+    pub fn record(&self, shape: u64, cost: Duration) {
+        let sample = cost.max(Duration::from_micros(1)).as_secs_f64().ln();
+        let moved = |average: f64| average + (sample - average) / f64::from(SAMPLES_AVERAGED);
+        if let Some(average) = self.log_costs.peek(&Some(shape)) {
+            return self.log_costs.insert(Some(shape), moved(average));
+        }
+        self.log_costs.insert(Some(shape), sample);
+        self.log_costs.insert(None, moved(self.log_costs.peek(&None).unwrap_or(MORSEL.as_secs_f64().ln())));
+    }
+}

@@ -1,0 +1,33 @@
+//! Decides which query computes next, which queries are refused, and when a peer is not worth waiting for.
+//!
+//! ```text
+//! job         one query's work on one node: its client, its cost so far, its deadline
+//! queue       the order in which waiting jobs get a core
+//! scheduler   runs a job in morsels of about a millisecond, each of which passes through the queue
+//! waits       how long each class of query has lately waited, over all the queues that it passed
+//! peers       the failure detector; its pings also bring back each peer's queueing delay
+//! admission   refuses a query that would wait too long in those queues
+//! hedge       asks another replica as well when one is late
+//! tuning      every constant of the above
+//! ```
+//!
+//! One signal drives it all: how long work of some [`Class`] has been waiting for a core. A busy node says so,
+//! from a thread that queries cannot starve, so slowness is not mistaken for death. And suspicion cancels
+//! nothing, so a false alarm costs some duplicate work and never a query.
+//!
+//! Memory is not shared out here. That is done by reservations, in `hexad-exec`.
+
+mod admission;
+mod hedge;
+mod job;
+mod peers;
+mod queue;
+mod scheduler;
+pub mod tuning;
+mod waits;
+
+pub use admission::{Admission, Estimate};
+pub use hedge::RetryBudget;
+pub use job::{Class, ClientKey, Expense, Job, Priority};
+pub use peers::{Condition, Peers};
+pub use scheduler::Scheduler;

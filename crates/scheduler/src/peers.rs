@@ -1,0 +1,321 @@
+//! The failure detector: tells a peer that is busy from one that is frozen or cut off.
+//!
+//! There are no heartbeats between all nodes, which would grow with the square of their number. A call may rightly
+//! take minutes, so it has no timeout either. Instead its peer is pinged while the reply is outstanding, and a call
+//! of ordinary length sends no ping at all. The peer's control thread answers, however busy its queries are, and
+//! says whether its replicas are current and how long its queues are.
+//!
+//! A peer that is down or slow is pinged again whenever somebody asks about it, so an idle node sends nothing.
+//! What is learnt here only orders the choice of replicas. It never decides an answer.
+
+use std::future::ready;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hexad_model::{NodeId, Placement, Shard};
+use hexad_runtime::{Env, Lane, Message};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::tuning::{
+    ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
+};
+use crate::{Class, Scheduler};
+
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Pong {
+    /// Whether the replicas that the node is meant to serve are current.
+    is_ready: bool,
+    /// The queueing delays that are long enough to matter.
+    delays: Vec<(Class, Duration)>,
+}
+
+impl Message for Ping {
+    const NAME: &'static str = "peers.ping";
+    const LANE: Lane = Lane::Control;
+    type Reply = Pong;
+}
+
+/// How a node is doing, as far as one class of query is concerned.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// It is silent, is not ready, or has failed a call since it last answered a ping.
+    pub is_down: bool,
+    /// How much later than on an idle neighbour a call would start there: the round trip and the queueing delay.
+    pub latency: Duration,
+    /// The part of its reported queueing delay that cannot have passed yet.
+    pub backlog: Duration,
+}
+
+/// One node's view of the others.
+#[derive(Clone)]
+pub struct Peers(Arc<Shared>);
+
+struct Shared {
+    env: Env,
+    scheduler: Scheduler,
+    is_ready: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// It has at most one entry for each member.
+    peers: FxHashMap<NodeId, Peer>,
+    /// The longest round trip of a recent ping to any peer, and when it was measured.
+    slowest_ping: Option<(Duration, Instant)>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// When the ping that is now outstanding was sent.
+    pinged_at: Option<Instant>,
+    /// When the last ping was answered or failed.
+    ping_ended_at: Option<Instant>,
+    /// Whether the last ping was answered, and with what.
+    pong: Option<Pong>,
+    /// Whether somebody has blamed it for a failure since then.
+    is_blamed: bool,
+    /// A moving average.
+    round_trip: Duration,
+}
+
+impl State {
+    fn slowest_ping(&self) -> Duration {
+        let Some((round_trip, at)) = self.slowest_ping else { return Duration::ZERO };
+        round_trip.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(SLOW_PING_HALF_LIFE)))
+    }
+
+    fn timeout(&self) -> Duration {
+        (self.slowest_ping() * 2).clamp(TIMEOUT_MIN, TIMEOUT_MAX)
+    }
+}
+
+impl Peer {
+    fn silence(&self) -> Duration {
+        self.pinged_at.map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
+    fn fails_pings(&self, timeout: Duration) -> bool {
+        let was_ready = self.pong.as_ref().is_some_and(|pong| pong.is_ready);
+        (self.ping_ended_at.is_some() && !was_ready) || self.silence() > timeout
+    }
+
+    fn condition(&self, class: Class, timeout: Duration) -> Condition {
+        let delays = self.pong.iter().flat_map(|pong| &pong.delays).filter(|(other, _)| *other == class);
+        let delay = delays.map(|(_, delay)| *delay).max().unwrap_or_default();
+        let age = self.ping_ended_at.filter(|_| !delay.is_zero()).map_or(Duration::ZERO, |at| at.elapsed());
+        Condition {
+            is_down: self.is_blamed || self.fails_pings(timeout),
+            latency: self.round_trip.max(self.silence()) + delay,
+            backlog: delay.saturating_sub(age),
+        }
+    }
+}
+
+impl Peers {
+    /// Answers pings from now on. Until [`Peers::report_readiness`] is called, the node says that it is not ready.
+    pub fn start(env: &Env, scheduler: &Scheduler) -> Self {
+        let (is_ready, state) = Default::default();
+        let peers = Self(Arc::new(Shared {
+            env: env.for_control_plane(),
+            scheduler: scheduler.clone(),
+            is_ready,
+            state,
+        }));
+        let shared = peers.0.clone();
+        env.net.handle(move |_, Ping| {
+            let mut delays = shared.scheduler.delays();
+            delays.retain(|(_, delay)| *delay > STEERING_MARGIN);
+            ready(Ok(Pong { is_ready: shared.is_ready.get().is_some_and(|is_ready| is_ready()), delays }))
+        });
+        peers
+    }
+
+    /// Supplies the test of whether this node's own replicas are current. It runs on a control thread.
+    pub fn report_readiness(&self, is_ready: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.is_ready.get_or_init(|| Box::new(is_ready));
+    }
+
+    pub(crate) fn env(&self) -> &Env {
+        &self.0.env
+    }
+
+    /// How long a peer may take over a ping before it counts as silent.
+    pub fn timeout(&self) -> Duration {
+        self.0.state.lock().timeout()
+    }
+
+    /// Pings `node` for as long as this is polled, and completes once it has been silent for a whole timeout.
+    /// It gives the length of the silence, which may have begun before the call.
+    pub async fn falls_silent(&self, node: NodeId) -> Duration {
+        // Silence is counted in rounds, not read off a clock, so that a node that was itself frozen blames nobody.
+        let mut silent_rounds = 0;
+        while silent_rounds < ROUNDS_PER_TIMEOUT {
+            let (round_began, timeout) = (Instant::now(), self.timeout());
+            sleep(timeout / ROUNDS_PER_TIMEOUT).await;
+            let mut state = self.0.state.lock();
+            let peer = state.peers.entry(node).or_default();
+            let has_failed = peer.ping_ended_at.is_some() && peer.pong.is_none();
+            let is_silent = has_failed || peer.pinged_at.is_some_and(|at| at <= round_began);
+            silent_rounds = if is_silent { silent_rounds + 1 } else { 0 };
+            self.ping_unless_recent(node, peer, timeout);
+        }
+        let state = self.0.state.lock();
+        let peer = &state.peers[&node];
+        // Without an answer to the last ping, its connection has been given up after seconds, or was refused.
+        if peer.pong.is_none() && peer.ping_ended_at.is_some() { Duration::MAX } else { peer.silence() }
+    }
+
+    /// Finds out how `node` is doing, because there is reason to doubt what is known of it.
+    pub fn check(&self, node: NodeId) {
+        let mut state = self.0.state.lock();
+        let timeout = state.timeout();
+        self.ping_unless_recent(node, state.peers.entry(node).or_default(), timeout);
+    }
+
+    /// Notes that `node` has failed a call, or was outrun by another replica. It is down until it answers a ping.
+    pub fn blame(&self, node: NodeId) {
+        self.0.state.lock().peers.entry(node).or_default().is_blamed = true;
+    }
+
+    /// Whether `node` should be avoided. See [`Condition::is_down`].
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.condition(node, Class::default()).is_down
+    }
+
+    /// Whether this node's own pings show that `node` is silent or not ready, whatever others have said of it.
+    pub fn fails_pings(&self, node: NodeId) -> bool {
+        let state = self.0.state.lock();
+        state.peers.get(&node).is_some_and(|peer| peer.fails_pings(state.timeout()))
+    }
+
+    /// Asks `node` now, and waits at most `limit` for it to say that its replicas are current.
+    pub async fn is_ready(&self, node: NodeId, limit: Duration) -> bool {
+        matches!(timeout(limit, self.0.env.net.call(node, Ping)).await, Ok(Ok(Pong { is_ready: true, .. })))
+    }
+
+    /// What is known of `node`. A node of which nothing is known is taken to be well.
+    pub fn condition(&self, node: NodeId, class: Class) -> Condition {
+        let mut state = self.0.state.lock();
+        let timeout = state.timeout();
+        let trouble = state.peers.get_mut(&node).and_then(|peer| self.trouble(node, peer, class, timeout));
+        trouble.unwrap_or_default()
+    }
+
+    /// The nodes that are down, or slow for this class of query. This node is among them if its own queue is long.
+    pub fn troubled(&self, class: Class) -> FxHashMap<NodeId, Condition> {
+        let mut troubled: FxHashMap<NodeId, Condition> = {
+            let mut state = self.0.state.lock();
+            let timeout = state.timeout();
+            let peers = state.peers.iter_mut();
+            peers
+                .filter_map(|(&node, peer)| Some((node, self.trouble(node, peer, class, timeout)?)))
+                .collect()
+        };
+        let delay = self.0.scheduler.delay(class);
+        if delay > STEERING_MARGIN {
+            let own = troubled.entry(self.0.env.node).or_default();
+            (own.latency, own.backlog) = (delay, delay);
+        }
+        troubled
+    }
+
+    /// The nodes that serve `shard`, best first: those that are not down, and of them the one in `zone`.
+    pub fn preferred_replicas(&self, placement: &Placement, shard: &Shard, zone: &str) -> Vec<NodeId> {
+        let mut nodes: Vec<NodeId> = shard.serving().collect();
+        // Nodes differ in their second choice, so that a failed replica's load is shared.
+        let turn = self.0.env.node as usize % nodes.len().max(1);
+        nodes.rotate_left(turn);
+        let is_far = |node| placement.zone_of(node) != Some(zone);
+        nodes.sort_by_cached_key(|&node| (self.is_down(node), is_far(node)));
+        nodes
+    }
+
+    /// The peer's condition if it is bad. The peer is then pinged again, so that its recovery is noticed.
+    fn trouble(&self, node: NodeId, peer: &mut Peer, class: Class, timeout: Duration) -> Option<Condition> {
+        let condition = peer.condition(class, timeout);
+        if !condition.is_down && condition.latency <= STEERING_MARGIN {
+            return None;
+        }
+        self.ping_unless_recent(node, peer, timeout);
+        Some(condition)
+    }
+
+    /// A peer gets at most one ping in each timeout. When everything is late, more would be a load of their own.
+    fn ping_unless_recent(&self, node: NodeId, peer: &mut Peer, timeout: Duration) {
+        if peer.pinged_at.is_none() && peer.ping_ended_at.is_none_or(|at| at.elapsed() >= timeout) {
+            peer.pinged_at = Some(Instant::now());
+            self.0.env.tasks.spawn(self.clone().ping(node)).detach();
+        }
+    }
+
+    /// It waits until the transport gives the connection up, so there is never more than one ping to a peer.
+    async fn ping(self, node: NodeId) {
+        let pong = self.0.env.net.call(node, Ping).await.ok();
+        let mut state = self.0.state.lock();
+        let peer = state.peers.entry(node).or_default();
+        let (round_trip, now) = (peer.silence(), Instant::now());
+        // A longer wait tells of a fault, and nothing about how quick a healthy peer is.
+        let is_sample = pong.is_some() && round_trip <= TIMEOUT_MAX;
+        (peer.pinged_at, peer.ping_ended_at, peer.pong, peer.is_blamed) = (None, Some(now), pong, false);
+        if is_sample {
+            peer.round_trip = (peer.round_trip * (SAMPLES_AVERAGED - 1) + round_trip) / SAMPLES_AVERAGED;
+            if round_trip > state.slowest_ping() {
+                state.slowest_ping = Some((round_trip, now));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_runtime::sim::{self, World};
+
+    use super::*;
+
+    fn start(world: &World, node: NodeId) -> Peers {
+        let env = world.start(node);
+        let peers = Peers::start(&env, &Scheduler::new(&env));
+        peers.report_readiness(|| true);
+        peers
+    }
+
+    #[test]
+    fn a_peer_that_answers_pings_is_waited_for_and_a_frozen_one_is_down_until_it_wakes() {
+        sim::run(1, async |world| {
+            let (peers, _other) = (start(&world, 1), start(&world, 2));
+            assert!(timeout(Duration::from_secs(20), peers.falls_silent(2)).await.is_err());
+            world.pause(2);
+            timeout(TIMEOUT_MIN * 5 / 2, peers.falls_silent(2)).await.unwrap();
+            sleep(TIMEOUT_MIN / 2).await;
+            assert!(peers.is_down(2));
+            world.resume(2);
+            sleep(TIMEOUT_MIN).await;
+            assert!(!peers.is_down(2));
+        });
+    }
+
+    #[test]
+    fn a_false_alarm_raises_the_timeout_but_not_for_long() {
+        sim::run(1, async |world| {
+            let (peers, _other) = (start(&world, 1), start(&world, 2));
+            let is_alarmed_by_a_stall = async || {
+                world.pause(2);
+                let is_alarmed = timeout(2 * TIMEOUT_MIN, peers.falls_silent(2)).await.is_ok();
+                sleep(TIMEOUT_MIN).await;
+                world.resume(2);
+                sleep(TIMEOUT_MIN / 2).await;
+                is_alarmed
+            };
+            assert_eq!([is_alarmed_by_a_stall().await, is_alarmed_by_a_stall().await], [true, false]);
+            sleep(4 * SLOW_PING_HALF_LIFE).await;
+            assert!(is_alarmed_by_a_stall().await);
+        });
+    }
+}

@@ -1,0 +1,217 @@
+//! The run queue: the order in which waiting jobs get a core.
+//!
+//! Each [`Class`] has a queue of its own, and the classes share the cores by start-time fair queueing (Goyal et
+//! al., 1996): the next morsel goes to the class that has had the least service. A level's service counts twice
+//! as much as that of the level before. So short queries pass long ones, one client's flood delays only that
+//! client, and nobody starves.
+//!
+//! Within a class the oldest query goes first. Under a backlog queries then finish one after another, and free
+//! their memory, where taking turns would make all of them late. It also means that a query waits only once:
+//! by its second stage it is older than those that are still waiting for their first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::Class;
+use crate::tuning::MORSEL;
+
+/// A job that waits for the disk keeps its thread, and each thread takes a megabyte or two that no pool accounts for.
+const DISK_WAITS_PER_CORE: usize = 3;
+
+pub(crate) struct RunQueue(Mutex<State>);
+
+struct State {
+    /// If this is not zero, nobody is waiting.
+    idle_cores: usize,
+    /// The classes that have waiters, or that have had more than their share. Empty when nobody is waiting.
+    classes: Vec<ClassQueue>,
+    /// The weighted service of the class that was served last. A class that wakes up starts from here, so that
+    /// being idle earns no credit.
+    virtual_time: u128,
+    last_number: u64,
+    /// How many more jobs may hand their core on while they wait for the disk.
+    disk_waits_left: usize,
+}
+
+struct ClassQueue {
+    class: Class,
+    weighted_service: u128,
+    waiters: BTreeMap<WaiterKey, oneshot::Sender<()>>,
+    /// When each waiter joined, by its number.
+    joined_at: BTreeMap<u64, Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct WaiterKey {
+    query_arrived: Instant,
+    number: u64,
+}
+
+/// The right to compute on one core, or a request for it. Dropping it gives up either.
+#[must_use]
+pub(crate) struct Permit {
+    queue: Arc<RunQueue>,
+    class: Class,
+    waiting: Option<(WaiterKey, oneshot::Receiver<()>)>,
+    is_waiting_for_disk: bool,
+    /// The CPU time to charge to the class when the permit is dropped.
+    pub cost: Duration,
+}
+
+impl RunQueue {
+    pub fn new(cores: usize) -> Arc<Self> {
+        assert!(cores > 0, "a queue without cores would never be served");
+        Arc::new(Self(Mutex::new(State {
+            idle_cores: cores,
+            classes: Vec::new(),
+            virtual_time: 0,
+            last_number: 0,
+            disk_waits_left: cores * DISK_WAITS_PER_CORE,
+        })))
+    }
+
+    /// Joins the queue at once. Await [`Permit::granted`] before computing.
+    pub fn request(self: &Arc<Self>, class: Class, query_arrived: Instant) -> Permit {
+        let mut permit = Permit {
+            queue: self.clone(),
+            class,
+            waiting: None,
+            is_waiting_for_disk: false,
+            cost: Duration::ZERO,
+        };
+        let mut state = self.0.lock();
+        if state.idle_cores > 0 {
+            state.idle_cores -= 1;
+            return permit;
+        }
+        state.last_number += 1;
+        let (key, (sender, receiver)) =
+            (WaiterKey { query_arrived, number: state.last_number }, oneshot::channel());
+        let queue = state.queue_of(class);
+        queue.waiters.insert(key, sender);
+        queue.joined_at.insert(key.number, Instant::now());
+        permit.waiting = Some((key, receiver));
+        permit
+    }
+
+    /// For each class that has waiters, the longest that one of them has waited.
+    pub fn delays(&self) -> Vec<(Class, Duration)> {
+        let delay = |queue: &ClassQueue| Some((queue.class, queue.joined_at.first_key_value()?.1.elapsed()));
+        self.0.lock().classes.iter().filter_map(delay).collect()
+    }
+}
+
+impl State {
+    fn queue_of(&mut self, class: Class) -> &mut ClassQueue {
+        let index = self.classes.iter().position(|queue| queue.class == class).unwrap_or_else(|| {
+            let (waiters, joined_at) = Default::default();
+            self.classes.push(ClassQueue { class, weighted_service: self.virtual_time, waiters, joined_at });
+            self.classes.len() - 1
+        });
+        &mut self.classes[index]
+    }
+
+    /// Returns false if the waiter has been granted a core already.
+    fn withdraw(&mut self, class: Class, key: WaiterKey) -> bool {
+        let Some(queue) = self.classes.iter_mut().find(|queue| queue.class == class) else { return false };
+        queue.joined_at.remove(&key.number);
+        queue.waiters.remove(&key).is_some()
+    }
+
+    fn release(&mut self, class: Class, cost: Duration) {
+        if !self.classes.is_empty() {
+            self.queue_of(class).weighted_service += cost.as_nanos() << class.level.min(u32::BITS as u8);
+        }
+        let waiting = self.classes.iter_mut().filter(|queue| !queue.waiters.is_empty());
+        let Some(next) = waiting.min_by_key(|queue| (queue.weighted_service, queue.class.level)) else {
+            self.idle_cores += 1;
+            return self.classes.clear();
+        };
+        let (key, waiter) = next.waiters.pop_first().expect("the queue has a waiter");
+        next.joined_at.remove(&key.number);
+        // If the waiter is being dropped just now, its permit finds that it was granted, and releases the core.
+        let _ = waiter.send(());
+        let now = next.weighted_service;
+        self.virtual_time = now;
+        self.classes.retain(|queue| !queue.waiters.is_empty() || queue.weighted_service > now);
+    }
+}
+
+impl Permit {
+    pub fn is_of(&self, queue: &Arc<RunQueue>) -> bool {
+        Arc::ptr_eq(&self.queue, queue)
+    }
+
+    /// Waits for a core, and gives how long that took.
+    pub async fn granted(&mut self) -> Duration {
+        let Some((_, granted)) = &mut self.waiting else { return Duration::ZERO };
+        let began = Instant::now();
+        granted.await.expect("a waiter leaves the queue only by being granted or dropped");
+        self.waiting = None;
+        began.elapsed()
+    }
+
+    /// Lets the next job have the core, while this one waits for the disk and then ends its morsel. Returns false
+    /// if too many are doing so already.
+    pub fn hand_on(&mut self) -> bool {
+        assert!(self.waiting.is_none() && !self.is_waiting_for_disk, "the permit has no core to hand on");
+        let mut state = self.queue.0.lock();
+        let Some(left) = state.disk_waits_left.checked_sub(1) else { return false };
+        (state.disk_waits_left, self.is_waiting_for_disk) = (left, true);
+        state.release(self.class, MORSEL);
+        true
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.queue.0.lock();
+        let was_waiting = self.waiting.as_ref().is_some_and(|(key, _)| state.withdraw(self.class, *key));
+        if self.is_waiting_for_disk {
+            state.disk_waits_left += 1;
+        } else if !was_waiting {
+            state.release(self.class, self.cost);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_jobs_may_wait_for_the_disk_without_a_core() {
+        let queue = RunQueue::new(1);
+        let mut permits =
+            [(); DISK_WAITS_PER_CORE + 2].map(|()| queue.request(Class::default(), Instant::now()));
+        for (turn, permit) in permits[..=DISK_WAITS_PER_CORE].iter_mut().enumerate() {
+            assert!(permit.granted().now_or_never().is_some());
+            assert_eq!(permit.hand_on(), turn < DISK_WAITS_PER_CORE);
+        }
+        let [first, .., mut last] = permits;
+        drop(first);
+        assert!(last.granted().now_or_never().is_none(), "one that had no core cannot release one");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_waiter_that_gives_up_loses_no_core_even_if_it_was_just_granted_one() {
+        let queue = RunQueue::new(1);
+        let request = || queue.request(Class::default(), Instant::now());
+        let [holder, granted, waiting] = [(); 3].map(|()| request());
+        tokio::time::advance(Duration::from_millis(7)).await;
+        assert_eq!(queue.delays(), [(Class::default(), Duration::from_millis(7))]);
+        drop(holder);
+        drop(waiting);
+        drop(granted);
+        assert_eq!(queue.delays(), []);
+        let [mut first, mut second] = [(); 2].map(|()| request());
+        assert!(first.granted().now_or_never().is_some() && second.granted().now_or_never().is_none());
+    }
+}

@@ -1,0 +1,365 @@
+//! Runs a job's future in morsels: stretches of about a millisecond, each of which needs a core from the queue.
+//!
+//! The threads are tokio's. The scheduler only decides which future may be polled, so a job on an idle node runs
+//! at once on the thread that read its message. A job that waits for a peer, a client or the disk holds no core. One that
+//! computes calls [`Scheduler::checkpoint`] now and then, and can be cancelled there.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use hexad_model::Result;
+use hexad_runtime::{Cpu, Env, Tasks, ThreadPool};
+use tokio::time::Instant;
+
+use crate::queue::{Permit, RunQueue};
+use crate::tuning::MORSEL;
+use crate::waits::RecentWaits;
+use crate::{Class, Job};
+
+/// Shares one node's cores among the jobs of all queries.
+#[derive(Clone)]
+pub struct Scheduler(Arc<Shared>);
+
+struct Shared {
+    cpu: Cpu,
+    foreground: Arc<RunQueue>,
+    /// Long jobs have a queue of their own. The kernel may keep their threads off the cores for a while, and they
+    /// must not hold a permit meanwhile that a short job is waiting for.
+    background: Arc<RunQueue>,
+    background_tasks: Tasks,
+    recent_waits: RecentWaits,
+}
+
+/// The morsel that a thread is running.
+#[derive(Clone, Copy)]
+struct Morsel {
+    began: Instant,
+    simulated_cost: Duration,
+}
+
+thread_local! {
+    static CURRENT_MORSEL: Cell<Option<Morsel>> = const { Cell::new(None) };
+    /// The permit of that morsel, where a read of the disk can reach it.
+    static CURRENT_PERMIT: RefCell<Option<Permit>> = const { RefCell::new(None) };
+}
+
+impl Morsel {
+    fn is_used_up(self) -> bool {
+        self.began.elapsed() + self.simulated_cost >= MORSEL
+    }
+}
+
+/// Ends the thread's morsel, even if the job panics.
+struct MorselGuard<'a>(&'a Cpu);
+
+impl Drop for MorselGuard<'_> {
+    fn drop(&mut self) {
+        CURRENT_MORSEL.set(None);
+        CURRENT_PERMIT.set(None);
+        self.0.before_disk_wait(None);
+    }
+}
+
+/// Records that a job's future can go on, so that it joins the queue only when it has something to do.
+#[derive(Default)]
+struct Readiness {
+    is_ready: AtomicBool,
+    task: AtomicWaker,
+}
+
+impl Wake for Readiness {
+    fn wake(self: Arc<Self>) {
+        self.is_ready.store(true, SeqCst);
+        self.task.wake();
+    }
+}
+
+impl Readiness {
+    async fn wait(&self) {
+        poll_fn(|context| {
+            self.task.register(context.waker());
+            if self.is_ready.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        // The task needs no waking for as long as it is in the queue or running.
+        self.task.take();
+    }
+}
+
+impl Scheduler {
+    /// A scheduler for as many jobs at once as the node has cores.
+    pub fn new(env: &Env) -> Self {
+        let cores = env.cpu.cores();
+        Self(Arc::new(Shared {
+            cpu: env.cpu.clone(),
+            foreground: RunQueue::new(cores),
+            background: RunQueue::new(cores),
+            recent_waits: RecentWaits::default(),
+            background_tasks: env.tasks.in_pool(ThreadPool::Background),
+        }))
+    }
+
+    /// Runs `work` as `job`, on the caller's threads. The caller must keep polling the result until it drops it,
+    /// because it may have been granted a core.
+    pub async fn run<F: Future>(&self, job: &Job, work: F) -> F::Output {
+        let output = self.run_until(&self.0.foreground, job, pin!(work), || false).await;
+        output.expect("nothing stops it early")
+    }
+
+    /// As [`Scheduler::run`], but `work` moves to the background threads as soon as `job` is long.
+    pub async fn run_movable<F>(&self, job: Arc<Job>, work: F) -> F::Output
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let mut work = Box::pin(work);
+        if let Some(output) = self.run_until(&self.0.foreground, &job, work.as_mut(), || job.is_long()).await
+        {
+            return output;
+        }
+        let this = self.clone();
+        let rest = async move { this.run_until(&this.0.background, &job, work.as_mut(), || false).await };
+        self.0.background_tasks.spawn(rest).await.expect("nothing stops it early")
+    }
+
+    /// Work calls this after handling some `rows`. If the morsel is used up, it lets the queue decide who goes on,
+    /// and fails if the query is out of time.
+    pub async fn checkpoint(&self, job: &Job, rows: usize) -> Result<()> {
+        let Some(mut morsel) = CURRENT_MORSEL.get() else { return Ok(()) };
+        morsel.simulated_cost += self.0.cpu.simulated_cost(rows);
+        CURRENT_MORSEL.set(Some(morsel));
+        if !morsel.is_used_up() {
+            return Ok(());
+        }
+        let mut has_yielded = false;
+        poll_fn(|context| {
+            if std::mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+        job.check_deadline()
+    }
+
+    /// How long a job of this class has been waiting for a core, if any is.
+    pub fn delay(&self, class: Class) -> Duration {
+        let delays = self.delays().into_iter().filter(|(other, _)| *other == class);
+        delays.map(|(_, delay)| delay).max().unwrap_or_default()
+    }
+
+    /// How long queries of this class have lately waited for cores, from start to end and on all nodes together.
+    pub fn total_delay(&self, class: Class) -> Duration {
+        self.0.recent_waits.get(class)
+    }
+
+    /// The delay of every class that has waiters. A class may be listed more than once.
+    pub(crate) fn delays(&self) -> Vec<(Class, Duration)> {
+        let mut delays = self.0.foreground.delays();
+        let background = self.0.background.delays().into_iter();
+        delays.extend(background.map(|(class, delay)| (Class::background(class.client), delay)));
+        delays
+    }
+
+    /// Gives `None` if `must_stop` became true, between two morsels, before the work was done.
+    async fn run_until<F: Future>(
+        &self,
+        queue: &Arc<RunQueue>,
+        job: &Job,
+        mut work: Pin<&mut F>,
+        must_stop: impl Fn() -> bool,
+    ) -> Option<F::Output> {
+        if CURRENT_MORSEL.get().is_some() {
+            return self.run_nested(job, work, must_stop).await;
+        }
+        let readiness = Arc::new(Readiness::default());
+        let waker = Waker::from(readiness.clone());
+        let mut permit = queue.request(job.class(), job.arrived);
+        while !must_stop() {
+            job.add_wait(permit.granted().await);
+            let poll;
+            (poll, permit) = self.run_morsel(permit, work.as_mut(), &readiness, &waker);
+            job.charge_morsel(permit.cost);
+            self.0.cpu.simulate(permit.cost).await;
+            if let Poll::Ready(output) = poll {
+                if !job.is_long() {
+                    self.0.recent_waits.record(job.class(), job.waited());
+                }
+                return Some(output);
+            }
+            if readiness.is_ready.load(SeqCst) {
+                // It joins the queue before its core is handed on, or it could never follow itself, and the
+                // oldest query would not go first. The thread then looks at its sockets and timers.
+                permit = queue.request(job.class(), job.arrived);
+                tokio::task::yield_now().await;
+            } else {
+                drop(permit);
+                readiness.wait().await;
+                permit = queue.request(job.class(), job.arrived);
+            }
+        }
+        None
+    }
+
+    /// Polls `work` until it is done, has to wait, or has used up a morsel. The permit comes back with the cost.
+    fn run_morsel<F: Future>(
+        &self,
+        permit: Permit,
+        mut work: Pin<&mut F>,
+        readiness: &Readiness,
+        waker: &Waker,
+    ) -> (Poll<F::Output>, Permit) {
+        let morsel = || CURRENT_MORSEL.get().expect("the guard has not been dropped");
+        let _guard = MorselGuard(&self.0.cpu);
+        // The background threads serve only long jobs, which can wait for each other's reads.
+        if permit.is_of(&self.0.foreground) {
+            self.0.cpu.before_disk_wait(Some(|| {
+                CURRENT_PERMIT.with_borrow_mut(|permit| permit.as_mut().is_some_and(Permit::hand_on))
+            }));
+        }
+        CURRENT_PERMIT.set(Some(permit));
+        CURRENT_MORSEL.set(Some(Morsel { began: Instant::now(), simulated_cost: Duration::ZERO }));
+        let (poll, cost) = self.0.cpu.measure(|| {
+            loop {
+                readiness.is_ready.store(false, SeqCst);
+                let poll = work.as_mut().poll(&mut Context::from_waker(waker));
+                // Each poll counts as a row, so that a simulated morsel ends even if no time passes.
+                let simulated_cost = morsel().simulated_cost + self.0.cpu.simulated_cost(1);
+                CURRENT_MORSEL.set(Some(Morsel { simulated_cost, ..morsel() }));
+                if poll.is_ready() || !readiness.is_ready.load(SeqCst) || morsel().is_used_up() {
+                    return poll;
+                }
+            }
+        });
+        let mut permit = CURRENT_PERMIT.take().expect("the guard has not been dropped");
+        permit.cost = cost + morsel().simulated_cost;
+        (poll, permit)
+    }
+
+    /// A call that a job makes to its own node runs inside that job's morsels, and needs no core of its own.
+    async fn run_nested<F: Future>(
+        &self,
+        job: &Job,
+        mut work: Pin<&mut F>,
+        must_stop: impl Fn() -> bool,
+    ) -> Option<F::Output> {
+        poll_fn(|context| {
+            if must_stop() {
+                return Poll::Ready(None);
+            }
+            let (poll, cost) = self.0.cpu.measure(|| work.as_mut().poll(context));
+            job.add_service(cost);
+            poll.map(Some)
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use hexad_model::Error;
+    use hexad_runtime::sim::{self, World};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::ClientKey;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// A node with one core.
+    fn scheduler(world: &World) -> Scheduler {
+        let env = world.start(1);
+        world.set_slowness(1, 1);
+        Scheduler::new(&env)
+    }
+
+    fn job(client: &str, expected: Duration) -> Job {
+        let now = Instant::now();
+        Job::for_query(Class::of(ClientKey::of(client), expected), now, now + Duration::from_secs(5), 1)
+    }
+
+    /// Computes for `cost`, and gives how long that took.
+    async fn compute(scheduler: &Scheduler, job: &Job, cost: Duration) -> Result<Duration> {
+        let work = async {
+            while job.service() < cost {
+                scheduler.checkpoint(job, 1_000).await?;
+            }
+            Ok(job.arrived.elapsed())
+        };
+        scheduler.run(job, work).await
+    }
+
+    /// How long a query of 3 ms takes when it arrives behind forty of `rival_cost`.
+    async fn time_beside(world: World, rival_client: &str, rival_cost: Duration) -> Duration {
+        let scheduler = scheduler(&world);
+        let rivals =
+            (0..40).map(async |_| compute(&scheduler, &job(rival_client, rival_cost), rival_cost).await);
+        let own = async {
+            sleep(5 * MILLISECOND).await;
+            compute(&scheduler, &job("own", 3 * MILLISECOND), 3 * MILLISECOND).await.unwrap()
+        };
+        tokio::join!(join_all(rivals), own).1
+    }
+
+    #[test]
+    fn a_short_query_passes_the_longer_ones_of_its_own_client() {
+        assert!(
+            sim::run(0, async |world| time_beside(world, "own", 50 * MILLISECOND).await) < 10 * MILLISECOND
+        );
+    }
+
+    #[test]
+    fn a_flood_holds_up_its_own_client_and_no_other() {
+        assert!(
+            sim::run(0, async |world| time_beside(world, "own", 3 * MILLISECOND).await) > 100 * MILLISECOND
+        );
+        assert!(
+            sim::run(0, async |world| time_beside(world, "flood", 3 * MILLISECOND).await) < 15 * MILLISECOND
+        );
+    }
+
+    #[test]
+    fn like_queries_finish_one_after_another() {
+        sim::run(0, async |world| {
+            let (scheduler, cost) = (scheduler(&world), 50 * MILLISECOND);
+            let query = async |turn: u32| {
+                sleep(turn * MILLISECOND).await;
+                compute(&scheduler, &job("a", cost), cost).await.unwrap().div_duration_f64(cost).round()
+            };
+            assert_eq!(join_all((0..4).map(query)).await, [1.0, 2.0, 3.0, 4.0]);
+        });
+    }
+
+    #[test]
+    fn a_long_query_is_not_starved_by_endless_short_ones() {
+        sim::run(0, async |world| {
+            let (scheduler, cost) = (scheduler(&world), 50 * MILLISECOND);
+            let endless =
+                async |_| while compute(&scheduler, &job("a", Duration::ZERO), MILLISECOND).await.is_ok() {};
+            // It is four levels down, and so gets one part in seventeen.
+            let long = job("a", cost);
+            tokio::select! {
+                _ = join_all((0..8).map(endless)) => unreachable!(),
+                took = compute(&scheduler, &long, cost) => assert!(took.unwrap() < 20 * cost),
+            }
+        });
+    }
+
+    #[test]
+    fn a_job_stops_at_its_deadline() {
+        sim::run(0, async |world| {
+            let job = job("a", Duration::ZERO);
+            let outcome = compute(&scheduler(&world), &job, Duration::from_secs(60)).await;
+            assert!(matches!(outcome, Err(Error::Timeout(_))));
+            assert!(job.arrived.elapsed() < Duration::from_millis(5_010));
+        });
+    }
+}

@@ -1,0 +1,61 @@
+//! Every tuning constant of scheduling, admission and failure detection, with its reason.
+
+use std::time::Duration;
+
+/// A job gives up its core after computing for this long. A short query passes a dozen queues on its way, and may
+/// wait for a morsel at each. Switching jobs costs a few microseconds, so a shorter morsel would begin to show.
+pub const MORSEL: Duration = Duration::from_millis(1);
+
+/// Each level holds queries that cost this many times more than those of the level before. Within a level the
+/// oldest query goes first, so this bounds how much larger a query may be than those that it holds up.
+pub const LEVEL_FACTOR: u32 = 4;
+
+/// A query that computes for longer than this on one node is long, and moves to the background threads. Nobody
+/// who sends such a query expects an instant answer.
+pub const LONG_QUERY: Duration = Duration::from_millis(500);
+
+/// New queries begin to be refused when their class has waited this long for a core, and all of them are refused
+/// at twice this. It is long enough for a burst to be queued, and short enough to answer within a second.
+pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
+
+/// A query leaves its own zone only to save more than this. Below it, delays are mostly noise, and are not worth
+/// the traffic between zones.
+pub const STEERING_MARGIN: Duration = Duration::from_millis(20);
+
+/// A new sample has one part in this many of a moving average, so that one outlier moves it little.
+pub const SAMPLES_AVERAGED: u32 = 4;
+
+/// A peer is silent once it has left a ping unanswered for this long. A healthy peer answers within milliseconds,
+/// and a query that meets a frozen one should lose no more than a star query is allowed in all.
+pub const TIMEOUT_MIN: Duration = Duration::from_millis(100);
+
+/// On machines so busy that even pings are late, the timeout is twice the slowest recent ping, up to this. An
+/// election and two such timeouts still fit into the two seconds that a fault may cost.
+pub const TIMEOUT_MAX: Duration = Duration::from_millis(600);
+
+/// A calm node sends hardly any pings, so the slow ones of a busy spell have to be forgotten with time.
+pub const SLOW_PING_HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// A caller looks at the peer that owes it a reply this many times in each timeout. Most calls end before the first
+/// look, and so send no ping.
+pub const ROUNDS_PER_TIMEOUT: u32 = 4;
+
+/// Waits that no ping can vouch for, such as for a replica to catch up, are late after this many timeouts. That
+/// gives the replica's feed time to try another source first.
+pub const TIMEOUTS_PER_LAG: u32 = 3;
+
+/// A query may lose one part in this many of the time at stake before something is done about it. An attempt is
+/// hedged once it has stalled for that part of its age, and a long query is refused if it would wait for that
+/// part of its timeout.
+pub const TOLERATED_LOSS_PARTS: u32 = 4;
+
+/// Each query earns this part of a hedge that rests on a mere guess, so such hedges add at most a tenth to the
+/// load. The budget holds what a hundred queries earn.
+pub const HEDGES_PER_QUERY: f64 = 0.1;
+
+/// The most attempts of one query that run side by side: one for each zone, and a second in the query's own.
+pub const ATTEMPTS_AT_ONCE_MAX: usize = 4;
+
+/// How long a request goes on trying a shard all of whose replicas fail, before the client is told. A node that
+/// restarts, or a shard that moves, is usually back by then.
+pub const UNAVAILABLE_AFTER: Duration = Duration::from_secs(2);
