@@ -46,6 +46,9 @@ fn check_voters(placement: &Placement) -> Result<()> {
     }
 }
 
+/// A zone of this many nodes has a shard for each of six voters. In a smaller one the first nodes vote.
+const SPACED_ZONE_NODES_MIN: usize = 6;
+
 /// Picks the voters of a new cluster: the zones take turns, and none gets a majority.
 pub fn choose_voters(members: &mut [Member], voters_max: usize) {
     let mut zones: BTreeMap<String, Vec<usize>> = BTreeMap::new();
@@ -54,8 +57,16 @@ pub fn choose_voters(members: &mut [Member], voters_max: usize) {
     }
     let votes = votes_by_zone(&zones.values().map(Vec::len).collect::<Vec<_>>(), voters_max);
     members.iter_mut().for_each(|member| member.voter = false);
-    for (nodes, votes) in zones.values().zip(votes) {
-        nodes[..votes].iter().for_each(|&index| members[index].voter = true);
+    for (zone, (nodes, votes)) in zones.values().zip(votes).enumerate() {
+        // The n-th nodes of all zones hold the same shard, and neighbours in a zone often share a machine. So where
+        // there is room the voters are spaced out. Queries can then leave a busy voter for another replica, and
+        // losing a shard or a machine takes one vote.
+        let slots = votes * zones.len();
+        let has_room = nodes.len() >= slots.max(SPACED_ZONE_NODES_MIN);
+        for turn in 0..votes {
+            let position = if has_room { (turn * zones.len() + zone) * nodes.len() / slots } else { turn };
+            members[nodes[position]].voter = true;
+        }
     }
 }
 
@@ -102,6 +113,15 @@ pub(super) mod tests {
             .collect();
         choose_voters(&mut members, 6);
         members
+    }
+
+    #[test]
+    fn no_two_voters_of_a_large_cluster_hold_the_same_shard() {
+        let placement =
+            initial_placement(&crate::testing::TestConfig::new(30).node(1).founders, None).unwrap();
+        let is_voter = |&node: &NodeId| placement.member(node).unwrap().voter;
+        assert_eq!(placement.voters().count(), 6);
+        assert!(placement.shards().iter().all(|shard| shard.serving().filter(is_voter).count() <= 1));
     }
 
     #[test]
