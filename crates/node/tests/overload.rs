@@ -79,7 +79,13 @@ fn at_three_times_its_capacity_a_cluster_refuses_the_heaviest_early_and_throws_n
         assert!(served.len() as f64 / began.elapsed().as_secs_f64() > 0.9 * f64::from(capacity));
         assert!(served.iter().all(|it| it.wait < if it.is_chain { 4 * SECOND } else { SECOND }));
         let (chains, look_ups): (Vec<&Outcome>, Vec<_>) = refused.iter().partition(|it| it.is_chain);
-        assert!(chains.len() > 5 * look_ups.len(), "the chains were not the first to be refused");
+        assert!(
+            chains.len() > 5 * look_ups.len(),
+            "{} chains and {} look-ups of {} were refused",
+            chains.len(),
+            look_ups.len(),
+            outcomes.len()
+        );
         for refusal in refused {
             assert!(matches!(refusal.result, Err(Error::Overloaded(_))));
             assert!(refusal.wait < SECOND / 10);

@@ -87,8 +87,8 @@ impl Network {
     async fn hand_to_lane(self, mut socket: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
         let number = socket.read_u8().await?;
         let lane = *Lane::ALL.get(usize::from(number)).ok_or(io::ErrorKind::InvalidData)?;
-        let stream = self.0.tasks.in_pool(lane.pool()).spawn(accepted(socket.into_std()?, tls)).await?;
-        self.accept(lane, ready(Ok(stream)));
+        let stream = self.0.tasks.in_pool(lane.pool()).spawn(accepted(socket.into_std()?, tls)).await;
+        self.accept(lane, ready(stream));
         Ok(())
     }
 }
