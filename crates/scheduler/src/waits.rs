@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Class;
-use crate::tuning::{MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED};
+use crate::tuning::{LEVEL_FACTOR, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED};
 
 /// It holds only the classes whose average has not faded, and so is empty on a calm node.
 #[derive(Default)]
@@ -46,11 +46,15 @@ impl RecentWaits {
         }
     }
 
-    /// The waits of the client's lighter classes count twice, so that heavier queries are the first to be refused.
+    /// The waits of the client's lighter classes count several times over. So heavier queries are the first to be
+    /// refused, and that begins when the lighter ones are waiting for about a tenth of a second.
     pub fn get(&self, class: Class) -> Duration {
         let averages = self.0.lock();
         let relevant =
             averages.iter().filter(|it| it.class.client == class.client && it.class.level <= class.level);
-        relevant.map(|it| if it.class == class { it.now() } else { 2 * it.now() }).max().unwrap_or_default()
+        relevant
+            .map(|it| if it.class == class { it.now() } else { LEVEL_FACTOR * it.now() })
+            .max()
+            .unwrap_or_default()
     }
 }
