@@ -89,6 +89,11 @@ impl Disaster<'_> {
                 is_store_damaged = disk.corrupt(file) && file.starts_with(STORES);
             }
         }
+        // The storm may have damaged a store too, so late that its node could not repair it before the end.
+        let has_unrepaired_store = survivors
+            .iter()
+            .map(|&id| world.disk(id))
+            .any(|disk| disk.files().iter().any(|file| file.starts_with(STORES) && disk.is_corrupted(file)));
         let contents = || Vec::from_iter(survivors.iter().map(|&id| world.disk(id).contents()));
         let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| Plan::new(&it)));
         if contents() != before {
@@ -96,7 +101,7 @@ impl Disaster<'_> {
         }
         let mut plan = match planned {
             Ok(plan) => plan,
-            Err(error) if is_damaged => {
+            Err(error) if is_damaged || has_unrepaired_store => {
                 tracing::info!(%error, is_deposed, "refused");
                 cluster.count("recoveries refused after damage", 1);
                 return Ok(());

@@ -194,13 +194,19 @@ impl SimDisk {
     pub fn corrupt(&self, path: impl AsRef<Path>) -> bool {
         let state = self.0.lock();
         let Ok(inode) = state.file(path.as_ref()) else { return false };
-        let bytes = &mut inode.lock().bytes;
+        let Inode { bytes, is_corrupted, .. } = &mut *inode.lock();
         if bytes.is_empty() {
             return false;
         }
+        *is_corrupted = true;
         let at = state.random.below(bytes.len() as u64) as usize;
         bytes[at] ^= 1 << state.random.below(8);
         true
+    }
+
+    /// Whether [`SimDisk::corrupt`] has damaged this file, under whatever name it had then.
+    pub fn is_corrupted(&self, path: impl AsRef<Path>) -> bool {
+        self.0.lock().file(path.as_ref()).is_ok_and(|inode| inode.lock().is_corrupted)
     }
 
     pub fn image(&self) -> DiskImage {

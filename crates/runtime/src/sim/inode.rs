@@ -10,6 +10,8 @@ pub(super) struct Inode {
     pub bytes: Vec<u8>,
     /// Whether reads fail. A power cut does not change that.
     pub is_unreadable: bool,
+    /// Whether a test has flipped one of its bits.
+    pub is_corrupted: bool,
     synced_len: usize,
     /// The synced contents, while a truncation of them is not yet synced.
     before_truncation: Option<Vec<u8>>,
