@@ -78,13 +78,16 @@ fn at_three_times_its_capacity_a_cluster_refuses_the_heaviest_early_and_throws_n
 
         assert!(served.len() as f64 / began.elapsed().as_secs_f64() > 0.9 * f64::from(capacity));
         assert!(served.iter().all(|it| it.wait < if it.is_chain { 4 * SECOND } else { SECOND }));
-        let (chains, look_ups): (Vec<&Outcome>, Vec<_>) = refused.iter().partition(|it| it.is_chain);
+        // No queue has formed in the first moments, so those say nothing of who is refused first.
+        let refused_percent = |is_chain: bool| {
+            let later =
+                outcomes[outcomes.len() / SECONDS as usize..].iter().filter(|it| it.is_chain == is_chain);
+            100 * later.clone().filter(|it| it.result.is_err()).count() / later.count()
+        };
+        let (chains, look_ups) = (refused_percent(true), refused_percent(false));
         assert!(
-            chains.len() > 5 * look_ups.len(),
-            "{} chains and {} look-ups of {} were refused",
-            chains.len(),
-            look_ups.len(),
-            outcomes.len()
+            chains >= 90 && look_ups <= 15,
+            "{chains}% of chains and {look_ups}% of look-ups were refused"
         );
         for refusal in refused {
             assert!(matches!(refusal.result, Err(Error::Overloaded(_))));

@@ -48,7 +48,11 @@ impl Inode {
 
     pub fn lose_power(&mut self, random: &Random) {
         if let Some(before) = self.before_truncation.take().filter(|_| random.chance(0.5)) {
-            *self = Self { is_unreadable: self.is_unreadable, ..Self::synced(before) };
+            *self = Self {
+                is_unreadable: self.is_unreadable,
+                is_corrupted: self.is_corrupted,
+                ..Self::synced(before)
+            };
             return;
         }
         let between = |low: usize, high: usize| low + random.below((high - low + 1) as u64) as usize;
