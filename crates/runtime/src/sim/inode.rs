@@ -67,7 +67,11 @@ impl Inode {
             let start = between(self.synced_len, len);
             bytes[start..between(start, len)].fill(if random.chance(0.5) { 0 } else { random.u64() as u8 });
         }
-        *self = Self { is_unreadable: self.is_unreadable, ..Self::synced(bytes) };
+        *self = Self {
+            is_unreadable: self.is_unreadable,
+            is_corrupted: self.is_corrupted,
+            ..Self::synced(bytes)
+        };
     }
 
     fn on_platter(&self, len: usize) -> Vec<u8> {
