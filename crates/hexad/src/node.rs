@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::{self, Config, Entry, Machine};
 use crate::{allocator, certificates, process};
 
-/// From this many nodes on one machine, their control threads are given precedence.
+/// From this many nodes on one machine, its voters' control threads are given precedence.
 const CROWDED_NODES: usize = 16;
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -114,9 +114,14 @@ fn parse_peer(text: &str) -> Result<Machine> {
 
 pub fn run(args: Args) -> Result<()> {
     let plan = Plan::new(&args)?;
+    // Among dozens of busy nodes, a voter's fair share of the cores is less than the commit log needs. So every
+    // thread gives way but the voters' control threads. All the nodes' queries are then still on equal terms.
+    if plan.is_crowded && !plan.is_voter {
+        process::give_way();
+    }
     process::start_logging();
     allocator::guard(plan.env.memory_bytes, plan.threads)?;
-    let runtime = hexad_runtime::ordinary_threads(plan.threads, plan.is_crowded)
+    let runtime = hexad_runtime::ordinary_threads(plan.threads, plan.is_crowded && plan.is_voter)
         .context("cannot start threads; is `ulimit -u` too low?")?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
@@ -154,7 +159,9 @@ struct Plan {
     http_address: SocketAddr,
     http_tls: Option<Arc<rustls::ServerConfig>>,
     threads: usize,
+    /// Whether many nodes share this machine with a voter.
     is_crowded: bool,
+    is_voter: bool,
     /// The launcher's permission to found a cluster, if it has given one.
     founding_permit: Option<PathBuf>,
 }
@@ -214,7 +221,8 @@ impl Plan {
             http_tls,
             threads: config.threads.unwrap_or(process::worker_threads(here.len(), memory_bytes)),
             founding_permit: args.found_if_exists.clone().filter(|path| path.exists()),
-            is_crowded: here.len() >= CROWDED_NODES,
+            is_crowded: here.len() >= CROWDED_NODES && here.iter().any(|it| it.member.voter),
+            is_voter: me.member.voter,
         })
     }
 

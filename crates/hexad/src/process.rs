@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 
 /// A busy thread's stack and its cache of the allocator's come to a megabyte or two, which nobody reserves.
 const BUDGET_BYTES_PER_THREAD: usize = 16 << 20;
-/// Linux then gives a node's thread nine times the share of a loader's.
+/// Linux then gives any other thread nine times the share of one of this process's.
 const GIVING_WAY_NICENESS: i32 = 10;
 
 /// How many threads of a node may compute at once. A query keeps to one zone's replicas, a third of the nodes, so

@@ -38,10 +38,9 @@ pub enum ThreadPool {
 /// The [`ThreadPool::Ordinary`] threads of a node that computes on up to `cores` at once. There is one thread
 /// more, so that sockets are read and `/health` is answered while all the others compute.
 ///
-/// If the machine `is_crowded` with other nodes, a control thread's fair share of the cores would be less than the
-/// commit log needs. The ordinary threads of all those nodes then give way to the control threads.
-pub fn ordinary_threads(cores: usize, is_crowded: bool) -> io::Result<Runtime> {
-    let niceness = own_niceness() + if is_crowded { NICENESS } else { 0 };
+/// With `gives_way` they have a lower priority than the control threads.
+pub fn ordinary_threads(cores: usize, gives_way: bool) -> io::Result<Runtime> {
+    let niceness = own_niceness() + if gives_way { NICENESS } else { 0 };
     builder("hexad", cores + 1).on_thread_start(move || set_niceness(niceness)).enable_all().build()
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::FutureExt;
 use hexad_model::{Error, Result};
 use hexad_scheduler::tuning::UNAVAILABLE_AFTER;
 use parking_lot::Mutex;
@@ -150,7 +151,8 @@ impl AttemptState {
                 header.node(missing.from)
             };
             // A batch is reported once it is queued, and is lost only if its connection breaks.
-            if timeout(UNAVAILABLE_AFTER, engine.wait_for(header.id, sender, arrival)).await.is_err() {
+            if timeout(UNAVAILABLE_AFTER, engine.wait_for(header.id, sender, arrival.map(Ok))).await.is_err()
+            {
                 return Err(Error::Unreachable { node: sender, reason: "its rows did not arrive".into() });
             }
         }

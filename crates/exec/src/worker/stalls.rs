@@ -1,11 +1,9 @@
 //! Waiting for another node, and telling the entry node when that takes too long.
 //!
-//! No wait here is ever given up on a suspicion. The entry node decides whether to start another attempt beside
-//! this one, and this one goes on if the node wakes.
+//! The entry node decides whether to start another attempt beside this one, and this one goes on if the node wakes.
+//! A wait is given up only if the entry node cannot be told.
 
-use std::convert::Infallible;
-
-use hexad_model::{NodeId, Result};
+use hexad_model::{Error, NodeId, Result};
 use hexad_runtime::Message;
 use hexad_scheduler::tuning::TIMEOUTS_PER_LAG;
 use tokio::time::{Instant, sleep};
@@ -35,12 +33,21 @@ impl Engine {
         &self,
         attempt: AttemptId,
         node: NodeId,
-        step: impl Future<Output = T>,
-    ) -> T {
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let watch = async {
             loop {
                 let waited = self.peers.falls_silent(node).await;
                 self.env.net.send(attempt.entry, ReportStall(attempt, Stall { node, waited }));
+                // If the entry node is silent too, it is probably this node that cannot dial out. The report is
+                // then lost, but a reply still gets through.
+                if attempt.entry != self.env.node
+                    && waited >= self.peers.timeout() * TIMEOUTS_PER_LAG
+                    && self.peers.fails_pings(attempt.entry)
+                {
+                    return self.cannot("it cannot reach its peers");
+                }
+                self.peers.check(attempt.entry);
             }
         };
         while_watching(step, watch).await
@@ -52,8 +59,8 @@ impl Engine {
         &self,
         attempt: AttemptId,
         node: NodeId,
-        step: impl Future<Output = T>,
-    ) -> T {
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let watch = async {
             let began = Instant::now();
             sleep(self.peers.timeout() * TIMEOUTS_PER_LAG).await;
@@ -68,10 +75,13 @@ impl Engine {
     }
 }
 
-async fn while_watching<T>(step: impl Future<Output = T>, watch: impl Future<Output = Infallible>) -> T {
+async fn while_watching<T>(
+    step: impl Future<Output = Result<T>>,
+    watch: impl Future<Output = Error>,
+) -> Result<T> {
     tokio::select! {
         biased;
-        output = step => output,
-        never = watch => match never {},
+        outcome = step => outcome,
+        error = watch => Err(error),
     }
 }
