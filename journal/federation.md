@@ -24,6 +24,19 @@ into reserved memory. One that does not fit is a 422 even under `SILENT`, becaus
 ## What it does not promise
 
 - A remote store is not part of our snapshot, and a retried query calls it again.
-- A remote blank node is the same only within one answer, so one that appears in two requests counts as two.
+- A remote blank node is the same only within one `SERVICE`, so one that two of them find counts as two.
 - `SILENT` applies to each request: if one of several fails, only its rows go unextended.
 - An answer is held whole, not streamed.
+
+## What went wrong
+
+**Answers that do not add up.** Joined with 1,500 rows on four shards, three remote blank nodes counted as 24: each answer has labels of its own.
+A `LIMIT` inside the pattern, or a `RAND()`, was likewise drawn anew for each request. The options were to refuse such queries, to send the
+pattern without values, or to send all values in one request. Without values, `?s ?p ?o` would fetch a whole store, which many endpoints cut
+short without a word. So it is one request: at once if the pattern's keywords leave the endpoint a choice, and as a second try if the answers
+have blank nodes that the query reads. The first version took a 413 to mean that the request was too large. hexad itself answers 422, and `SILENT` turned
+60,000 solutions into none. Now a large request that fails is followed by a small one, and the failure is hidden only if that fails too.
+
+**An endpoint that is named outside its group.** `?s :at ?e OPTIONAL { SERVICE SILENT ?e { … } BIND(…) }` never called the endpoint, while the same without the `BIND`
+did: only variables that a pattern is certain to bind were passed into it. Now the variables of its endpoints are passed in too. Into a `MINUS` they are not,
+because a silent failure would then remove every row; that, and a sliced subquery, are refused.

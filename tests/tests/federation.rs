@@ -135,6 +135,11 @@ fn silent_does_not_hide_that_a_request_was_too_large() {
     let reply = cluster.query(1, &query(remote.url(1)));
     assert!(reply.status == 400 && reply.text().contains("3000 rows at once"), "{}", reply.text());
     assert_eq!(cluster.select(1, &query("http://127.0.0.1:1")), [["0"]]);
+
+    // A blank node that nothing reads is no reason to send all rows at once.
+    let service =
+        format!("SERVICE <{}/sparql> {{ BIND(BNODE() AS ?b) OPTIONAL {{ ?s ?p ?o }} }}", remote.url(1));
+    assert_eq!(cluster.select(1, &format!("SELECT (COUNT(*) AS ?n) {{ ?s <in> [] {service} }}")), [["3000"]]);
 }
 
 #[test]

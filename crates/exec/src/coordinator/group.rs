@@ -232,8 +232,11 @@ impl Coordinator<'_> {
         }
 
         let mut flow = progress.take_flow(0);
-        for member in correlated {
-            flow = self.join(flow, member, &later).await?;
+        for (position, member) in correlated.iter().enumerate() {
+            // Without its own variables, since a `SERVICE` minds blank nodes only in those that are needed.
+            let rest = correlated[position + 1..].iter();
+            let after = rest.fold(want.and(&progress.filtered), |after, next| after.and(&next.mentions));
+            flow = self.join(flow, member, &after).await?;
         }
         Ok(progress.filters.into_iter().fold(flow, |flow, (filter, _)| flow.then(Op::Filter(filter.clone()))))
     }
