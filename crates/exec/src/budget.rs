@@ -99,10 +99,18 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Arc<Share> {
-        let (handled_rows, expected_rows, spilled_bytes, held_bytes) = Default::default();
+        let (handled_rows, expected_rows, spilled_bytes, held_bytes, request_bytes) = Default::default();
         let service_requests = Semaphore::new(SERVICE_REQUESTS_MAX as usize);
         let budget = self.clone();
-        Arc::new(Share { budget, handled_rows, expected_rows, spilled_bytes, held_bytes, service_requests })
+        Arc::new(Share {
+            budget,
+            handled_rows,
+            expected_rows,
+            spilled_bytes,
+            held_bytes,
+            request_bytes,
+            service_requests,
+        })
     }
 
     pub fn disk(&self) -> &Disk {
@@ -204,7 +212,7 @@ impl Drop for Forecast {
     }
 }
 
-/// One attempt's part of the budget.
+/// One attempt's part of the budget. Attempts that read one overlay have one share, so that they are not rivals.
 pub(crate) struct Share {
     pub budget: Arc<Budget>,
     handled_rows: AtomicU64,
@@ -213,6 +221,8 @@ pub(crate) struct Share {
     spilled_bytes: AtomicU64,
     /// The memory of all its grants.
     held_bytes: AtomicUsize,
+    /// What its update holds of the pool besides, for the changes of earlier operations.
+    request_bytes: AtomicUsize,
     /// Has [`SERVICE_REQUESTS_MAX`] permits.
     pub service_requests: Semaphore,
 }
@@ -229,6 +239,28 @@ impl Share {
     fn exceeds_own_part(&self, more_bytes: usize) -> bool {
         let limit = self.budget.env.memory.limit(Pool::Query);
         self.held_bytes.load(Relaxed) + more_bytes > limit / 100 * ATTEMPT_PERCENT
+    }
+
+    /// Notes memory that the attempt's own request has reserved, so that other requests are not blamed for it.
+    pub fn add_request_bytes(&self, bytes: usize) {
+        self.request_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// The error for `more_bytes` that the pool has no room for. A client is told to try again only if that can help.
+    pub fn refusal(&self, more_bytes: usize, what: &str) -> Error {
+        let (memory, held_bytes) = (&self.budget.env.memory, self.held_bytes.load(Relaxed));
+        let limit = memory.limit(Pool::Query);
+        let rivals_bytes = self.budget.held_bytes.load(Relaxed).saturating_sub(held_bytes);
+        let fits_alone = memory.used(Pool::Query) + more_bytes <= limit + rivals_bytes;
+        let own_bytes = held_bytes + self.request_bytes.load(Relaxed);
+        let is_modest =
+            !self.exceeds_own_part(more_bytes) && own_bytes + more_bytes <= limit / 100 * SHORT_PERCENT;
+        if fits_alone || is_modest {
+            return Error::Overloaded(format!("other requests hold the memory for {what}"));
+        }
+        Error::OverBudget(format!(
+            "the query holds {own_bytes} bytes of memory on one node, and there is no room for {what} as well"
+        ))
     }
 
     /// Its own part is counted first and given back last, so that it never passes for another query's.
@@ -340,17 +372,7 @@ impl Grant {
         if self.try_resize(bytes) {
             return Ok(());
         }
-        let (budget, more_bytes) = (&self.share.budget, bytes - self.reservation.bytes());
-        let own_bytes = self.share.held_bytes.load(Relaxed);
-        let rivals_bytes = budget.held_bytes.load(Relaxed).saturating_sub(own_bytes);
-        let fits_alone = budget.env.memory.used(Pool::Query) + more_bytes <= limit + rivals_bytes;
-        // A client is told to try again only if that can help.
-        if fits_alone || !self.share.exceeds_own_part(more_bytes) {
-            return Err(Error::Overloaded(format!("other requests hold the memory for {what}")));
-        }
-        Err(Error::OverBudget(format!(
-            "the query holds {own_bytes} bytes of memory on one node, and there is no room for {what} as well"
-        )))
+        Err(self.share.refusal(bytes - self.reservation.bytes(), what))
     }
 
     pub fn release(&mut self) {

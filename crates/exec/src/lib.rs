@@ -31,7 +31,7 @@ mod rows;
 mod worker;
 
 pub use budget::Limits;
-pub use coordinator::{AnswerSink, Attempt, Explain, Overlay};
+pub use coordinator::{AnswerSink, Attempt, Explain};
 pub use operator::Federation;
 pub use protocol::Stall;
-pub use worker::{Engine, Host};
+pub use worker::{Engine, Host, Overlay, SharedOverlay};

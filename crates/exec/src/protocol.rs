@@ -29,6 +29,15 @@ pub(crate) type RelationId = u32;
 pub(crate) struct AttemptId {
     pub entry: NodeId,
     pub nonce: u64,
+    /// Names the uncommitted changes that the attempt reads, if it is part of an update.
+    pub overlay: Option<u64>,
+}
+
+impl AttemptId {
+    /// The id under which nodes keep this attempt's overlay.
+    pub fn of_overlay(self) -> Self {
+        Self { nonce: self.overlay.unwrap_or(self.nonce), ..self }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,10 +108,37 @@ pub(crate) struct Task {
     pub number: u32,
     pub branch: usize,
     /// Earlier operations of the same update.
-    pub overlay: Option<Arc<ShardChanges>>,
+    pub overlay: Option<OverlaySlice>,
     pub source: Source,
     /// Every relation that the source or an operator reads.
     pub inputs: Vec<Input>,
+}
+
+/// One shard's part of an overlay.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum OverlaySlice {
+    Inline(Arc<ShardChanges>),
+    /// To be had with [`FetchSlice`]. The sizes are those of the changes and of their index.
+    AtEntry {
+        bytes: usize,
+        index_bytes: usize,
+    },
+}
+
+/// Tells the slices of one overlay apart. The layout and the snapshot decide which changes a shard gets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SliceId {
+    pub layout_version: Commit,
+    pub commit: Commit,
+    pub shard: ShardIndex,
+}
+
+/// Asks the entry node for a slice, which `node` then keeps until it is sent a [`Finish`] for the overlay.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FetchSlice {
+    pub overlay: AttemptId,
+    pub slice: SliceId,
+    pub node: NodeId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -336,6 +372,7 @@ messages! {
     TermsOf: Query -> WithEpoch<Option<TermList>>, cancellable: true;
     Intern: Query -> WithEpoch<Interned>, cancellable: true;
     Estimate: Query -> Vec<(u64, u64)>, cancellable: true;
+    FetchSlice: Query -> Arc<ShardChanges>, cancellable: true;
     Bundle<Push>: Query -> Vec<()>, cancellable: true;
     Bundle<TermsOf>: Query -> Vec<WithEpoch<Option<TermList>>>, cancellable: true;
     Bundle<Intern>: Query -> Vec<WithEpoch<Interned>>, cancellable: true;

@@ -30,7 +30,7 @@ mod update;
 mod write;
 
 pub use config::{NodeConfig, Settings};
-pub use hexad_exec::{AnswerSink, Explain, Federation, Overlay};
+pub use hexad_exec::{AnswerSink, Explain, Federation};
 pub use membership::{Bootstrap, Founding, Identity, Resumed};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement};

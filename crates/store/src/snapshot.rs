@@ -79,6 +79,22 @@ impl Snapshot {
         Self(Arc::new(view))
     }
 
+    /// How much query memory [`Self::with_overlay`] takes for `changes`.
+    pub fn overlay_bytes(changes: &ShardChanges) -> usize {
+        Delta::bytes_for(changes)
+    }
+
+    /// This snapshot with the overlays of `other`, which is of the same shard and commit. They share one index.
+    #[must_use]
+    pub fn with_overlays_of(&self, other: &Self) -> Self {
+        assert_eq!((self.shard(), self.at()), (other.shard(), other.at()));
+        Self(Arc::new(View {
+            applied: self.0.applied,
+            layers: self.0.layers.clone(),
+            ..View::clone(&other.0)
+        }))
+    }
+
     /// The quads whose first `prefix_len` columns in `order` are one of `keys`. The keys are sorted and
     /// distinct, and zero in their other columns; so a scan of everything takes one key of zeros.
     pub fn scan(&self, order: Order, prefix_len: usize, keys: impl Into<Arc<Vec<[Id; 3]>>>) -> Scan {

@@ -19,8 +19,6 @@ use crate::rows::Batch;
 /// of the rows and operators that come from the query's text. Beyond either limit they are run and made one.
 const BRANCHES_MAX: f64 = 64.0;
 const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
-/// In an update, each branch is also sent a copy of the earlier operations' changes.
-const COPIED_OVERLAY_BYTES_MAX: usize = 4 << 20;
 
 /// How deep evaluation may recurse, so that it fits in a thread's stack.
 const NESTING_MAX: usize = 200;
@@ -37,13 +35,7 @@ impl Merger {
     }
 
     async fn add(self, flow: Flow, coordinator: &mut Coordinator<'_>, want: &Want) -> Result<Self> {
-        let overlay_bytes: usize = (coordinator.overlay.iter())
-            .map(|slice| {
-                size_of_val(&*slice.clears) + size_of_val(&*slice.deletes) + size_of_val(&*slice.inserts)
-            })
-            .sum();
-        let copies_max = (COPIED_TEXT_BYTES_MAX / coordinator.program.text_bytes)
-            .min(COPIED_OVERLAY_BYTES_MAX / overlay_bytes.max(1));
+        let copies_max = COPIED_TEXT_BYTES_MAX / coordinator.program.text_bytes;
         let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(copies_max).max(1);
         let (mut stored, mut pending) = (self.stored, Flow::union([self.pending, flow]));
         if pending.branches.len() > branches_max {

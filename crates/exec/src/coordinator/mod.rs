@@ -27,9 +27,7 @@ mod triple;
 
 use std::sync::Arc;
 
-use hexad_model::{
-    AnswerRows, Commit, GraphTarget, Id, Inline, Layout, Member, NodeId, Quad, Result, ShardChanges, Term,
-};
+use hexad_model::{AnswerRows, Commit, Id, Inline, Layout, Member, NodeId, Result, Term};
 use hexad_plan::{Program, Slot, Var};
 use hexad_runtime::{Env, Pool, Reservation};
 use hexad_scheduler::Job;
@@ -42,8 +40,8 @@ use self::explain::Trace;
 use self::flow::{Flow, Location, Want};
 use crate::cells::Cells;
 use crate::operator::{Graphs, Operand};
-use crate::protocol::{ENTRY, Header, RelationId, ShardIndex, Stall};
-use crate::worker::{Context, Engine};
+use crate::protocol::{ENTRY, Header, OverlaySlice, RelationId, ShardIndex, Stall};
+use crate::worker::{Context, Engine, SharedOverlay};
 
 /// The part of the query memory that remembers the ids of constants.
 const CONSTANTS_SHARE: usize = 64;
@@ -59,14 +57,6 @@ pub enum Explain {
     No,
     Plan,
     Analyze,
-}
-
-/// What earlier operations of an update have changed, but not yet committed. Clears apply first, then deletes.
-#[derive(Debug, Clone, Default)]
-pub struct Overlay {
-    pub clears: Vec<GraphTarget>,
-    pub deletes: Vec<Quad>,
-    pub inserts: Vec<Quad>,
 }
 
 /// Takes an answer, in order.
@@ -89,7 +79,7 @@ pub struct Attempt<'a> {
     /// Is told whenever the attempt is waiting for a node that seems to have stopped. It must be quick.
     pub on_stall: Box<dyn Fn(Stall) + Send + Sync>,
     pub union_default_graph: bool,
-    pub overlay: Option<&'a Overlay>,
+    pub overlay: Option<&'a SharedOverlay>,
     pub explain: Explain,
     pub now_unix_ms: i64,
 }
@@ -129,7 +119,7 @@ impl Engine {
     ) -> Result<Option<serde_json::Value>> {
         let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
         let header = Arc::new(Header {
-            id: self.begin(std::mem::replace(&mut attempt.on_stall, Box::new(drop))),
+            id: self.begin(attempt.overlay, std::mem::replace(&mut attempt.on_stall, Box::new(drop))),
             query_id: attempt.query_id,
             commit: attempt.commit,
             layout_version: attempt.layout.version,
@@ -184,7 +174,7 @@ struct Coordinator<'a> {
     program: &'a Program,
     layout: Arc<Layout>,
     /// One for each shard, if there is an overlay.
-    overlay: Vec<Arc<ShardChanges>>,
+    overlay: Vec<OverlaySlice>,
     constants: Vec<Id>,
     default_graphs: Graphs,
     named_graphs: Graphs,
@@ -205,14 +195,8 @@ struct Coordinator<'a> {
 impl<'a> Coordinator<'a> {
     fn new(context: Context, attempt: Attempt<'a>, ending: Ending) -> Self {
         let layout = attempt.layout.clone();
-        let overlay = attempt.overlay.map_or_else(Vec::new, |Overlay { clears, deletes, inserts }| {
-            let slices =
-                ShardChanges::split(&layout.placement, &layout.hubs, attempt.commit, deletes, inserts);
-            slices
-                .into_iter()
-                .map(|slice| Arc::new(ShardChanges { clears: clears.clone(), ..slice }))
-                .collect()
-        });
+        let overlay =
+            attempt.overlay.map_or_else(Vec::new, |overlay| overlay.slices(&layout, attempt.commit));
         let own = attempt.replicas.iter().position(|node| *node == context.engine.env.node);
         Self {
             near_shard: own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize)

@@ -158,7 +158,7 @@ mod tests {
 
             let (term, target) = (
                 Term::iri("urn:new"),
-                Target { attempt: engine.begin(Box::new(drop)), shard: SHARD, commit: 0, priority },
+                Target { attempt: engine.begin(None, Box::new(drop)), shard: SHARD, commit: 0, priority },
             );
             let terms: TermList = [term.as_ref()].into_iter().collect();
             let compute =

@@ -9,15 +9,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::FutureExt;
 use hexad_model::{Error, Result};
 use hexad_scheduler::tuning::UNAVAILABLE_AFTER;
+use hexad_store::Snapshot;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout};
 
 use super::Engine;
 use super::dictionary::TemporaryTerms;
-use crate::budget::{Budget, Forecast, Grant, Growth, Share};
-use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex};
+use crate::budget::{Forecast, Grant, Growth, Share};
+use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex, SliceId};
 use crate::rows::{Buffer, Table};
 
 /// One shard's part of a relation.
@@ -33,9 +34,8 @@ pub(crate) struct AttemptState {
     pub interning: tokio::sync::Mutex<()>,
     /// The rows that each closure has reached.
     pub seen: Mutex<FxHashMap<Part, (Table, Grant)>>,
-    /// The snapshots of an update's attempt, with its earlier operations laid over. Each indexes all those changes, so
-    /// the tasks of a shard share it.
-    pub overlaid: Mutex<FxHashMap<ShardIndex, hexad_store::Snapshot>>,
+    /// In the state of an overlay: a snapshot with each slice that this node has fetched.
+    pub overlaid: Mutex<FxHashMap<SliceId, Arc<OnceCell<Snapshot>>>>,
     inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
     arrival: Notify,
     closed: AtomicBool,
@@ -62,8 +62,7 @@ impl Inbox {
 }
 
 impl AttemptState {
-    pub fn new(epoch: u64, budget: &Arc<Budget>) -> Self {
-        let share = budget.share();
+    pub fn new(epoch: u64, share: Arc<Share>) -> Self {
         Self {
             epoch,
             started_at: Instant::now(),

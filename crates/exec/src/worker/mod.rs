@@ -7,6 +7,7 @@ mod dictionary;
 mod exchange;
 mod head;
 mod inbox;
+mod overlay;
 mod stalls;
 mod task;
 mod terms;
@@ -14,7 +15,7 @@ mod terms;
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
@@ -29,14 +30,16 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::address::Addressed;
 pub(crate) use self::context::Context;
 pub(crate) use self::inbox::AttemptState;
+use self::overlay::Offer;
+pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::stalls::OnStall;
 pub(crate) use self::terms::Terms;
-use crate::budget::{Budget, Limits};
+use crate::budget::{Budget, Limits, Share};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
 use crate::protocol::{
-    AttemptId, Estimate, Finish, Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask, Target,
-    TermsOf,
+    AttemptId, Estimate, FetchSlice, Finish, Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask,
+    Target, TermsOf,
 };
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
@@ -65,6 +68,8 @@ pub struct Engine {
     pub federation: OnceLock<Box<dyn Federation>>,
     host: Box<dyn Host>,
     attempts: Mutex<Attempts>,
+    /// The overlays of the updates that entered here.
+    overlays: Mutex<FxHashMap<AttemptId, Offer>>,
     tasks_running: AtomicUsize,
 }
 
@@ -75,6 +80,20 @@ struct Attempts {
     /// Those that this node coordinates.
     running: FxHashMap<AttemptId, OnStall>,
     unannounced: FxHashMap<NodeId, Vec<(AttemptId, Vec<NodeId>)>>,
+    /// The share of all attempts that read one overlay.
+    overlay_shares: FxHashMap<AttemptId, Weak<Share>>,
+}
+
+impl Attempts {
+    fn share(&mut self, id: AttemptId, budget: &Arc<Budget>) -> Arc<Share> {
+        if id.overlay.is_none() {
+            return budget.share();
+        }
+        let known = self.overlay_shares.entry(id.of_overlay()).or_default();
+        let share = known.upgrade().unwrap_or_else(|| budget.share());
+        *known = Arc::downgrade(&share);
+        share
+    }
 }
 
 impl Engine {
@@ -94,6 +113,7 @@ impl Engine {
             federation: OnceLock::new(),
             host: Box::new(host),
             attempts: Mutex::default(),
+            overlays: Mutex::default(),
             tasks_running: AtomicUsize::new(0),
         });
         engine.serve(|engine, cell: RunCell| {
@@ -111,6 +131,7 @@ impl Engine {
         engine.serve(|engine, call: Estimate| {
             engine.clone().run_call(call.target, task::estimate(engine, call))
         });
+        engine.serve(|engine, call: FetchSlice| async move { engine.offered_slice(call) });
         engine.serve(calls::pass_on::<Push>);
         engine.serve(calls::pass_on::<TermsOf>);
         engine.serve(calls::pass_on::<Intern>);
@@ -188,7 +209,7 @@ impl Engine {
         if attempts.abandoned.contains(&id) {
             return Err(self.cannot("the attempt was abandoned"));
         }
-        let state = Arc::new(AttemptState::new(self.env.random.u64(), &self.budget));
+        let state = Arc::new(AttemptState::new(self.env.random.u64(), attempts.share(id, &self.budget)));
         attempts.states.insert(id, state.clone());
         Ok(state)
     }
@@ -224,8 +245,9 @@ impl Engine {
         read(&snapshot).map_err(|error| self.blame_disk(target.shard, error))
     }
 
-    pub(crate) fn begin(&self, on_stall: OnStall) -> AttemptId {
-        let id = AttemptId { entry: self.env.node, nonce: self.env.random.u64() };
+    pub(crate) fn begin(&self, overlay: Option<&SharedOverlay>, on_stall: OnStall) -> AttemptId {
+        let overlay = overlay.map(|overlay| overlay.id.nonce);
+        let id = AttemptId { entry: self.env.node, nonce: self.env.random.u64(), overlay };
         self.attempts.lock().running.insert(id, on_stall);
         id
     }
@@ -280,7 +302,8 @@ impl Engine {
             let cutoff = Instant::now();
             sleep(SWEEP_INTERVAL).await;
             let old: Vec<AttemptId> = {
-                let states = &self.attempts.lock().states;
+                let Attempts { states, overlay_shares, .. } = &mut *self.attempts.lock();
+                overlay_shares.retain(|_, share| share.strong_count() > 0);
                 states.iter().filter(|(_, state)| state.started_at <= cutoff).map(|(id, _)| *id).collect()
             };
             let check = async |id: AttemptId| {

@@ -10,6 +10,7 @@ use hexad_scheduler::Job;
 use tokio::time::Instant;
 
 use super::exchange::Exchange;
+use super::overlay::lay_over;
 use super::{Context, Engine, Tidy};
 use crate::operator::{self, Op, Rows};
 use crate::protocol::{Estimate, Report, RunTask, Source, Task};
@@ -66,13 +67,7 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask) -> Resul
         + pipeline.ops.iter().map(Op::scratch_ids).sum::<usize>();
     let mut context = Context::new(engine, job, header, shard, number, ids_per_row)?;
     context.snapshot = Some(match overlay {
-        Some(changes) => context
-            .state
-            .overlaid
-            .lock()
-            .entry(shard)
-            .or_insert_with(|| snapshot.with_overlay(&changes))
-            .clone(),
+        Some(slice) => lay_over(&context, snapshot, slice).await?,
         None => snapshot,
     });
     for input in inputs {

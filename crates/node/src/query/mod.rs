@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
-use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay};
+use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay};
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result, ShardId};
 use hexad_runtime::Env;
@@ -35,7 +35,7 @@ pub struct QueryRequest {
     pub client: String,
     /// The snapshot to read, if not the latest.
     pub at: Option<ReadPoint>,
-    pub overlay: Option<Arc<Overlay>>,
+    pub overlay: Option<Arc<SharedOverlay>>,
 }
 
 pub struct Answer<S> {
@@ -153,6 +153,11 @@ impl Node {
         let query = Query { node: self, request, program, job: job.clone() };
         let first = Plan { point, layout, replicas: route.replicas };
         scheduler.run(&job, query.attempts(router, first, new_sink)).await
+    }
+
+    /// Lets queries read the uncommitted `changes` of an update that holds `request_bytes` of the query memory.
+    pub(crate) fn share_overlay(&self, changes: Overlay, request_bytes: usize) -> SharedOverlay {
+        self.queries.engine.share_overlay(changes, request_bytes)
     }
 
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.

@@ -103,6 +103,8 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 )?;
                 seen.snapshot.get_or_insert(view.commit());
                 seen.patterns.extend(patterns);
+                // Its overlay takes memory that the new changes may need.
+                drop(view);
                 let (deadline, is_cancelled) = (request.deadline, cancel.flag());
                 let must_stop = move || Instant::now() > deadline || is_cancelled.load(Relaxed);
                 changes = off_thread(node, changes, move |changes| {

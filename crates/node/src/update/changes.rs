@@ -12,7 +12,8 @@ use spargebra::term::GroundTerm;
 use super::reads::{Graphs, Read};
 use crate::Placeholders;
 
-/// A quad is held in a set here, and is copied into a write, a record and a message.
+/// A quad is held in a set here, and is copied into a write, a record and a message. Until then, the same room
+/// serves for an overlay and its slices.
 const QUAD_BYTES: usize = 5 * size_of::<Quad>();
 /// So is a term's text.
 const TERM_COPIES: usize = 4;
@@ -124,13 +125,23 @@ impl Changes {
 pub(super) struct Allowance {
     reservation: Reservation,
     bytes_max: usize,
+    held_bytes: usize,
 }
 
 impl Allowance {
     /// The request holds `held_bytes` of the pool already. Waiting for that part to come free would be in vain.
     pub fn new(memory: &Memory, pool: Pool, held_bytes: usize) -> Self {
         let limit = memory.limit(pool);
-        Self { reservation: memory.empty(pool), bytes_max: (limit / 2).min(limit.saturating_sub(held_bytes)) }
+        Self {
+            reservation: memory.empty(pool),
+            bytes_max: (limit / 2).min(limit.saturating_sub(held_bytes)),
+            held_bytes,
+        }
+    }
+
+    /// How much of the pool the request holds, with this allowance.
+    pub fn request_bytes(&self) -> usize {
+        self.held_bytes + self.reservation.bytes()
     }
 
     /// Makes sure that `bytes` are reserved in all.

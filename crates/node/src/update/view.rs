@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use hexad_exec::{Overlay, SharedOverlay};
 use hexad_log::{ReadPattern, ReadPoint};
 use hexad_model::{AnswerRows, Commit, Error, GraphTarget, Id, Quad, Result, TermList};
 use hexad_runtime::Pool;
@@ -15,7 +16,7 @@ use spargebra::term::Variable;
 use super::UpdateRequest;
 use super::changes::{Allowance, Changes};
 use super::reads::{Domain, End, Read};
-use crate::{AnswerSink, Explain, Node, Overlay, Placeholders, QueryRequest};
+use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest};
 
 /// With more reads than this, all changes go into the overlay without being tested against each.
 const FILTERED_READS_MAX: usize = 32;
@@ -35,7 +36,7 @@ pub(super) struct View<'a> {
     dataset: Option<&'a QueryDataset>,
     base_iri: Option<&'a Iri<String>>,
     at: ReadPoint,
-    overlay: Option<Arc<Overlay>>,
+    overlay: Option<Arc<SharedOverlay>>,
 }
 
 impl<'a> View<'a> {
@@ -193,7 +194,7 @@ async fn overlay(
     request: &UpdateRequest,
     reads: &[Read],
     changes: &mut Changes,
-) -> Result<Option<Arc<Overlay>>> {
+) -> Result<Option<Arc<SharedOverlay>>> {
     let patterns: Vec<_> = reads.iter().map(|read| changes.pattern(read)).collect();
     // A clause of plain triple patterns can see only the quads that match one. Any other clause is shown every
     // change, so that its answer never rests on what we infer about paths or graphs.
@@ -220,7 +221,7 @@ async fn overlay(
     for id in placeholders_in(&mut overlay) {
         *id = ids[id.counter() as usize];
     }
-    Ok(Some(Arc::new(overlay)))
+    Ok(Some(Arc::new(node.share_overlay(overlay, changes.allowance.request_bytes()))))
 }
 
 fn placeholders_in(overlay: &mut Overlay) -> impl Iterator<Item = &mut Id> {
