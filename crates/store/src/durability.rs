@@ -162,8 +162,7 @@ impl ShardStore {
             on_disk.runs.replacing(&change.replaced, &added[0])
         });
         let durable = on_disk.manifest.durable.max(change.durable);
-        let mut clears = Vec::clone(&self.layers().clears);
-        clears.retain(|&(commit, target)| {
+        let clears = self.layers().clears.filtered(|commit, target| {
             commit <= durable && runs.indexes.iter().flatten().any(|run| run.is_touched_by(commit, target))
         });
         let lineage = if durable > on_disk.manifest.durable {
@@ -184,9 +183,10 @@ impl ShardStore {
         manifest.write(&self.disk, &self.dir)?;
 
         let arranging = self.arranging.lock();
+        let mut clears = manifest.clears.clone();
+        clears.add_after(&self.layers().clears, durable);
         self.change_layers(|layers, state| {
-            let later = layers.clears.iter().filter(|(commit, _)| *commit > durable);
-            layers.clears = Arc::new(manifest.clears.iter().chain(later).copied().collect());
+            (layers.clears, state.durable_clears) = (clears, manifest.clears.len());
             layers.deltas.retain(|delta| delta.first_commit > durable);
             layers.runs = runs.clone();
             (state.durable, state.applied) = (durable, state.applied.max(durable));

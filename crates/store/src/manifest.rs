@@ -1,11 +1,12 @@
 //! The one file of a store that is ever replaced. It says which runs make up the durable state; any other
 //! run in the folder is left over from a crash.
 
-use hexad_model::{Commit, Error, GraphTarget, RaftTerms, Result, ShardId};
+use hexad_model::{Commit, Error, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::Cache;
+use crate::clears::ClearLog;
 use crate::file::{seal, unseal};
 use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
 
@@ -47,7 +48,7 @@ pub(crate) struct Manifest {
     pub next_run_number: u64,
     /// Within each list, oldest first.
     pub runs: Vec<RunName>,
-    pub clears: Vec<(Commit, GraphTarget)>,
+    pub clears: ClearLog,
     pub lineage: Lineage,
 }
 
@@ -59,7 +60,7 @@ impl Manifest {
             horizon: 0,
             next_run_number: 0,
             runs: Vec::new(),
-            clears: Vec::new(),
+            clears: ClearLog::default(),
             lineage: Lineage::default(),
         }
     }

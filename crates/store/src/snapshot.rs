@@ -72,7 +72,7 @@ impl Snapshot {
     pub fn with_overlay(&self, changes: &ShardChanges) -> Self {
         let mut view = View::clone(&self.0);
         let commit = view.at + 1 + view.overlays.len() as Commit;
-        changes.clears.iter().for_each(|target| view.clears.add(commit, *target));
+        view.clears.add(commit, &changes.clears);
         let mut charge = view.memory.empty(Pool::Query);
         charge.force_grow(Delta::bytes_for(changes));
         view.overlays.push(Arc::new(Delta::new(commit, changes, charge)));

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
-use hexad_runtime::{Disk, Env, Memory, Pool};
+use hexad_model::{Commit, Error, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
+use hexad_runtime::{Disk, Env, Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::clears::Clears;
+use crate::clears::ClearLog;
 use crate::compaction::Job;
 use crate::delta::Delta;
 use crate::durability::Durable;
@@ -21,7 +21,7 @@ use crate::{Cache, Snapshot};
 const DELTA_SIZE_RATIO: usize = 4;
 /// Bounds the time that one commit spends on merging deltas, and that a flush takes.
 const FLUSH_BYTES: usize = 16 << 20;
-/// Every snapshot pays for each clear, and only a flush finds those that hide nothing.
+/// Clears take memory, and only a flush finds those that hide nothing.
 const FLUSH_CLEARS: usize = 1000;
 /// With more runs than this in one list, writers should wait for compaction.
 const BACKLOG_RUNS: usize = 24;
@@ -32,8 +32,8 @@ pub(crate) struct Layers {
     pub runs: Arc<Runs>,
     /// Oldest first, and all newer than every run.
     pub deltas: Vec<Arc<Delta>>,
-    /// In commit order. Only those that may still hide something.
-    pub clears: Arc<Vec<(Commit, GraphTarget)>>,
+    /// Only those that may still hide something.
+    pub clears: ClearLog,
 }
 
 impl Layers {
@@ -51,6 +51,10 @@ pub(crate) struct State {
     pub flushing: Commit,
     /// It may run ahead of `applied`, but never lags behind it.
     pub lineage: Lineage,
+    /// How many of the clears are in the manifest.
+    pub durable_clears: usize,
+    /// Counts the clears against the memory for deltas, so that the deltas make room for them.
+    clears_charge: Reservation,
 }
 
 /// One replica of one shard. Every method may be called from any thread, and those that return a `Result`
@@ -69,7 +73,7 @@ pub struct ShardStore {
     pub(crate) applying: Mutex<()>,
     pub(crate) flushing: Mutex<()>,
     pub(crate) on_disk: Mutex<Durable>,
-    /// Held while the list of deltas is rewritten.
+    /// Held while the list of deltas or of clears is rewritten.
     pub(crate) arranging: Mutex<()>,
     /// Never held for more than a few pointer copies.
     pub(crate) state: Mutex<State>,
@@ -117,11 +121,15 @@ impl ShardStore {
             return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
         }
         let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
+        let mut clears_charge = env.memory.empty(Pool::Delta);
+        clears_charge.force_grow(manifest.clears.size_bytes());
         let state = State {
+            durable_clears: manifest.clears.len(),
+            clears_charge,
             layers: Arc::new(Layers {
                 runs: runs.clone(),
                 deltas: Vec::new(),
-                clears: manifest.clears.clone().into(),
+                clears: manifest.clears.clone(),
             }),
             applied: manifest.durable,
             durable: manifest.durable,
@@ -203,6 +211,9 @@ impl ShardStore {
         let mut state = self.state.lock();
         let mut layers = Layers::clone(&state.layers);
         change(&mut layers, &mut state);
+        let (charge, bytes) = (&mut state.clears_charge, layers.clears.size_bytes());
+        charge.shrink(charge.bytes().saturating_sub(bytes));
+        charge.force_grow(bytes - charge.bytes());
         let old = std::mem::replace(&mut state.layers, Arc::new(layers));
         drop(state);
         drop(old);
@@ -227,14 +238,15 @@ impl ShardStore {
             charge.force_grow(bytes);
         }
         let delta = Arc::new(Delta::new(commit, changes, charge));
+        let arranging = self.arranging.lock();
+        let mut clears = self.layers().clears.clone();
+        clears.add(commit, &changes.clears);
         self.change_layers(|layers, state| {
             layers.deltas.push(delta);
-            if !changes.clears.is_empty() {
-                Arc::make_mut(&mut layers.clears)
-                    .extend(changes.clears.iter().map(|target| (commit, *target)));
-            }
+            layers.clears = clears;
             state.applied = state.applied.max(commit);
         });
+        drop(arranging);
         self.merge_deltas();
         Ok(())
     }
@@ -283,7 +295,7 @@ impl ShardStore {
                 "commit {at} is outside the history of shard {shard}, which runs from {horizon} to {applied}"
             )));
         }
-        let (clears, memory) = (Clears::up_to(&layers.clears, at), self.memory.clone());
+        let (clears, memory) = (layers.clears.up_to(at), self.memory.clone());
         Ok(Snapshot(Arc::new(View {
             shard: self.shard,
             at,
@@ -297,10 +309,12 @@ impl ShardStore {
 
     /// Whether the deltas or the new clears are enough to be worth a flush, or memory for deltas is getting short.
     pub fn needs_flush(&self) -> bool {
-        let (layers, durable) = (self.layers(), self.durable());
-        let old_clears = layers.clears.partition_point(|(commit, _)| *commit <= durable);
+        let (layers, old_clears) = {
+            let state = self.state.lock();
+            (state.layers.clone(), state.durable_clears)
+        };
         // A flush writes all the clears that it keeps, so it waits until they have doubled.
-        if layers.clears.len() - old_clears >= FLUSH_CLEARS.max(old_clears) {
+        if layers.clears.len().saturating_sub(old_clears) >= FLUSH_CLEARS.max(old_clears) {
             return true;
         }
         let bytes = layers.delta_bytes();

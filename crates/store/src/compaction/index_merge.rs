@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hexad_model::{Commit, Result};
 
-use crate::clears::Clears;
+use crate::clears::{Clears, LastGraph};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
 use crate::entry::Entry;
 use crate::file::{RunWriter, Sink, Stream, Table};
@@ -109,6 +109,7 @@ pub(crate) struct IndexMerge {
     /// It is before the next run's first commit, so that runs stay in order of age.
     settled: Commit,
     clears: Clears,
+    last_graph: LastGraph,
     has_oldest_run: bool,
     previous: Option<Entry>,
 }
@@ -127,6 +128,7 @@ impl IndexMerge {
             writer: RunWriter::new(sink, runs[0].order),
             settled,
             clears,
+            last_graph: None,
             has_oldest_run,
             previous: None,
         }
@@ -147,7 +149,7 @@ impl IndexMerge {
                     newer.quad() == entry.quad() && newer.commit().max(self.settled) == commit
                 });
                 let is_spent = !entry.is_insert() && commit == self.settled && self.has_oldest_run;
-                if !is_superseded && !is_spent && !self.clears.hide(entry) {
+                if !is_superseded && !is_spent && !self.clears.hide(entry, &mut self.last_graph) {
                     self.writer.push_entry(Entry::new(entry.columns, commit, entry.is_insert()))?;
                 }
             }

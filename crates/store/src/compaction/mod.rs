@@ -16,7 +16,7 @@ use hexad_runtime::Reservation;
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
 pub(crate) use index_merge::{IndexMerge, merge_next};
 
-use crate::clears::Clears;
+use crate::clears::ClearLog;
 use crate::file::Sink;
 use crate::run::{IndexRun, RunFile};
 use crate::store::{Layers, ShardStore};
@@ -110,12 +110,8 @@ fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>>
     (tombstones > 0 && tombstones * DEAD_SHARE >= entries).then_some(0..settled.len().min(MERGE_WIDTH_MAX))
 }
 
-/// The whole list, if its oldest run keeps many clears alive. Every snapshot and every manifest pays for those.
-fn often_cleared(
-    runs: &[Arc<IndexRun>],
-    clears: &[(Commit, GraphTarget)],
-    horizon: Commit,
-) -> Option<Range<usize>> {
+/// The whole list, if its oldest run keeps many clears alive. They take memory, and every manifest lists them.
+fn often_cleared(runs: &[Arc<IndexRun>], clears: &ClearLog, horizon: Commit) -> Option<Range<usize>> {
     let oldest = runs.first()?;
     let settled =
         clears.iter().filter(|(commit, _)| (oldest.summary.first_commit + 1..=horizon).contains(commit));
@@ -123,10 +119,10 @@ fn often_cleared(
     (settled.count() as u64 > allowed).then_some(0..runs.len().min(MERGE_WIDTH_MAX))
 }
 
-fn is_much_cleared(run: &IndexRun, clears: &[(Commit, GraphTarget)], horizon: Commit) -> bool {
+fn is_much_cleared(run: &IndexRun, clears: &ClearLog, horizon: Commit) -> bool {
     let settled =
         clears.iter().filter(|(commit, target)| *commit <= horizon && run.is_touched_by(*commit, *target));
-    let cleared = settled.map(|(_, target)| match (run.summary.entries_in(*target), target) {
+    let cleared = settled.map(|(_, target)| match (run.summary.entries_in(target), target) {
         (Some(entries), _) => entries,
         (None, GraphTarget::One(_)) => 0,
         (None, _) => run.summary.entries,
@@ -192,7 +188,7 @@ impl ShardStore {
                     .get(plan.range.end)
                     .map_or(horizon, |next| horizon.min(next.summary.first_commit.saturating_sub(1)));
                 let runs = &runs[plan.range.clone()];
-                let clears = Clears::up_to(&layers.clears, horizon);
+                let clears = layers.clears.up_to(horizon);
                 Merge::Index(Box::new(IndexMerge::new(runs, plan.range.start == 0, settled, clears, sink)))
             }
             None => {

@@ -4,7 +4,7 @@ use hexad_model::{Commit, Id, Order, Result};
 
 use super::Matches;
 use super::seeker::Seeker;
-use crate::clears::Clears;
+use crate::clears::{Clears, LastGraph};
 use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
 use crate::run::IndexRun;
 use crate::snapshot::View;
@@ -40,7 +40,7 @@ impl Join<'_> {
     #[inline]
     fn sees(&self, run: &IndexRun, (graph, stamp): (u64, u64)) -> bool {
         let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
-        sample.commit() <= self.view.at && !self.view.clears.hide(&sample)
+        sample.commit() <= self.view.at && !self.view.clears.hide(&sample, &mut None)
     }
 }
 
@@ -63,6 +63,7 @@ struct Batch {
     has_tombstones: bool,
     /// The versions of a quad can straddle two blocks or two batches.
     previous: Option<[u64; 4]>,
+    last_graph: LastGraph,
 }
 
 impl Layer {
@@ -273,7 +274,10 @@ impl Batch {
         let mut kept = start;
         for index in start..self.rows.len() {
             let entry = self.rows[index];
-            if entry.commit() <= at && self.previous != Some(entry.columns) && !clears.hide(&entry) {
+            if entry.commit() <= at
+                && self.previous != Some(entry.columns)
+                && !clears.hide(&entry, &mut self.last_graph)
+            {
                 self.previous = Some(entry.columns);
                 self.rows[kept] =
                     Row { columns: entry.columns, stamp: row_stamp(key_position, entry.is_insert()) };

@@ -113,6 +113,23 @@ fn clears_of_many_small_graphs_do_not_pile_up() {
 }
 
 #[test]
+fn remembered_clears_count_against_the_memory_budget_until_they_are_compacted() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = open(&env);
+        let mut changes = numbered_commit(1, 10_000);
+        changes.inserts.iter_mut().for_each(|(_, quad)| quad.graph = quad.subject);
+        store.apply(1, &changes).unwrap();
+        let clears = changes.term_ids.iter().copied().map(GraphTarget::One).collect();
+        store.apply(2, &ShardChanges { clears, ..ShardChanges::default() }).unwrap();
+        store.flush().unwrap();
+        assert!(env.memory.used(Pool::Delta) >= 10_000 * size_of::<Id>());
+        settle(&store);
+        assert_eq!(env.memory.used(Pool::Delta), 0);
+    });
+}
+
+#[test]
 fn many_clears_call_for_a_flush_even_without_any_quads() {
     sim::run(0, async |world| {
         let store = open(&world.start(1));
