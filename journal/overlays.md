@@ -18,6 +18,9 @@ Only the second was built. The overlay is registered like an attempt, so nodes f
 one share of the memory, and that share knows what the update itself holds. The index is reserved before it is built, and an update that has no room for
 it even alone gets a 422. The limit on arms in a stage is gone. The request above now succeeds, and the entry node peaks at 63 to 67 MiB (unoptimised build).
 
+Trying other sizes showed a relative: the changes, the overlay and the solutions of a `WHERE` clause can each fit, but not all together. Such an update was
+run 40 times and then got a 429. It now gets a 422 once it has begun three tries in a row with the pool to itself, and has run out of memory in each.
+
 ## The clears that a shard remembers
 
 A shard remembers each `DROP` of an existing graph until a compaction. The list was copied by every commit that added to it and three times by every flush,

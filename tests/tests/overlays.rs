@@ -41,3 +41,11 @@ fn a_lone_update_whose_changes_cannot_be_indexed_is_not_told_to_try_again() {
     assert!(reply.text().contains("no room for the changes of the earlier operations"), "{}", reply.text());
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
+
+#[test]
+fn a_lone_update_whose_solutions_do_not_fit_beside_its_changes_is_not_told_to_try_again() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("threads", "8").start();
+    let text = format!("{} ; DELETE WHERE {{ ?s ?p ?o }} ; CLEAR DEFAULT", squaring(&cluster, 270));
+    let reply = cluster.update(1, &text);
+    assert!(matches!(reply.status, 204 | 422), "{}", reply.text());
+}

@@ -59,6 +59,7 @@ impl Pool {
 struct Account {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    refusals: AtomicUsize,
     /// Callers of `reserve` that wait, so that a release need not lock when there are none.
     waiters: AtomicUsize,
     released: Notify,
@@ -78,6 +79,7 @@ impl Memory {
         let accounts = Pool::ALL.map(|pool| Account {
             limit_bytes: pool.limit_bytes(pooled_bytes),
             used_bytes: AtomicUsize::new(0),
+            refusals: AtomicUsize::new(0),
             waiters: AtomicUsize::new(0),
             released: Notify::new(),
         });
@@ -94,6 +96,11 @@ impl Memory {
 
     pub fn used(&self, pool: Pool) -> usize {
         self.account(pool).used_bytes.load(SeqCst)
+    }
+
+    /// How often the pool has had no room for a reservation.
+    pub fn refusals(&self, pool: Pool) -> usize {
+        self.account(pool).refusals.load(SeqCst)
     }
 
     /// A reservation of nothing, to be grown.
@@ -170,6 +177,8 @@ impl Reservation {
         let grown = bytes == 0 || account.used_bytes.fetch_update(SeqCst, SeqCst, grow).is_ok();
         if grown {
             self.bytes += bytes;
+        } else {
+            account.refusals.fetch_add(1, SeqCst);
         }
         grown
     }

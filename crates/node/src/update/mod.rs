@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use hexad_log::{IdempotencyKey, ReadPattern, Reads};
 use hexad_model::{Commit, Error, GraphTarget, Result};
+use hexad_runtime::Pool;
 use hexad_sparql::Update;
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +32,11 @@ use crate::{Node, WriteRequest};
 const ATTEMPTS_MAX: u32 = 40;
 /// Before attempt n, an update waits for up to 2^n ms, so that rivals for one entity fall out of step.
 const BACK_OFF_MAX: Duration = Duration::from_millis(250);
+/// An update is too large for this node if it begins so many tries in a row with the query memory to itself, and
+/// runs out of it in each. In a single try, a rival may have come and gone.
+const LONE_FAILURES_MAX: u32 = 3;
+/// The query memory counts as free while others hold less than one part in so many.
+const FREE_BELOW_PARTS: usize = 16;
 
 pub struct UpdateRequest {
     /// Names its queries in the logs.
@@ -57,9 +63,25 @@ impl Node {
             Error::Conflict("other writes kept changing what this update reads; nothing was changed".into())
         };
         let mut refusal = conflict();
+        let (memory, mut lone_failures) = (&self.env().memory, 0);
         for number in 1..=ATTEMPTS_MAX {
-            let began = Instant::now();
-            match attempt::run(self, &request).await {
+            let (began, refusals) = (Instant::now(), memory.refusals(Pool::Query));
+            let is_alone =
+                memory.used(Pool::Query) <= request.held_bytes + memory.limit(Pool::Query) / FREE_BELOW_PARTS;
+            // Its changes, their overlay, its queries and their solutions each reserve memory of their own. They
+            // may fit one by one and not together, and then trying again cannot help.
+            let outcome = if is_alone && lone_failures >= LONE_FAILURES_MAX {
+                Err(Error::OverBudget(
+                    "this update needs more memory than a node has for it; split it, or use a bulk load"
+                        .into(),
+                ))
+            } else {
+                attempt::run(self, &request).await
+            };
+            let ran_out =
+                matches!(outcome, Err(Error::Overloaded(_))) && memory.refusals(Pool::Query) != refusals;
+            lone_failures = if is_alone && ran_out { lone_failures + 1 } else { 0 };
+            match outcome {
                 Err(Error::Conflict(_)) => refusal = conflict(),
                 // Writers are slowed, not dropped.
                 Err(error @ Error::Overloaded(_)) => refusal = error,
