@@ -65,6 +65,28 @@ fn one_zone_keeps_every_write_works_alone_and_grows_back_to_three() {
 }
 
 #[test]
+fn with_two_zones_emptied_the_launcher_names_the_commands_that_go_on_and_they_keep_every_write() {
+    let cluster = Cluster::builder().nodes(3).set("review_interval", "200ms").start();
+    (0..5).for_each(|number| _ = write(&cluster, 1, number));
+    let (_, lost) = zones(&cluster);
+    cluster.kill_all(&cluster.ids());
+    lost.iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+
+    let launch = cluster.hexad(&["cluster", "up", "--dir", cluster.dir().to_str().unwrap(), "--wait=60"]);
+    let advice = String::from_utf8(launch.stderr).unwrap();
+    assert!(!launch.status.success() && advice.contains("2 of the 3 voters"), "{advice}");
+    let commands: Vec<&str> = advice.lines().filter_map(|line| line.strip_prefix("  hexad ")).collect();
+    assert_eq!(commands.len(), 3, "{advice}");
+    for command in commands {
+        let output = cluster.hexad(&Vec::from_iter(command.split(' ')));
+        assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+    for node in cluster.ids() {
+        assert_eq!(writes(&cluster, node), Vec::from_iter(0..5));
+    }
+}
+
+#[test]
 fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
     let cluster = Cluster::builder().nodes(6).set("voters_max", "3").set("flush_interval", "100ms").start();
     let (survivors, lost) = zones(&cluster);

@@ -29,6 +29,9 @@ pub struct Readiness {
     /// Why the commit log has no leader, and what would give it one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outage: Option<String>,
+    /// Why its voter will not go on from the folders that the nodes have now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_commits: Option<String>,
 }
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -36,7 +39,7 @@ pub fn routes() -> Router<Arc<Server>> {
 }
 
 async fn ready(State(server): State<Arc<Server>>) -> Response {
-    let status = server.node.status();
+    let (status, log) = (server.node.status(), server.node.log().status());
     let readiness = Readiness {
         cluster: server.node.env().net.cluster().to_owned(),
         epoch: Some(server.node.identity().epoch),
@@ -45,7 +48,8 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         voter: status.voter,
         leader: status.leader,
         commit: status.commit,
-        outage: server.node.log().status().outage,
+        outage: log.outage,
+        missing_commits: log.missing_commits,
     };
     let detail = match status.state {
         NodeState::Ready => return Json(readiness).into_response(),

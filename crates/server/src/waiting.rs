@@ -114,6 +114,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
         leader: false,
         commit: 0,
         outage: None,
+        missing_commits: None,
     };
     probes::not_ready(&readiness, &waiting.bootstrap.obstacle().await)
 }

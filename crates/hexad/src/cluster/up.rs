@@ -26,6 +26,8 @@ const EXIT_TIME_MAX: Duration = Duration::from_secs(5);
 const NEW_JOIN_TIME_MAX: Duration = Duration::from_secs(2);
 /// On a machine that has lost its folders, the others get this long to start too.
 const JOIN_TIME_MAX: Duration = Duration::from_secs(15);
+/// Voters that find commits missing look again every two seconds, and may then hear from a node that was slow to start.
+const MISSING_COMMITS_TIME_MAX: Duration = Duration::from_secs(6);
 /// Asking a thousand starting nodes too often would be much of their work.
 const POLL_TIME_PER_NODE: Duration = Duration::from_millis(1);
 
@@ -129,13 +131,20 @@ pub async fn run(args: Args) -> Result<()> {
         (false, false) if has_lost_all => Some(JOIN_TIME_MAX),
         _ => None,
     };
-    let waited = async { wait(&args, &folder, &prober, awaited, children?, join_time_max).await }.await;
+    let is_everybody = has_all_nodes && stuck.is_empty();
+    let waited =
+        async { wait(&args, &folder, &prober, awaited, children?, join_time_max, is_everybody).await }.await;
     if waited.is_err() && is_new {
         super::down(&folder).await?;
     }
     let url = &wanted[0].http;
     match waited? {
         Waited::Started => report(&args, &entries, url, missing.len()),
+        Waited::MissingCommits(reason) => bail!(
+            "the nodes are running, but answer 503: {reason}. To go on from the folders as they are:\n  \
+             hexad cluster down --dir {dir}\n  hexad recover --dir {dir}\n  hexad cluster up --dir {dir}",
+            dir = args.dir.display()
+        ),
         Waited::NoCluster if is_new => println!(
             "This machine's nodes are waiting for their cluster. If it is a new one, start its other machines, \
              and then run: hexad cluster init --endpoint {url}"
@@ -267,9 +276,13 @@ enum Waited {
     Started,
     /// The nodes run, but have found no cluster to join.
     NoCluster,
+    /// Every node runs, but for this reason their folders are not enough, so waiting longer would not help.
+    MissingCommits(String),
 }
 
 /// Until each node is ready; or with `--only`, until it listens. A node that exits is reported at once.
+///
+/// `is_everybody` says that the cluster has no other nodes, which might bring commits that these lack.
 async fn wait(
     args: &Args,
     folder: &Folder,
@@ -277,11 +290,13 @@ async fn wait(
     mut awaited: Vec<&Member>,
     mut children: BTreeMap<NodeId, Child>,
     join_time_max: Option<Duration>,
+    is_everybody: bool,
 ) -> Result<Waited> {
     let is_brief = !args.only.is_empty();
     let deadline = Instant::now() + if is_brief { EXIT_TIME_MAX } else { Duration::from_secs(args.wait) };
     ensure!(is_brief || !awaited.is_empty(), "the nodes are running, but none answers; are they paused?");
     let mut join_deadline = join_time_max.map(|time| Instant::now() + time);
+    let mut missing_since = None;
     loop {
         let answers = prober.ask(awaited.iter().copied()).await;
         if answers.iter().flatten().any(|answer| answer.epoch.is_some()) {
@@ -289,6 +304,15 @@ async fn wait(
         }
         if answers.iter().all(Option::is_some) && join_deadline.is_some_and(|at| Instant::now() > at) {
             return Ok(Waited::NoCluster);
+        }
+        let has_all_answers = is_everybody && !is_brief && answers.iter().all(Option::is_some);
+        match answers.iter().flatten().find_map(|it| it.missing_commits.clone()).filter(|_| has_all_answers) {
+            Some(reason) => {
+                if missing_since.get_or_insert_with(Instant::now).elapsed() > MISSING_COMMITS_TIME_MAX {
+                    return Ok(Waited::MissingCommits(reason));
+                }
+            }
+            None => missing_since = None,
         }
         let mut answers = answers.into_iter();
         awaited

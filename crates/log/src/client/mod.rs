@@ -52,6 +52,8 @@ pub struct LogStatus {
     pub problem: Option<String>,
     /// Why the log has no leader and what would give it one, if this node's last attempt to reach it failed.
     pub outage: Option<String>,
+    /// Why this voter will not go on from the logs that it has heard of. It takes another disk, or a recovery.
+    pub missing_commits: Option<String>,
 }
 
 pub(crate) struct Shared {
@@ -214,6 +216,7 @@ impl Log {
             is_abstaining: !view.is_voting && self.0.layouts.voters().contains(&self.0.env.node),
             is_in_touch: heard.in_touch_at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR),
             outage: self.0.outage(),
+            missing_commits: view.missing_commits,
             disk_bytes: voter.map_or(0, |voter| voter.store.disk_bytes()),
             problem: view.problem.or_else(|| {
                 let failure = self.0.voter_failure.lock().clone()?;

@@ -90,6 +90,8 @@ pub(crate) struct View {
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
     pub problem: Option<String>,
+    /// Why it will not vote, if its last conclusive survey found that commits may be missing.
+    pub missing_commits: Option<String>,
 }
 
 enum Input {
@@ -345,6 +347,7 @@ impl Voter {
                 && self.syncs.busy_ticks() < FRESH_TICKS
                 && raft.raft_log.committed >= self.abstention.leader_commit,
             problem: self.disk_problem().or_else(|| self.abstention.problem.clone()),
+            missing_commits: self.abstention.problem.clone().filter(|_| !self.abstention.is_over()),
         };
         self.shared.hear(view.news);
         self.view.send_if_modified(|old| std::mem::replace(old, view.clone()) != view);

@@ -137,8 +137,8 @@ impl Surveyor<'_> {
         if blank >= majority(voters.len()) && committed.max(*shared.known_commit.borrow()) > FOUNDING_COMMIT {
             let problem = format!(
                 "{blank} of the {} voters have started on empty folders, and their own may hold commits that the \
-                 others lack. If those disks are only unmounted, put them back; if they are gone for good, see \
-                 `hexad recover`",
+                 others lack. If those disks are only unmounted, put them back; if they are gone for good, stop \
+                 every node and run `hexad recover`",
                 voters.len()
             );
             tracing::error!("{problem}");
