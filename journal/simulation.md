@@ -73,8 +73,12 @@ Seed 103348 was [a bug](simulated-operator.md), and so was 100017 in an earlier 
 replaced the only copy in a cluster of one zone. All five pass with the changes up to 1f3321d, and so did the 3,000 of the operator's
 4,500 seeds that were run again. The whole has not been repeated since.
 
-The two cold starts still fail. A voter that had been away loses its vote just after the test has counted six, so five restart without
-one and wait, as five must. The test needs to count again before it cuts the power.
+The two cold starts are not mended, although later changes of timing have made those seeds pass. In both, a voter was cut off for longer than
+`dead_after` (3 s). The leader's last question to it was sent before the cut healed and timed out after, so its vote went 0.5 and 0.9 s after it was back,
+and after the test had counted six. The power failed before the vote was returned, so five restarted without one and waited, as five must.
+Asking again would only move that window: a node can always return just after the last question, and one that is cut off calls itself ready for 8 s.
+So the test assumes what the cluster cannot promise. It needs to count again when it cuts the power. If there are then five, it should check
+that the missing vote is that of the voter which was away, leave the disks sound, and require a write after `resume`, as it does with three.
 
 ## Can it fail?
 
