@@ -56,3 +56,7 @@ Three kinds of failure were the simulated operator's own, and it now does what a
 - A recovery is checked to keep every file that it replaces. What a node sets aside after `resume` is checked only by the tests of `resume`.
 - The log can wait needlessly: if a founder is so slow that it has no log yet when a second of three loses its disk, it takes `hexad recover`.
 - Only empty folders can be told apart. If most voters come back as older copies at once, and the rest had lagged, writes are still lost.
+  Trying it showed something worse: a newer disk that was then put back rejoined, and answered with a write that the others lacked. Its voter compares
+  only entries that it knows to be committed, and a power cut loses that note. So a replica now compares the term of its last synced commit
+  with the log's, and stops its node. That misses two histories that began the same term. Skipping a random number of terms at every cold
+  start would tell those apart too, but it changes every election after a restart, and has not been tried.

@@ -207,7 +207,7 @@ pub struct Tick {
     pub through: Commit,
     /// In order, and at most one for each commit.
     pub events: Vec<(Commit, ShardEvent)>,
-    /// The Raft terms of all the commits in this stretch, with or without an event.
+    /// The Raft terms of all the commits in this stretch, with or without an event, and perhaps of the one before.
     pub terms: RaftTerms,
     /// A layout of this version or a later one knows of every layout change up to `through`.
     pub layout_version: Commit,

@@ -67,7 +67,7 @@ struct Batch {
     /// Never less than what was asked after.
     through: Commit,
     slices: Vec<Slice>,
-    /// Of the commits in this batch.
+    /// Of the commits in this batch, and of the one before if the source is a voter that still has it.
     terms: RaftTerms,
     /// Its `commit` is the last that the source could serve.
     news: News,

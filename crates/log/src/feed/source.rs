@@ -56,6 +56,10 @@ async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<Fe
     if fetch.after < FOUNDING_COMMIT {
         batch.through = FOUNDING_COMMIT;
     }
+    // As in Raft, the term of the commit before lets the caller check that it has followed the same history.
+    if let Some(term) = voter.store.term_of_entry(fetch.after).filter(|_| fetch.after <= last) {
+        batch.terms.push(fetch.after, term);
+    }
 
     let (mut batch_bytes, mut searched_bytes) = (0, 0);
     while batch.through < last && batch_bytes < BATCH_BYTES && searched_bytes < SEARCHED_BYTES_MAX {

@@ -124,6 +124,12 @@ impl Store {
         self.tail.lock().snapshot.index
     }
 
+    /// The term of the entry at `index`, if the log still holds it.
+    pub fn term_of_entry(&self, index: Commit) -> Option<u64> {
+        let tail = self.tail.lock();
+        (tail.snapshot.index < index && index <= tail.last).then(|| tail.term(index))
+    }
+
     pub fn last(&self) -> Position {
         let tail = self.tail.lock();
         Position { term: tail.term(tail.last), index: tail.last }

@@ -20,7 +20,9 @@ type Applied = Result<(), (Commit, Error)>;
 /// Ends only if the feed cannot be applied, with the least commit that a copy must hold to get past that.
 pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
     let shard = replica.shard;
-    shared.log.note_committed_term(store.lineage().terms.term_at(store.applied()).unwrap_or(0));
+    let synced = store.durable();
+    let synced_term = store.lineage().terms.term_at(synced);
+    shared.log.note_committed_term(synced_term.unwrap_or(0));
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
     loop {
         replica.rest_until(|role| !is_done(role)).await;
@@ -30,6 +32,16 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                 Ok(tick) => tick,
                 Err(Trimmed) => return store.applied() + 1,
             };
+            if synced == store.applied()
+                && synced_term.zip(tick.terms.term_at(synced)).is_some_and(|(own, logs)| own != logs)
+            {
+                shared.env.halt(Error::Invalid(format!(
+                    "this node's replica of shard {shard} holds commit {synced}, and the commit log has given that \
+                     number to another. It went on while more of the voters' disks were old than the cluster allows \
+                     for. Move this folder aside and keep it, since it may hold the only copy of some writes"
+                )));
+                return std::future::pending().await;
+            }
             let is_current = tick.is_current;
             if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {
                 tracing::warn!(%shard, commit, %error, "cannot apply a commit");

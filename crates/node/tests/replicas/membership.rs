@@ -194,6 +194,62 @@ fn a_voter_that_lagged_does_not_go_on_with_two_whose_disks_are_unmounted() {
 }
 
 #[test]
+fn a_write_on_one_voter_is_kept_when_the_other_two_come_back_as_older_copies() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 3, "early").await.unwrap();
+        let copies = [2, 3].map(|id| (id, world.disk(id).image()));
+        world.isolate(3);
+        sleep(Duration::from_secs(3)).await;
+        write(&cluster, 1, "late").await.unwrap();
+        (1..=3).for_each(|id| world.crash(id));
+        world.heal();
+        for (id, copy) in &copies {
+            world.disk(*id).restore(copy);
+            cluster.restart(*id).await.unwrap();
+        }
+        sleep(LONG).await;
+        assert!(matches!(write(&cluster, 3, "stray").await, Err(Error::Unavailable(_))));
+
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(3), "?s <p> ?o").await, 2);
+    });
+}
+
+/// No running node can know of the last write, so the cluster goes on without it.
+#[test]
+fn a_folder_with_a_write_that_older_copies_went_on_without_stops_when_it_is_put_back() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 3, "early").await.unwrap();
+        let leader = cluster.leader().unwrap();
+        let (follower, laggard) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+        let copies = [leader, follower].map(|id| (id, world.disk(id).image()));
+        world.isolate(laggard);
+        sleep(Duration::from_secs(3)).await;
+        write(&cluster, leader, "late").await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        (1..=3).for_each(|id| world.crash(id));
+        world.heal();
+        let own_disk = world.disk(follower).image();
+        copies.iter().for_each(|(id, copy)| world.disk(*id).restore(copy));
+        for id in 1..=3 {
+            cluster.restart(id).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        write(&cluster, laggard, "other").await.unwrap();
+
+        world.crash(follower);
+        world.disk(follower).restore(&own_disk);
+        let _ = cluster.restart(follower).await;
+        sleep(LONG).await;
+        assert!(!world.is_running(follower), "it has mixed the two histories");
+        assert_eq!(count_rows(&cluster.node(laggard), "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
 fn an_old_folder_finds_the_cluster_when_every_member_that_it_knew_has_left() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 4).await;
