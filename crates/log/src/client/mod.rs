@@ -1,6 +1,7 @@
 //! The log as every node sees it, whether or not it is a voter.
 
 mod append;
+mod contact;
 mod detour;
 mod layouts;
 pub(crate) mod outage;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::contact::Contact;
 pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 pub use self::layouts::saved_layout;
@@ -27,8 +29,6 @@ use crate::record::{Outcome, ReadPoint, Record};
 use crate::voter::messages::{News, Pin, ReportDurable};
 use crate::voter::{self, Handle};
 
-/// A node that has had no sign of a working log for this long is out of touch.
-const IN_TOUCH_FOR: Duration = Duration::from_secs(8);
 /// A node that is fed nothing asks for news this often.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -44,7 +44,7 @@ pub struct LogStatus {
     pub is_leader: bool,
     /// Whether this node is a voter that has not caught up since it started.
     pub is_abstaining: bool,
-    /// Whether it has lately had news from a log that has a leader.
+    /// Whether it has lately had news from a log that has a leader. News from before a freeze does not count.
     pub is_in_touch: bool,
     /// The size of this voter's log.
     pub disk_bytes: u64,
@@ -75,17 +75,11 @@ pub(crate) struct Shared {
     pub is_folder_new: AtomicBool,
     /// The voters that an operator has told this node's voter not to wait for.
     pub waived: Mutex<Vec<NodeId>>,
-    heard: Mutex<Heard>,
+    /// The latest leader that this node has heard of, and its term.
+    leader: Mutex<Option<(NodeId, u64)>>,
+    contact: Mutex<Contact>,
     reader: Reader,
     durable: Mutex<BTreeMap<ShardId, Commit>>,
-}
-
-#[derive(Default, Clone, Copy)]
-struct Heard {
-    /// The latest leader, and its term.
-    leader: Option<(NodeId, u64)>,
-    in_touch_at: Option<Instant>,
-    fed_at: Option<Instant>,
 }
 
 impl Log {
@@ -104,7 +98,8 @@ impl Log {
             relays: Relays::default(),
             known_term: AtomicU64::new(0),
             waived: Mutex::default(),
-            heard: Mutex::default(),
+            leader: Mutex::default(),
+            contact: Mutex::new(Contact::new()),
             reader: Reader::default(),
             durable: Mutex::default(),
         });
@@ -113,6 +108,7 @@ impl Log {
         detour::serve(&shared);
         layouts::start(&shared);
         shared.env.tasks.spawn(read::run(shared.clone())).detach();
+        shared.env.tasks.spawn(watch_for_freezes(shared.clone())).detach();
         shared.env.tasks.spawn(keep_in_touch(shared.clone())).detach();
         shared.env.tasks.spawn(report_durable(shared.clone())).detach();
         Ok(Self(shared))
@@ -207,14 +203,15 @@ impl Log {
     }
 
     pub fn status(&self) -> LogStatus {
-        let (heard, voter) = (*self.0.heard.lock(), self.0.voter().ok());
+        let (leader, voter) = (self.0.leader(), self.0.voter().ok());
+        let is_in_touch = self.0.contact.lock().is_in_touch();
         let view = voter.as_ref().map(|voter| voter.view.borrow().clone()).unwrap_or_default();
         LogStatus {
-            leader: heard.leader.map(|(leader, _)| leader),
-            term: heard.leader.map_or(0, |(_, term)| term),
+            leader: leader.map(|(leader, _)| leader),
+            term: leader.map_or(0, |(_, term)| term),
             is_leader: view.leads.is_some(),
             is_abstaining: !view.is_voting && self.0.layouts.voters().contains(&self.0.env.node),
-            is_in_touch: heard.in_touch_at.is_some_and(|at| at.elapsed() < IN_TOUCH_FOR),
+            is_in_touch,
             outage: self.0.outage(),
             missing_commits: view.missing_commits,
             disk_bytes: voter.map_or(0, |voter| voter.store.disk_bytes()),
@@ -241,15 +238,15 @@ impl Shared {
     }
 
     pub fn leader(&self) -> Option<(NodeId, u64)> {
-        self.heard.lock().leader
+        *self.leader.lock()
     }
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
         self.known_term.fetch_max(news.commit_term, Ordering::Relaxed);
-        let mut heard = self.heard.lock();
-        if let Some(leader) = news.leader.filter(|_| heard.leader.is_none_or(|(_, term)| term < news.term)) {
-            heard.leader = Some((leader, news.term));
+        let mut heard = self.leader.lock();
+        if let Some(leader) = news.leader.filter(|_| heard.is_none_or(|(_, term)| term < news.term)) {
+            *heard = Some((leader, news.term));
         }
     }
 
@@ -261,8 +258,7 @@ impl Shared {
     /// Notes that a feed's source is keeping up with a leader.
     pub fn note_fed(&self) {
         self.end_outage();
-        let mut heard = self.heard.lock();
-        (heard.fed_at, heard.in_touch_at) = (Some(Instant::now()), Some(Instant::now()));
+        self.contact.lock().note_fed();
     }
 
     /// Before trying a log that is in trouble again. The more nodes do that, the less often each may.
@@ -273,15 +269,25 @@ impl Shared {
     }
 }
 
+/// Shows that the process runs, so that a gap between two ticks means that it was frozen.
+async fn watch_for_freezes(shared: Arc<Shared>) {
+    loop {
+        shared.contact.lock().note_running();
+        tokio::time::sleep(contact::TICK_INTERVAL).await;
+    }
+}
+
 /// Feeds bring news by themselves. This is for a node without one, or whose feeds have fallen silent.
 async fn keep_in_touch(shared: Arc<Shared>) {
     loop {
-        let fed_at = shared.heard.lock().fed_at;
+        let fed_at = shared.contact.lock().fed_at();
         let due = fed_at.map(|at| at + feed::HOLD + POLL_INTERVAL).filter(|&due| due > Instant::now());
         if due.is_none() && shared.read_commit().await.is_err() {
             shared.layouts.look_around().await;
         }
-        tokio::time::sleep_until(due.unwrap_or_else(|| Instant::now() + POLL_INTERVAL)).await;
+        // Never longer than one interval, so that a node which wakes from a freeze asks at once.
+        let next = Instant::now() + POLL_INTERVAL;
+        tokio::time::sleep_until(due.map_or(next, |due| due.min(next))).await;
     }
 }
 

@@ -131,7 +131,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
                 if let Some((point, confirmers)) = confirmed(&latest) {
                     *shared.reader.usual.lock() = confirmers;
                     *shared.reader.detour.lock() = None;
-                    shared.heard.lock().in_touch_at = Some(Instant::now());
+                    shared.contact.lock().note_confirmed(started);
                     return Ok(point);
                 }
             }
@@ -139,7 +139,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
                 if let Ok(news) = reply {
                     shared.hear_from(voter, news);
                     *shared.reader.detour.lock() = Some(voter);
-                    shared.heard.lock().in_touch_at = Some(Instant::now());
+                    shared.contact.lock().note_confirmed(started);
                     return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
                 }
             }

@@ -273,3 +273,76 @@ fn one_of_two_zones_goes_on_with_reads_and_takes_writes_again_when_the_other_ret
         assert_everywhere(&cluster, [5, 0, 1]).await;
     });
 }
+
+/// Resumes a cluster of six without nodes 2 and 5, which must be out of reach.
+async fn resume_without_second_zone(cluster: &TestCluster) {
+    for node in [1, 3, 4, 6] {
+        cluster.world.kill(node);
+    }
+    for node in [1, 3, 4, 6] {
+        cluster.restart(node).await.unwrap();
+    }
+    sleep(3 * SECOND).await;
+    resume(cluster, 1, &[2, 5]).await.unwrap();
+}
+
+#[test]
+fn nodes_that_wake_after_the_cluster_went_on_without_them_are_never_ready() {
+    // If they wake cut off, no refusal can tell them.
+    for is_cut_off in [true, false] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 6).await;
+            insert(&cluster, 1, "kept", 5).await;
+            let sleepers = [2, 5].map(|node| cluster.node(node));
+            [2, 5].into_iter().for_each(|node| world.pause(node));
+            insert(&cluster, 1, "new", 3).await;
+            resume_without_second_zone(&cluster).await;
+            for node in [2, 5] {
+                if is_cut_off {
+                    world.isolate(node);
+                }
+                world.resume(node);
+            }
+            for _ in 0..1000 {
+                assert!(!sleepers.iter().any(|node| node.is_ready()));
+                sleep(SECOND / 100).await;
+            }
+            world.heal();
+            let have_stopped = || sleepers.iter().all(|node| node.env().tasks.is_shut_down());
+            cluster.wait_until("they stop", have_stopped).await;
+            for node in [2, 5] {
+                cluster.restart(node).await.unwrap();
+            }
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 0, 3]).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_refused_for_a_missed_resumption_stops_while_it_still_counts_as_in_touch() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let absent = cluster.node(1);
+        // Only the refusal is wanted here, so the others record a resumption while the log still works.
+        let resumption = serde_json::json!([{
+            "id": hexad_model::RandomId(7),
+            "epoch": absent.identity().epoch,
+            "last_commit": absent.log().known_commit(),
+            "is_in_force": true,
+        }]);
+        let mut half = serde_json::to_vec(&resumption).unwrap();
+        half.extend(xxhash_rust::xxh3::xxh3_64(&half).to_le_bytes());
+        for node in [2, 3] {
+            cluster.node(node).env().disk.write_atomically("resumptions", &half.repeat(2)).unwrap();
+            world.kill(node);
+        }
+        for node in [2, 3] {
+            cluster.restart(node).await.unwrap();
+        }
+        while !absent.env().tasks.is_shut_down() {
+            assert!(absent.log().status().is_in_touch, "it waited until it was out of touch");
+            sleep(SECOND / 100).await;
+        }
+    });
+}

@@ -34,6 +34,8 @@ struct Refusal {
     reason: String,
     /// The refusing node's, if that is the reason.
     epoch: Option<Epoch>,
+    /// Whether the reason is that one of the two nodes has missed a resumption.
+    resumptions_differ: bool,
 }
 
 type Verdict = Result<(), Refusal>;
@@ -63,6 +65,9 @@ pub(super) async fn greet(
     {
         network.handlers.clear();
         let _ = network.superseded_by.set(theirs);
+    }
+    if refusal.resumptions_differ {
+        network.refused_for_resumptions.notify_one();
     }
     Err(malformed(format!("refused: {}", refusal.reason)))
 }
@@ -104,7 +109,7 @@ fn frame(payload: &impl Serialize) -> Vec<u8> {
 }
 
 fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
-    let refuse = |reason| Err(Refusal { reason, epoch: None });
+    let refuse = |reason| Err(Refusal { reason, epoch: None, resumptions_differ: false });
     if frame.message_type != FORMAT_VERSION {
         return refuse(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
     }
@@ -141,13 +146,14 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
         let name = |epoch: Option<Epoch>| epoch.map_or("no cluster yet".to_owned(), |it| it.to_string());
         let reason =
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
-        return Err(Refusal { reason, epoch });
+        return Err(Refusal { reason, epoch, resumptions_differ: false });
     }
     if hello.resumptions != *network.resumptions.borrow() && !hello.is_discovery {
-        return refuse(format!(
+        let reason = format!(
             "the cluster was resumed without node {} or node {}, which has yet to catch up on that",
             hello.from, network.node
-        ));
+        );
+        return Err(Refusal { reason, epoch: None, resumptions_differ: true });
     }
     Ok(Peer { id: hello.from, is_discovery: hello.is_discovery })
 }

@@ -35,7 +35,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Notify, SetOnce, watch};
 
 use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
@@ -129,6 +129,7 @@ struct Shared {
     seeks_duplicate: AtomicBool,
     /// See [`Network::set_resumptions`].
     resumptions: watch::Sender<u128>,
+    refused_for_resumptions: Notify,
     tasks: Tasks,
     dialer: Box<dyn Dialer>,
     handlers: Handlers,
@@ -168,6 +169,7 @@ impl Network {
             superseded_by: SetOnce::new(),
             seeks_duplicate: AtomicBool::new(false),
             resumptions: watch::Sender::new(0),
+            refused_for_resumptions: Notify::new(),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
             handlers: Handlers::default(),
@@ -300,6 +302,12 @@ impl Network {
     /// The last that was given to [`Network::set_resumptions`], or zero.
     pub fn resumptions(&self) -> u128 {
         *self.0.resumptions.borrow()
+    }
+
+    /// Waits until a peer that this node dials refuses it for having other resumptions, or returns at once if one
+    /// has since the last call. Either of the two may be the one that is behind.
+    pub async fn refused_for_resumptions(&self) {
+        self.0.refused_for_resumptions.notified().await;
     }
 
     /// Waits until a peer that this node dials is in a later epoch of the same cluster, and gives that epoch. By
