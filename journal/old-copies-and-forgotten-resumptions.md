@@ -19,3 +19,12 @@ record counted as none. It is now kept with the rest, and holds its list twice. 
 
 **A leader took writes that no majority could sync.** With the disks of three of six voters full, a write got a 504. Followers now
 report a failing disk at once, and the leader refuses. Waiting for the next heartbeat left a gap that the test found.
+
+**A node that woke from a freeze called itself ready for 8 s,** although the cluster had been resumed without it (seed 6006 of the
+independent check). It dated its contact with the log by when it read a reply, and asked the seeds about resumptions only once out of touch.
+
+- Dating each reply by its question was the first idea. It is not enough: a voter counts ticks, so after a freeze it still believes
+  that it hears a leader, and tells its own node so in answer to a new question. It would also take up to 3 s off the 8 s of an idle feed.
+- So a node treats 2 s in which it did not run as a freeze. After one, only a quorum that it asked after waking puts it back in
+  touch. A node that is starved of CPU for that long is treated alike, and is not ready until its next confirmed snapshot.
+- A node that a peer refuses for its resumptions now asks the seeds without waiting to be out of touch. That covers shorter freezes and partitions.
