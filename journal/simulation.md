@@ -80,6 +80,11 @@ Asking again would only move that window: a node can always return just after th
 So the test assumes what the cluster cannot promise. It needs to count again when it cuts the power. If there are then five, it should check
 that the missing vote is that of the voter which was away, leave the disks sound, and require a write after `resume`, as it does with three.
 
+Of the seeds 0..520 of `recovery_from_one_zone`, 400 and 462 failed at ab1123d, and are not mended either: a recovery from sound folders was refused, since no commit
+could be reached by every shard. Later changes of timing have made them pass, so the cause is inferred from their reports since. The deposed leader is cut off
+for some seconds while its zone's other node goes on. That node trims its log past the leader's replicas, and drops its own versions from before
+them (seed 462 now passes with not one commit to spare). Nothing wrong is answered, but that zone alone cannot be recovered, even with `--roll-back`.
+
 ## Can it fail?
 
 `tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:
