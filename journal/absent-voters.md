@@ -86,6 +86,12 @@ lost its vote, and then one of the other two stayed away. With exactly half miss
 be told to stop counting the other. Each of its voters starts again, because a write may be on just one of them and only a survey finds it.
 With *more* than half missing the command refuses. Those might be a working majority behind a broken link, and that case is `hexad recover`'s.
 
+Two things about that were wrong, and real processes showed both. First, *each* half can be told so, and the 503 advised both to. When they met,
+each set its log aside for the other, and no log was left. Allowing only the half with the lowest voter would prevent it, but would leave the other half with only
+`hexad recover`. So the advice now warns, and a node that finds two resumptions with no node in common stops and changes nothing.
+Second, the commit of the last write is often known only to the half that had the leader. Its replicas looked as if they were ahead and were set
+aside, even if they were a shard's only ones. A resumption now records where the newest log ends, and a replica that ends in that entry's term, and no later, stays.
+
 ## Can the tests fail?
 
 Each of these was planted by hand.

@@ -16,6 +16,8 @@ voter's disk is empty, damaged or an older copy of itself. This command asks eve
 refuses if any of them knows of such a write. One that none of them knows of is dropped. The missing node keeps it,
 in the folder `set-aside`, and rejoins by itself when it returns.
 
+If exactly half of the voters are missing, each half would accept this command. Give it to only one of them.
+
 Other tokens cannot be checked without the log, so use the one from `hexad token first`.")]
 pub struct Args {
     /// The voters to go on without, as the 503 and `hexad cluster status` name them

@@ -66,6 +66,9 @@ pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing
              --without {}`",
             id_list(&missing)
         );
+        if is_half {
+            text += ", unless the other half has been resumed: only one half may be";
+        }
     }
     text
 }

@@ -29,6 +29,8 @@ const WAIVER_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Assessment {
     /// The newest commit that any of them knows to have been made. The log will keep it, and all before it.
     pub last_commit: Commit,
+    /// The Raft term and the number of the last entry in the newest of their logs. The log goes on from there.
+    pub last_entry: (u64, Commit),
     /// The members that answered.
     pub present: Vec<NodeId>,
     /// The members that did not, whether or not they vote.
@@ -128,7 +130,7 @@ impl Log {
         let members = placement.members().iter().map(|member| member.id);
         let (present, absent) = members.partition(|node| seen.contains_key(node) && !without.contains(node));
         let last_commit = seen.values().map(|seen| seen.commit).fold(layout.version, Commit::max);
-        Ok(Assessment { last_commit, present, absent })
+        Ok(Assessment { last_commit, last_entry: (end.term, end.index), present, absent })
     }
 
     /// Tells the other voters not to wait for these, and returns once the log has a leader.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use hexad_model::{Commit, Epoch, Error, NodeId, RandomId, Result};
 use hexad_runtime::{Disk, Env, Lane, Message};
-use hexad_store::Cache;
+use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,13 +29,35 @@ pub(crate) const FILE: &str = "resumptions";
 const SET_ASIDE_FOLDER: &str = "set-aside";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Resumption {
     id: RandomId,
     epoch: Epoch,
     /// The history up to this commit is the same on both sides of the resumption.
     last_commit: Commit,
+    /// The Raft term and the number of the entry that the log goes on from. Only an absent node may know that it was
+    /// committed.
+    last_entry: (u64, Commit),
+    /// The digest of the resumptions that were in force before it.
+    earlier: RandomId,
+    /// The nodes that were asked to prepare it.
+    present: Vec<NodeId>,
     is_in_force: bool,
+}
+
+impl Resumption {
+    /// Whether all that `store` holds is part of the history that goes on. Two entries of one term are from the same
+    /// leader's log, so the earlier is kept with the later.
+    fn keeps(&self, store: &ShardStore) -> bool {
+        let ((term, last), applied) = (self.last_entry, store.applied());
+        applied <= self.last_commit
+            || (applied <= last && store.lineage().terms.term_at(applied) == Some(term))
+    }
+
+    /// Whether each was made by one half of the voters without the other.
+    fn is_rival_of(&self, other: &Self) -> bool {
+        self.earlier == other.earlier && self.present.iter().all(|node| !other.present.contains(node))
+    }
 }
 
 /// Asks a node to record a resumption, in either phase.
@@ -77,10 +99,19 @@ impl Node {
             return Ok(resumed);
         }
         let (id, epoch) = (RandomId(self.env().random.u128()), self.identity().epoch);
+        let earlier = RandomId(self.env().net.resumptions());
         for is_in_force in [false, true] {
-            let resumption = Resumption { id, epoch, last_commit: resumed.last_commit, is_in_force };
+            let resumption = Resumption {
+                id,
+                epoch,
+                last_commit: resumed.last_commit,
+                last_entry: assessment.last_entry,
+                earlier,
+                present: assessment.present.clone(),
+                is_in_force,
+            };
             let tell = async |&node: &NodeId| {
-                let told = timeout(ANSWER_TIMEOUT, self.env().net.call(node, resumption)).await;
+                let told = timeout(ANSWER_TIMEOUT, self.env().net.call(node, resumption.clone())).await;
                 let reason = match told {
                     Ok(told) => told.err()?.to_string(),
                     Err(_) => "it does not answer".to_owned(),
@@ -118,7 +149,7 @@ impl Bootstrap {
         env.net.handle(move |_, AskResumptions| {
             let this = this.clone();
             async move {
-                Ok(this.0.resumptions.lock().await.iter().copied().filter(|it| it.is_in_force).collect())
+                Ok(this.0.resumptions.lock().await.iter().filter(|it| it.is_in_force).cloned().collect())
             }
         });
         let this = self.clone();
@@ -127,7 +158,7 @@ impl Bootstrap {
             async move {
                 // A node that has restarted since it was assessed may have another disk by now.
                 let is_expected = match resumption.is_in_force {
-                    true => this.has_prepared(resumption).await,
+                    true => this.has_prepared(&resumption).await,
                     false => this.0.log.get().is_some_and(|log| log.known_commit() <= resumption.last_commit),
                 };
                 if !is_expected || this.0.identity.get().is_none_or(|own| own.epoch != resumption.epoch) {
@@ -139,7 +170,7 @@ impl Bootstrap {
         Ok(())
     }
 
-    async fn has_prepared(&self, resumption: Resumption) -> bool {
+    async fn has_prepared(&self, resumption: &Resumption) -> bool {
         self.0.resumptions.lock().await.iter().any(|own| own.id == resumption.id)
     }
 
@@ -182,27 +213,44 @@ impl Bootstrap {
             };
             asked.push(theirs);
             for resumption in in_force.into_iter().filter(|it| it.epoch == epoch) {
-                if self.has_prepared(resumption).await {
+                if self.has_prepared(&resumption).await {
                     self.record(resumption).await?;
                 } else if !missed.contains(&resumption) {
                     missed.push(resumption);
                 }
             }
         }
+        self.check_no_rivals(&missed).await?;
         let own = net.resumptions() ^ digest(&missed);
         census.answers.retain(|_, presence| digest_of(presence).is_none_or(|theirs| theirs == own));
         Ok(missed)
     }
 
+    /// Fails if both halves of the cluster have gone on. Each would set its log aside for the other, and none be left.
+    async fn check_no_rivals(&self, missed: &[Resumption]) -> Result<()> {
+        let recorded = self.0.resumptions.lock().await;
+        for one in recorded.iter().filter(|it| it.is_in_force).chain(missed) {
+            if let Some(other) = missed.iter().find(|other| one.is_rival_of(other)) {
+                return Err(Error::Invalid(format!(
+                    "the cluster was resumed twice, by nodes {:?} and by nodes {:?}, each without the others. Stop \
+                     every node, keep one of the two halves, and move the other's folders aside. Keep those too, \
+                     since they hold the only copy of what was written there",
+                    one.present, other.present
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Before the folder is opened: sets aside what may conflict with the `missed` resumptions, and records them.
     pub(super) async fn catch_up_on(&self, missed: &[Resumption], identity: &mut Identity) -> Result<()> {
         let Some(last_commit) = missed.iter().map(|it| it.last_commit).min() else { return Ok(()) };
-        let env = self.env().clone();
-        self.env().tasks.blocking(move || set_aside(&env, last_commit)).await?;
+        let (env, all) = (self.env().clone(), missed.to_vec());
+        self.env().tasks.blocking(move || set_aside(&env, &all, last_commit)).await?;
         identity.known_commit = last_commit;
         self.save(identity.clone()).await?;
-        for &resumption in missed {
-            self.record(resumption).await?;
+        for resumption in missed {
+            self.record(resumption.clone()).await?;
         }
         Ok(())
     }
@@ -223,6 +271,7 @@ impl Bootstrap {
                     "the cluster has gone on without this node, which must start again".into(),
                 ))
             }
+            Err(rivalry @ Error::Invalid(_)) => Err(rivalry),
             Err(error) => {
                 tracing::warn!(%error, "cannot record that the cluster has been resumed");
                 census.answers.clear();
@@ -237,15 +286,15 @@ fn digest(resumptions: &[Resumption]) -> u128 {
     resumptions.iter().filter(|it| it.is_in_force).fold(0, |digest, it| digest ^ it.id.0)
 }
 
-/// Moves away the node's log, and every replica that is not known to end by `last_commit`. This blocks.
+/// Moves away the node's log, and every replica that the `missed` resumptions are not known to keep. This blocks.
 ///
 /// The log always goes: its last entries may be acknowledged writes although it never learned that they were
 /// committed, and a leader would overwrite them.
-fn set_aside(env: &Env, last_commit: Commit) -> Result<()> {
+fn set_aside(env: &Env, missed: &[Resumption], last_commit: Commit) -> Result<()> {
     let (disk, cache) = (&env.disk, Cache::new(&env.memory));
     let mut paths = Vec::new();
     for folder in folders::list(disk)? {
-        if !folder.open(env, &cache).is_ok_and(|store| store.applied() <= last_commit) {
+        if !folder.open(env, &cache).is_ok_and(|store| missed.iter().all(|it| it.keeps(&store))) {
             paths.push(folder.path());
         }
     }

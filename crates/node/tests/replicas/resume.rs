@@ -329,6 +329,9 @@ fn a_node_that_is_refused_for_a_missed_resumption_stops_while_it_still_counts_as
             "id": hexad_model::RandomId(7),
             "epoch": absent.identity().epoch,
             "last_commit": absent.log().known_commit(),
+            "last_entry": [0, 0],
+            "earlier": hexad_model::RandomId(0),
+            "present": [2, 3],
             "is_in_force": true,
         }]);
         let mut half = serde_json::to_vec(&resumption).unwrap();
@@ -344,5 +347,58 @@ fn a_node_that_is_refused_for_a_missed_resumption_stops_while_it_still_counts_as
             assert!(absent.log().status().is_in_touch, "it waited until it was out of touch");
             sleep(SECOND / 100).await;
         }
+    });
+}
+
+/// Nodes 4 to 6 hold a whole shard. They commit and sync a write that the others have, but do not know to be committed.
+#[test]
+fn absent_replicas_keep_a_commit_that_only_they_knew_to_be_made() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        insert(&cluster, 1, "kept", 5).await;
+        sleep(60 * SECOND).await;
+        insert(&cluster, 4, "kept", 6).await;
+        (1..=3).for_each(|node| world.kill(node));
+        sleep(60 * SECOND).await;
+        (4..=6).for_each(|node| world.crash(node));
+        for node in 1..=3 {
+            cluster.restart(node).await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+        resume(&cluster, 1, &[4, 5, 6]).await.unwrap();
+        for node in 4..=6 {
+            cluster.restart(node).await.unwrap();
+            let files = set_aside(world, node);
+            assert!(files.iter().all(|file| !file.contains("/shards/")), "{files:?}");
+        }
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [6, 0, 0]).await;
+    });
+}
+
+#[test]
+fn halves_that_were_each_resumed_without_the_other_set_nothing_aside() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 2).await;
+        insert(&cluster, 1, "kept", 5).await;
+        (1..=2).for_each(|node| world.crash(node));
+        for (node, other) in [(1, 2), (2, 1)] {
+            cluster.restart(node).await.unwrap();
+            sleep(10 * SECOND).await;
+            resume(&cluster, node, &[other]).await.unwrap();
+            world.crash(node);
+        }
+        cluster.restart(1).await.unwrap();
+        let error = cluster.restart(2).await.err().expect("it is refused").to_string();
+        assert!(error.contains("resumed twice"), "{error}");
+        assert_eq!([set_aside(world, 1), set_aside(world, 2)].concat(), [""; 0]);
+
+        (1..=2).for_each(|node| world.crash(node));
+        world.disk(2).wipe();
+        for node in 1..=2 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 0]).await;
     });
 }
