@@ -91,6 +91,7 @@ each set its log aside for the other, and no log was left. Allowing only the hal
 `hexad recover`. So the advice now warns, and a node that finds two resumptions with no node in common stops and changes nothing.
 Second, the commit of the last write is often known only to the half that had the leader. Its replicas looked as if they were ahead and were set
 aside, even if they were a shard's only ones. A resumption now records where the newest log ends, and a replica that ends in that entry's term, and no later, stays.
+So do the staged files of a load that was opened before the resumption, which may be committed and not yet adopted.
 
 ## Can the tests fail?
 

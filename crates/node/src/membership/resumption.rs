@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::discovery::{Census, Presence};
 use super::{Bootstrap, Identity};
-use crate::Node;
 use crate::replicas::folders;
+use crate::{Node, load};
 
 pub(crate) const FILE: &str = "resumptions";
 /// Holds a numbered folder for each time that this node has set data aside. Only an operator removes them.
@@ -298,20 +298,23 @@ fn set_aside(env: &Env, missed: &[Resumption], last_commit: Commit) -> Result<()
             paths.push(folder.path());
         }
     }
-    for path in ["log", crate::load::FOLDER] {
-        paths.extend(disk.exists(path)?.then(|| path.to_owned()));
-    }
+    paths.extend(disk.exists("log")?.then(|| "log".to_owned()));
+    // A load is named by the commit that opened it. An earlier one may be committed, with its only files here.
+    let is_later = |name: &String| name.parse::<Commit>().is_ok_and(|opened| opened > last_commit);
+    let later_loads = disk.list(load::FOLDER)?.into_iter().filter(is_later);
+    paths.extend(later_loads.map(|name| format!("{}/{name}", load::FOLDER)));
     if paths.is_empty() {
         return Ok(());
     }
     let number = disk.list(SET_ASIDE_FOLDER)?.iter().filter_map(|name| name.parse::<u32>().ok()).max();
     let target = format!("{SET_ASIDE_FOLDER}/{}", number.unwrap_or(0) + 1);
-    disk.create_dir(format!("{target}/{}", folders::FOLDER))?;
-    disk.create_dir(folders::FOLDER)?;
+    let parents =
+        [folders::FOLDER, load::FOLDER].map(|name| [format!("{target}/{name}"), name.to_owned()]).concat();
+    parents.iter().try_for_each(|folder| disk.create_dir(folder))?;
     // With its identity, what is set aside can be read as a node's folder.
     Identity::read(disk)?.map_or(Ok(()), |identity| identity.write(&disk.within(&target)))?;
     paths.iter().try_for_each(|path| disk.rename(path, format!("{target}/{path}")))?;
-    for folder in [&format!("{target}/{}", folders::FOLDER), &target, folders::FOLDER, ""] {
+    for folder in parents.iter().map(String::as_str).chain([&target, ""]) {
         disk.sync_dir(folder)?;
     }
     tracing::warn!(

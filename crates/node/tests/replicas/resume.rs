@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId, Result};
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_model::{Error, NodeId, Order, Result};
+use hexad_node::load::{Call, Upload};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{Resumed, recovery};
 use hexad_runtime::sim::World;
+use hexad_store::RunWriter;
 use tokio::time::{Instant, sleep};
 
 use crate::for_each_seed;
@@ -396,6 +399,40 @@ fn halves_that_were_each_resumed_without_the_other_set_nothing_aside() {
         (1..=2).for_each(|node| world.crash(node));
         world.disk(2).wipe();
         for node in 1..=2 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 0]).await;
+    });
+}
+
+/// The load is committed just after the three nodes that hold its shard have failed.
+#[test]
+fn absent_replicas_keep_the_staged_files_of_a_load_that_they_have_yet_to_adopt() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        insert(&cluster, 1, "kept", 5).await;
+        let shard = cluster.layout().placement.shards()[1].id;
+        let opened = LoadRecord::Open { token: 1 }.answer(&cluster.node(1)).await;
+        let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+        let run = RunWriter::new(Vec::new(), Order::Spo).finish().unwrap();
+        for node in 4..=6 {
+            let mut upload = Upload::begin(&cluster.node(node), load, shard, "run", 0).await.unwrap();
+            upload.append(run.clone().into()).await.unwrap();
+            upload.finish().await.unwrap();
+            world.crash(node);
+        }
+        let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(1)).await.unwrap();
+        step(LoadStep::PinHubs(Vec::new())).await;
+        let staged = Staged { shard, files: vec!["run".into()], holders: vec![4, 5, 6] };
+        assert!(matches!(step(LoadStep::Commit(vec![staged])).await, LoadOutcome::Committed(_)));
+        (1..=3).for_each(|node| world.crash(node));
+        for node in 1..=2 {
+            cluster.restart(node).await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        resume(&cluster, 1, &[3]).await.unwrap();
+        for node in 3..=6 {
             cluster.restart(node).await.unwrap();
         }
         cluster.wait_ready().await;
