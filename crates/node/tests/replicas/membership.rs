@@ -119,6 +119,11 @@ fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_othe
             // If it was stopped first, the others may only find that it knows of commits which they lack.
             let all_wait = || cluster.running().iter().all(|node| !node.is_ready());
             assert!(stray.env().tasks.is_shut_down() || (is_stopped_first && all_wait()));
+            if !stray.env().tasks.is_shut_down() {
+                for node in cluster.running() {
+                    assert!(node.log().read_commit().await.is_err(), "a node that waits gave a snapshot");
+                }
+            }
 
             (1..=3).for_each(|id| world.crash(id));
             world.disk(1).wipe();

@@ -235,8 +235,10 @@ fn break_half_of_the_disks(config: &TestConfig) {
             };
             traffic.writes(50).await;
             set_broken(true);
-            // If the log stops first, a replica may have nothing left to fail at.
-            let has_noticed = |node: &Node| has_problem(node) || node.status().log_problem.is_some();
+            // If these disks stop the log first, a replica may have nothing left to fail at.
+            let has_noticed = |node: &Node| {
+                has_problem(node) || (node.status().voter && node.status().log_problem.is_some())
+            };
             cluster.wait_until("it is noticed", || (4..=6).all(|id| has_noticed(&cluster.node(id)))).await;
             let triples: Vec<_> =
                 (0..20).map(|number| [format!("<x{number}"), "<p".into(), "<o".into()]).collect();
