@@ -110,6 +110,7 @@ fn the_answers_for_many_rows_add_up_to_one() {
         (format!("SERVICE @ {{ ?s <n> ?n {draw} }}"), ["900", "1"]),
         (format!("VALUES ?at {{ @ }} SERVICE ?at {draw}"), ["900", "1"]),
         ("SERVICE @ { ?s <n> ?n { BIND(RAND() AS ?x) } }".to_owned(), ["1500", "1"]),
+        ("SERVICE @ { ?s <n> ?n BIND(NOW() AS ?x) }".to_owned(), ["1500", "1"]),
     ] {
         let pattern = pattern.replace('@', &endpoint);
         let query = format!("SELECT (COUNT(?x) AS ?a) (COUNT(DISTINCT ?x) AS ?c) {{ ?s <n> ?n {pattern} }}");

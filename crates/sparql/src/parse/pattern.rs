@@ -28,7 +28,7 @@ pub fn service_text(inner: &GraphPattern) -> String {
 /// Whether a [`service_text`] has something that an endpoint may answer differently each time, on the same data.
 pub fn leaves_a_choice(text: &str) -> Result<bool> {
     const KEYWORDS: &[&str] =
-        &["LIMIT", "OFFSET", "REDUCED", "SAMPLE", "GROUP_CONCAT", "RAND", "UUID", "STRUUID"];
+        &["LIMIT", "OFFSET", "REDUCED", "SAMPLE", "GROUP_CONCAT", "RAND", "UUID", "STRUUID", "NOW"];
     let mut tokens = Tokens::new(text);
     loop {
         match tokens.next()? {
