@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use crate::connections::Connection;
 use crate::gzip::Gzip;
-use crate::parameters::{Parameters, header_text};
+use crate::parameters::{Parameters, header_list};
 use crate::patience::HangUp;
 use crate::results::{Format, Shape, invalid_line};
 use crate::room::Room;
@@ -69,9 +69,9 @@ impl Question {
             }
         };
         let streams = parameters.take_flag("stream")?.unwrap_or(false) && explain == Explain::No;
-        let accept = header_text(&head.headers, header::ACCEPT).filter(|_| explain == Explain::No);
-        let format =
-            Format::negotiate(&shape, accept.unwrap_or_default()).ok_or_else(|| not_acceptable(&shape))?;
+        let accept =
+            if explain == Explain::No { header_list(&head.headers, header::ACCEPT) } else { String::new() };
+        let format = Format::negotiate(&shape, &accept).ok_or_else(|| not_acceptable(&shape))?;
         let union = parameters.take_flag("union-default-graph")?;
         parameters.refuse_unsupported("a query")?;
         let request = QueryRequest {

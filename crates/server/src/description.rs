@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::Question;
-use crate::parameters::{Parameters, header_text, own_url};
+use crate::parameters::{Parameters, header_list, own_url};
 use crate::results::{Format, ResultWriter, Shape};
 use crate::running::{Job, Kind};
 use crate::{Problem, Server};
@@ -47,8 +47,8 @@ pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem
         }
         batch.rows += 1;
     }
-    let accept = header_text(headers, header::ACCEPT).unwrap_or_default();
-    let format = Format::negotiate(&Shape::Triples, accept).unwrap_or(Format::Turtle);
+    let accept = header_list(headers, header::ACCEPT);
+    let format = Format::negotiate(&Shape::Triples, &accept).unwrap_or(Format::Turtle);
     let (mut writer, mut out) = (ResultWriter::new(format, &Shape::Triples), Vec::new());
     writer.begin(&mut out);
     writer.prepare(&batch)?;

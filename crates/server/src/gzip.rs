@@ -6,7 +6,7 @@ use axum::http::{HeaderMap, header};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-use crate::parameters::header_text;
+use crate::parameters::header_list;
 use crate::results::weighted;
 
 pub struct Gzip(Box<GzEncoder<Vec<u8>>>);
@@ -16,7 +16,7 @@ impl Gzip {
     pub const SIZE_BYTES: usize = 384 << 10;
 
     pub fn is_accepted(headers: &HeaderMap) -> bool {
-        let codings = header_text(headers, header::ACCEPT_ENCODING).unwrap_or_default();
+        let codings = header_list(headers, header::ACCEPT_ENCODING);
         codings
             .split(',')
             .map(weighted)

@@ -133,6 +133,13 @@ pub fn header_text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str>
     headers.get(name)?.to_str().ok()
 }
 
+/// A header that holds a list, which [may be split](https://www.rfc-editor.org/rfc/rfc9110#section-5.3) over
+/// several lines. It is empty if there are none.
+pub fn header_list(headers: &HeaderMap, name: impl AsHeaderName) -> String {
+    let lines: Vec<_> = headers.get_all(name).iter().filter_map(|line| line.to_str().ok()).collect();
+    lines.join(",")
+}
+
 /// The body's media type, in lower case and without parameters.
 pub fn media_type(headers: &HeaderMap) -> Result<String, Problem> {
     let content_type = header_text(headers, header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();

@@ -85,6 +85,8 @@ impl Format {
 pub fn weighted(item: &str) -> (&str, u32) {
     let mut parts = item.split(';').map(str::trim);
     let name = parts.next().unwrap_or_default();
-    let quality = parts.find_map(|part| part.strip_prefix("q=")?.parse::<f32>().ok()).unwrap_or(1.0);
+    let quality = parts
+        .find_map(|part| part.strip_prefix(['q', 'Q'])?.strip_prefix('=')?.parse::<f32>().ok())
+        .unwrap_or(1.0);
     (name, (quality * 1000.0) as u32)
 }

@@ -126,9 +126,27 @@ fn negotiation_follows_quality_then_exactness_then_order() {
         ("application/sparql-results+json;q=0, */*", Some(Format::Xml), Some(Format::Turtle)),
         ("text/*", Some(Format::Tsv), Some(Format::Turtle)),
         ("image/png", None, None),
+        ("text/csv;Q=0, text/turtle;Q=0", None, None),
     ];
     for (accept, for_solutions, for_triples) in cases {
         assert_eq!(Format::negotiate(&solutions(), accept), for_solutions, "{accept}");
         assert_eq!(Format::negotiate(&Shape::Triples, accept), for_triples, "{accept}");
     }
+}
+
+#[test]
+fn every_line_of_an_accept_header_counts() {
+    use axum::http::{HeaderMap, HeaderValue, header};
+
+    let mut headers = HeaderMap::new();
+    for (name, lines) in
+        [(header::ACCEPT, ["text/html", "text/csv"]), (header::ACCEPT_ENCODING, ["br", "gzip"])]
+    {
+        for line in lines {
+            headers.append(&name, HeaderValue::from_static(line));
+        }
+    }
+    let accept = crate::parameters::header_list(&headers, header::ACCEPT);
+    assert_eq!(Format::negotiate(&solutions(), &accept), Some(Format::Csv));
+    assert!(crate::gzip::Gzip::is_accepted(&headers));
 }
