@@ -106,11 +106,15 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// Whether a node is the only voter, or has a shard's only replica. No promise survives the loss of its folder.
+    /// Whether a node is the only voter, or has a shard's only replica, in a cluster of one zone. No promise survives
+    /// the loss of its folder. With more zones there must be another copy, so no folder is spared.
     fn holds_the_only_copy(&self, id: NodeId) -> bool {
         self.cluster.layout().is_some_and(|layout| {
-            layout.placement.voters().all(|voter| voter.id == id)
-                || layout.placement.shards().iter().any(|shard| shard.serving().eq([id]))
+            let placement = &layout.placement;
+            let is_one_zone = placement.members().windows(2).all(|pair| pair[0].zone == pair[1].zone);
+            is_one_zone
+                && (placement.voters().all(|voter| voter.id == id)
+                    || placement.shards().iter().any(|shard| shard.serving().eq([id])))
         })
     }
 

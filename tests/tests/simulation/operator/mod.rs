@@ -217,7 +217,9 @@ impl Operator<'_> {
         cluster.site.borrow_mut().held.clear();
         cluster.site.borrow_mut().stale_files.clear();
         // Members learn new addresses from the log. A node that is not in yet has only its file.
-        let is_lost = |&id: &NodeId| cluster.node(id).is_err() && cluster.knows_an_old_address(id);
+        let has_joined = |id| self.identity(id).is_some_and(|identity| identity.has_joined);
+        let is_lost =
+            |&id: &NodeId| cluster.node(id).is_err() && !has_joined(id) && cluster.knows_an_old_address(id);
         cluster.ids().into_iter().filter(is_lost).for_each(|id| cluster.world.kill(id));
         let is_settled = async || {
             cluster.ids().into_iter().for_each(|id| self.restart_if_stopped(id));
