@@ -41,7 +41,7 @@ stopping the returning node when it disagrees: by then clients have read one his
 Three kinds of failure were the simulated operator's own, and it now does what a real one would have to:
 
 - A new node whose file has only old addresses cannot join, since no member can tell it of the new ones. It is restarted with the new
-  file. We could have had it believe any caller, but then an empty stranger could answer in place of a member that is down.
+  file, unless its folder says that it has joined before. We could have had it believe any caller, but then an empty stranger could answer in place of a member that is down.
 - If a second cluster is founded by mistake, a machine whose own disk was still empty joins it again. Where such machines are most of the
   file, the real nodes stop and say so. Their folders are now emptied, all at once.
 - In a cluster of one zone, a shard can move to a folder that stands in for an unmounted disk. Putting the disk back would then replace

@@ -85,6 +85,21 @@ could be reached by every shard. Later changes of timing have made them pass, so
 for some seconds while its zone's other node goes on. That node trims its log past the leader's replicas, and drops its own versions from before
 them (seed 462 now passes with not one commit to spare). Nothing wrong is answered, but that zone alone cannot be recovered, even with `--roll-back`.
 
+Two of the operator's seeds fail at 7c11d2e and are not mended. Both pass at a5cd8e0, but only because the timing has changed. The tests still
+allow both acts, since a better design could survive each.
+
+- **Seed 176 of `an_operators_changes`: a shard stays unavailable.** In a cluster of one zone, shard 1365-2730 splits on a folder that stands in for
+  node 5's unmounted disk. Another disk is still away, so the cluster is not whole, and the operator puts node 5's disk back without asking whether
+  it replaces an only replica. That disk has the parent shard, which follows the log past the split. But a half is derived only while the placement
+  says that its parent is splitting. Afterwards it can only be copied from a peer, and no peer has 2047-2730. Queries that need it fail explicitly.
+  Sparing the folder would hide a case in which the data is still there. The fix is to derive a half from a retired parent on the same disk, which
+  has to allow for loads and for hubs that have spread since the split.
+- **Seed 199 of `an_operator_loses_only`: acknowledged writes are lost.** A cluster of one node is recovered, and then grows to four zones. That node
+  starts alone on a copy from before the growth, is the only voter by its own log, and uses commit numbers again. A recovered folder never waits for
+  other zones, because they may be gone for good; [the promises](../docs/promises.md#the-faults) state this limit. Here, though, the other zones were added
+  after the recovery. A folder that recorded which nodes its recovery gave up could wait for any others in its file. The price is that a recovery from
+  a folder that never heard of some zone would wait too, until the file is edited. This has not been built.
+
 ## Can it fail?
 
 `tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:
