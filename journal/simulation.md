@@ -100,6 +100,14 @@ allow both acts, since a better design could survive each.
   after the recovery. A folder that recorded which nodes its recovery gave up could wait for any others in its file. The price is that a recovery from
   a folder that never heard of some zone would wait too, until the file is edited. This has not been built.
 
+The operator used to restart any node that was still starting and whose file had an old address. Since f1cba5e it restarts only those that have never
+joined. With that change on a5cd8e0, both of its tests pass seeds 0..600, except for one that the restart had hidden:
+
+- **Seed 582 of `an_operator_loses_only`: the cluster never starts.** The only node of a cluster restarts while new zones are listed but have not joined.
+  It waits to hear that their nodes are empty, since its own folder might be an old copy. One of them then changes its address, so the founder keeps asking at
+  the old one, and the empty nodes wait for the founder. Nothing is lost, and a restart with the new file ends the wait. Believing an empty caller at another
+  address would let a stranger answer for a member that is down, so this is not mended either.
+
 ## Can it fail?
 
 `tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:

@@ -206,7 +206,8 @@ impl Bootstrap {
             self.report_obstacle(format!(
                 "the cluster was once in this zone alone, and this folder may be from before other zones \
                  joined. It waits for nodes {witnesses:?}: start them, or if they are gone for good, list them \
-                 as `retired` in the cluster's file"
+                 as `retired` in the cluster's file. If their addresses have changed, restart this node with \
+                 the new file"
             ));
             sleep(self.discovery_pause()).await;
         }
