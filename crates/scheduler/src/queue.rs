@@ -58,7 +58,8 @@ pub(crate) struct Permit {
     queue: Arc<RunQueue>,
     class: Class,
     waiting: Option<(WaiterKey, oneshot::Receiver<()>)>,
-    is_waiting_for_disk: bool,
+    /// Whether it has handed its core on.
+    pub is_waiting_for_disk: bool,
     /// The CPU time to charge to the class when the permit is dropped.
     pub cost: Duration,
 }

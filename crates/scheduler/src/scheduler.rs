@@ -219,7 +219,8 @@ impl Scheduler {
         let morsel = || CURRENT_MORSEL.get().expect("the guard has not been dropped");
         let _guard = MorselGuard(&self.0.cpu);
         // The background threads serve only long jobs, which can wait for each other's reads.
-        if permit.is_of(&self.0.foreground) {
+        let is_foreground = permit.is_of(&self.0.foreground);
+        if is_foreground {
             self.0.cpu.before_disk_wait(Some(|| {
                 CURRENT_PERMIT.with_borrow_mut(|permit| permit.as_mut().is_some_and(Permit::hand_on))
             }));
@@ -240,6 +241,9 @@ impl Scheduler {
         });
         let mut permit = CURRENT_PERMIT.take().expect("the guard has not been dropped");
         permit.cost = cost + morsel().simulated_cost;
+        if is_foreground && !permit.is_waiting_for_disk {
+            self.0.recent_waits.record_morsel(morsel().began.elapsed(), permit.cost);
+        }
         (poll, permit)
     }
 

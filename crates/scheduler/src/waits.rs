@@ -3,6 +3,10 @@
 //! The length of one queue is not always enough to go by. Where nodes share a machine, the kernel keeps a thread
 //! off its core in mid-morsel, and a query then loses a little at each of its dozens of steps. Every job brings its
 //! query's total so far, so each node sees the totals of its whole zone, however few queries enter there.
+//!
+//! On such a machine most of the waiting is not even in our queues, but in the kernel's, where it cannot be timed.
+//! It grows with the number of threads that want each core, and that does show: a morsel then takes that many
+//! times its CPU time. The waits are multiplied by this factor.
 
 use std::time::Duration;
 
@@ -10,11 +14,15 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Class;
-use crate::tuning::{LEVEL_FACTOR, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED};
+use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TIMEOUT_MIN};
 
-/// It holds only the classes whose average has not faded, and so is empty on a calm node.
+/// The list holds only the classes whose average has not faded, and so is empty on a calm node.
 #[derive(Default)]
-pub(crate) struct RecentWaits(Mutex<Vec<Average>>);
+pub(crate) struct RecentWaits {
+    averages: Mutex<Vec<Average>>,
+    /// The time that recent morsels took, and the CPU time that they had.
+    morsels: Mutex<(Duration, Duration)>,
+}
 
 struct Average {
     class: Class,
@@ -30,11 +38,24 @@ impl Average {
 }
 
 impl RecentWaits {
+    /// Notes a morsel that took `elapsed` to have `cpu_time`, without waiting for the disk.
+    pub fn record_morsel(&self, elapsed: Duration, cpu_time: Duration) {
+        let (all_elapsed, all_cpu_time) = &mut *self.morsels.lock();
+        // A longer morsel is more likely to have been frozen than to have been crowded out.
+        (*all_elapsed, *all_cpu_time) =
+            (*all_elapsed + elapsed.min(cpu_time + TIMEOUT_MIN), *all_cpu_time + cpu_time);
+        if *all_elapsed > LONG_QUERY {
+            (*all_elapsed, *all_cpu_time) = (*all_elapsed / 2, *all_cpu_time / 2);
+        }
+    }
+
     /// Notes a job that has ended, whose query had `waited` this long by then.
     pub fn record(&self, class: Class, waited: Duration) {
-        // A job ends, on average, halfway through its query. And no sample may keep a class out for long.
-        let sample = (2 * waited).min(2 * QUEUE_DELAY_MAX);
-        let mut averages = self.0.lock();
+        let (elapsed, cpu_time) = *self.morsels.lock();
+        let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
+        // No sample may keep a class out for long.
+        let sample = waited.mul_f64(crowding).min(2 * QUEUE_DELAY_MAX);
+        let mut averages = self.averages.lock();
         let position = averages.iter().position(|average| average.class == class);
         let before = position.map_or(Duration::ZERO, |position| averages.swap_remove(position).now());
         // A query has several jobs on each node, and this is meant to average over several queries.
@@ -49,7 +70,7 @@ impl RecentWaits {
     /// The waits of the client's lighter classes count several times over. So heavier queries are the first to be
     /// refused, and that begins when the lighter ones are waiting for about a tenth of a second.
     pub fn get(&self, class: Class) -> Duration {
-        let averages = self.0.lock();
+        let averages = self.averages.lock();
         let relevant =
             averages.iter().filter(|it| it.class.client == class.client && it.class.level <= class.level);
         relevant
