@@ -44,7 +44,7 @@ impl Message for Ping {
 /// How a node is doing, as far as one class of query is concerned.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Condition {
-    /// It is silent, is not ready, or has failed a call since it last answered a ping.
+    /// It is silent, is not ready, or has lately failed a call.
     pub is_down: bool,
     /// How much later than on an idle neighbour a call would start there: the round trip and the queueing delay.
     pub latency: Duration,
@@ -79,8 +79,8 @@ struct Peer {
     ping_ended_at: Option<Instant>,
     /// Whether the last ping was answered, and with what.
     pong: Option<Pong>,
-    /// Whether somebody has blamed it for a failure since then.
-    is_blamed: bool,
+    /// When somebody last blamed it for a failure, unless it has been cleared since.
+    blamed_at: Option<Instant>,
     /// A moving average.
     round_trip: Duration,
 }
@@ -111,7 +111,7 @@ impl Peer {
         let delay = delays.map(|(_, delay)| *delay).max().unwrap_or_default();
         let age = self.ping_ended_at.filter(|_| !delay.is_zero()).map_or(Duration::ZERO, |at| at.elapsed());
         Condition {
-            is_down: self.is_blamed || self.fails_pings(timeout),
+            is_down: self.blamed_at.is_some() || self.fails_pings(timeout),
             latency: self.round_trip.max(self.silence()) + delay,
             backlog: delay.saturating_sub(age),
         }
@@ -179,9 +179,10 @@ impl Peers {
         self.ping_unless_recent(node, state.peers.entry(node).or_default(), timeout);
     }
 
-    /// Notes that `node` has failed a call, or was outrun by another replica. It is down until it answers a ping.
+    /// Notes that `node` has failed a call, or was outrun by another replica. It is down for a moment, and then until it
+    /// answers a ping.
     pub fn blame(&self, node: NodeId) {
-        self.0.state.lock().peers.entry(node).or_default().is_blamed = true;
+        self.0.state.lock().peers.entry(node).or_default().blamed_at = Some(Instant::now());
     }
 
     /// Whether `node` should be avoided. See [`Condition::is_down`].
@@ -263,7 +264,9 @@ impl Peers {
         let (round_trip, now) = (peer.silence(), Instant::now());
         // A longer wait tells of a fault, and nothing about how quick a healthy peer is.
         let is_sample = pong.is_some() && round_trip <= TIMEOUT_MAX;
-        (peer.pinged_at, peer.ping_ended_at, peer.pong, peer.is_blamed) = (None, Some(now), pong, false);
+        (peer.pinged_at, peer.ping_ended_at, peer.pong) = (None, Some(now), pong);
+        // A node can answer pings and still fail queries, as one does that cannot dial out.
+        peer.blamed_at.take_if(|at| at.elapsed() >= TIMEOUT_MAX);
         if is_sample {
             peer.round_trip = (peer.round_trip * (SAMPLES_AVERAGED - 1) + round_trip) / SAMPLES_AVERAGED;
             if round_trip > state.slowest_ping() {

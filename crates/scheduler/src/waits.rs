@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Class;
-use crate::tuning::{LEVEL_FACTOR, LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TIMEOUT_MIN};
+use crate::tuning::{LONG_QUERY, MORSEL, QUEUE_DELAY_MAX, SAMPLES_AVERAGED, TIMEOUT_MIN};
 
 /// The list holds only the classes whose average has not faded, and so is empty on a calm node.
 #[derive(Default)]
@@ -67,15 +67,16 @@ impl RecentWaits {
         }
     }
 
-    /// The waits of the client's lighter classes count several times over. So heavier queries are the first to be
-    /// refused, and that begins when the lighter ones are waiting for about a tenth of a second.
+    /// The waits of the client's lighter classes count too, once more for each level that they are lighter. So
+    /// heavier queries are the first to be refused.
     pub fn get(&self, class: Class) -> Duration {
+        if class == Class::background(class.client) {
+            // Long queries take only the cores that the others leave, so refusing them would help nobody.
+            return Duration::ZERO;
+        }
         let averages = self.averages.lock();
         let relevant =
             averages.iter().filter(|it| it.class.client == class.client && it.class.level <= class.level);
-        relevant
-            .map(|it| if it.class == class { it.now() } else { LEVEL_FACTOR * it.now() })
-            .max()
-            .unwrap_or_default()
+        relevant.map(|it| it.now() * (u32::from(class.level - it.class.level) + 1)).max().unwrap_or_default()
     }
 }

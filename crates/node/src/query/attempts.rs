@@ -211,10 +211,11 @@ impl Query<'_> {
         let replicas = router.choose(&newest.plan.layout.placement)?.replicas;
         // After an outage every replica is behind, and a second attempt would only wait beside the first.
         let mut changes = newest.plan.replicas.iter().zip(&replicas);
-        let has_no_substitute = changes.any(|(&old, &new)| old == node && peers.is_down(new));
+        let has_no_substitute = changes.any(|(&old, &new)| old == node && peers.fails_pings(new));
         let is_futile = has_no_substitute
             || running.iter().filter_map(|it| it.stalled_on).any(|node| replicas.contains(&node));
-        if is_futile || !(peers.fails_pings(node) || self.node.queries.retry_budget.try_withdraw()) {
+        let is_certain = peers.fails_pings(node) || waited >= TIMEOUT_MAX;
+        if is_futile || !(is_certain || self.node.queries.retry_budget.try_withdraw()) {
             return Ok(None);
         }
         self.blame(&newest.plan, node, "it has stalled");
