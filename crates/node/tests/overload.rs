@@ -78,17 +78,9 @@ fn at_three_times_its_capacity_a_cluster_refuses_the_heaviest_early_and_throws_n
 
         assert!(served.len() as f64 / began.elapsed().as_secs_f64() > 0.9 * f64::from(capacity));
         assert!(served.iter().all(|it| it.wait < if it.is_chain { 4 * SECOND } else { SECOND }));
-        // No queue has formed in the first moments, so those say nothing of who is refused first.
-        let refused_percent = |is_chain: bool| {
-            let later =
-                outcomes[outcomes.len() / SECONDS as usize..].iter().filter(|it| it.is_chain == is_chain);
-            100 * later.clone().filter(|it| it.result.is_err()).count() / later.count()
-        };
-        let (chains, look_ups) = (refused_percent(true), refused_percent(false));
-        assert!(
-            chains >= 90 && look_ups <= 15,
-            "{chains}% of chains and {look_ups}% of look-ups were refused"
-        );
+        assert!(!refused.is_empty(), "the cluster was not overloaded");
+        let look_ups = refused.iter().filter(|it| !it.is_chain).count();
+        assert_eq!(look_ups, 0, "look-ups were refused, beside {} chains", refused.len() - look_ups);
         for refusal in refused {
             assert!(matches!(refusal.result, Err(Error::Overloaded(_))));
             assert!(refusal.wait < SECOND / 10);
