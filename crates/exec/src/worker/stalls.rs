@@ -3,9 +3,11 @@
 //! The entry node decides whether to start another attempt beside this one, and this one goes on if the node wakes.
 //! A wait is given up only if the entry node cannot be told.
 
+use std::sync::Arc;
+
 use hexad_model::{Error, NodeId, Result};
-use hexad_runtime::Message;
-use hexad_scheduler::tuning::TIMEOUTS_PER_LAG;
+use hexad_runtime::{Message, ThreadPool};
+use hexad_scheduler::tuning::{ROUNDS_PER_TIMEOUT, TIMEOUTS_PER_LAG};
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
@@ -17,7 +19,7 @@ pub(crate) type OnStall = Box<dyn Fn(Stall) + Send + Sync>;
 impl Engine {
     /// Calls `node`, and reports a stall whenever it leaves pings unanswered meanwhile.
     pub(super) async fn call<M: Message>(
-        &self,
+        self: &Arc<Self>,
         attempt: AttemptId,
         node: NodeId,
         message: M,
@@ -30,27 +32,40 @@ impl Engine {
 
     /// Waits for `step`, which depends on `node`'s connection.
     pub(super) async fn watching<T>(
-        &self,
+        self: &Arc<Self>,
         attempt: AttemptId,
         node: NodeId,
         step: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let watch = async {
-            loop {
-                let waited = self.peers.falls_silent(node).await;
-                self.env.net.send(attempt.entry, ReportStall(attempt, Stall { node, waited }));
-                // If the entry node is silent too, it is probably this node that cannot dial out. The report is
-                // then lost, but a reply still gets through.
-                if attempt.entry != self.env.node
-                    && waited >= self.peers.timeout() * TIMEOUTS_PER_LAG
-                    && self.peers.fails_pings(attempt.entry)
-                {
-                    return self.cannot("it cannot reach its peers");
-                }
-                self.peers.check(attempt.entry);
-            }
+            // Most steps end before this. The others are watched by a task of its own, because a job would have
+            // to queue for a core at every look, and be charged for it.
+            sleep(self.peers.timeout() / ROUNDS_PER_TIMEOUT).await;
+            self.peers.check(node);
+            self.env
+                .tasks
+                .in_pool(ThreadPool::Control)
+                .spawn(self.clone().report_silences(attempt, node))
+                .await
         };
         while_watching(step, watch).await
+    }
+
+    /// Ends only if the entry node cannot be told.
+    async fn report_silences(self: Arc<Self>, attempt: AttemptId, node: NodeId) -> Error {
+        loop {
+            let waited = self.peers.falls_silent(node).await;
+            self.env.net.send(attempt.entry, ReportStall(attempt, Stall { node, waited }));
+            // If the entry node is silent too, it is probably this node that cannot dial out. The report is
+            // then lost, but a reply still gets through.
+            if attempt.entry != self.env.node
+                && waited >= self.peers.timeout() * TIMEOUTS_PER_LAG
+                && self.peers.fails_pings(attempt.entry)
+            {
+                return self.cannot("it cannot reach its peers");
+            }
+            self.peers.check(attempt.entry);
+        }
     }
 
     /// Waits for something from `node` that should come at once. A ping could not tell whether it will, so the

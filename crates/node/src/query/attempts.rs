@@ -134,8 +134,10 @@ impl Query<'_> {
                         }
                         _ if !can_restart && !is_streaming => continue,
                         Error::Unreachable { node, reason } => (node, reason),
-                        // A hedge may lack only the memory that its rival holds. But no rival can take over a stream.
-                        Error::Overloaded(_) if can_restart && !running.is_empty() => continue,
+                        // A hedge may lack only the memory or disk that its rival holds. But no rival can take over a stream.
+                        Error::Overloaded(_) | Error::OverBudget(_) if can_restart && !running.is_empty() => {
+                            continue;
+                        }
                         error => return Err(error),
                     };
                     self.blame(&plan, node, &reason);

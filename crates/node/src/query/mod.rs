@@ -145,7 +145,10 @@ impl Node {
         let (me, zone) = (self.env().node, &self.config().me.zone);
         let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
         let route = router.choose(&layout.placement)?;
-        admission.admit(&estimate, route.backlog.max(scheduler.total_delay(estimate.main_class)))?;
+        let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
+        admission
+            .admit(&estimate, backlog)
+            .map_err(|refusal| router.explain_refusal(&layout.placement, refusal))?;
         retry_budget.deposit();
 
         let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));

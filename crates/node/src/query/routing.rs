@@ -152,6 +152,19 @@ impl<'a> Router<'a> {
         Ok(failing_for)
     }
 
+    /// Gives the error for a query that `refusal` turns away. If a shard is out of reach, that is the news that the
+    /// client needs, and often the cause of the overload.
+    pub fn explain_refusal(&self, placement: &Placement, refusal: Error) -> Error {
+        let is_lost = |shard: &&Shard| shard.serving().all(|node| self.peers.fails_pings(node));
+        match placement.shards().iter().find(is_lost) {
+            Some(shard) => Error::Unavailable(format!(
+                "no replica of shard {} can be reached, and the rest is {refusal}",
+                shard.id
+            )),
+            None => refusal,
+        }
+    }
+
     /// Whether `node` failed this query some time ago, and shows no sign of doing better now.
     fn is_hopeless(&self, node: NodeId) -> bool {
         self.failures.iter().find(|failure| failure.node == node).is_some_and(|failure| {
