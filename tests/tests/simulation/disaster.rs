@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, NodeId, Result};
+use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_node::{Node, ReplicaState, UpdateRequest};
 use hexad_runtime::sim::World;
@@ -19,14 +19,13 @@ use crate::clients;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::history::History;
+use crate::remains::{Remains, STORES};
 use crate::requests::BASE;
 use crate::scenario::{self, eventually};
 
 const STORM: Duration = Duration::from_secs(8);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PARTS: usize = 6;
-/// Where the files of a node's replicas are.
-const STORES: &str = "shards/";
 
 /// Reports on the folders of nodes, which are stopped for it. Empty folders are left out.
 pub fn reports(world: &World, ids: &[NodeId]) -> Result<Vec<Report>> {
@@ -89,11 +88,6 @@ impl Disaster<'_> {
                 is_store_damaged = disk.corrupt(file) && file.starts_with(STORES);
             }
         }
-        // The storm may have damaged a store too, so late that its node could not repair it before the end.
-        let has_unrepaired_store = survivors
-            .iter()
-            .map(|&id| world.disk(id))
-            .any(|disk| disk.files().iter().any(|file| file.starts_with(STORES) && disk.is_corrupted(file)));
         let contents = || Vec::from_iter(survivors.iter().map(|&id| world.disk(id).contents()));
         let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| Plan::new(&it)));
         if contents() != before {
@@ -101,12 +95,12 @@ impl Disaster<'_> {
         }
         let mut plan = match planned {
             Ok(plan) => plan,
-            Err(error) if is_damaged || has_unrepaired_store => {
+            Err(error) if is_damaged => {
                 tracing::info!(%error, is_deposed, "refused");
                 cluster.count("recoveries refused after damage", 1);
                 return Ok(());
             }
-            Err(error) => return Err(format!("a recovery from sound folders was refused: {error}")),
+            Err(error) => return self.judge_refusal(&survivors, &error),
         };
         let cut_short = random.choose(&survivors).map(|&id| (id, random.below(200)));
         if apply(world, &plan, &survivors, cut_short).is_err() {
@@ -157,6 +151,24 @@ impl Disaster<'_> {
             count if count == writes.len() => Ok(()),
             count => Err(format!("{count} of {} writes are there after all were sent again", writes.len())),
         }
+    }
+
+    /// Fails unless the disks show why a recovery was refused, although nothing was damaged after the storm.
+    fn judge_refusal(&self, survivors: &[NodeId], error: &Error) -> Result<(), String> {
+        let remains = Remains::read(&self.cluster.world, survivors).map_err(|cause| {
+            format!("a recovery was refused ({error}), and a disk is unreadable: {cause}")
+        })?;
+        tracing::info!(%error, ?remains, "refused");
+        let reason = if remains.is_damage_named_by(error) {
+            // The storm damaged it so late that its node could not repair it before the end.
+            "recoveries refused for a store that the storm damaged"
+        } else if matches!(error, Error::Unavailable(_)) && remains.are_too_far_apart() {
+            "recoveries refused with no commit common to all shards"
+        } else {
+            return Err(format!("a recovery from sound folders was refused: {error}\n  {remains:?}"));
+        };
+        self.cluster.count(reason, 1);
+        Ok(())
     }
 
     /// Gives the cluster a history of moves, splits and elections. Returns a commit that every replica has synced.

@@ -22,6 +22,7 @@ mod disaster;
 mod faults;
 mod history;
 mod operator;
+mod remains;
 mod requests;
 mod scenario;
 mod site;

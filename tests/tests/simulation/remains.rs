@@ -1,0 +1,103 @@
+//! What the disks of a surviving zone hold, read without the recovery's reports or its planner.
+//!
+//! It is the evidence by which a refused recovery is judged. It errs towards finding a state to recover, so that a
+//! refusal is excused only when it is certain that there is none.
+
+use std::collections::BTreeSet;
+
+use hexad_log::recovery::{self as log, Entries};
+use hexad_model::{BUCKETS, Commit, Error, NodeId, RaftTerms, Result, ShardId};
+use hexad_runtime::sim::World;
+use hexad_store::{Cache, ShardStore};
+
+/// Where the files of a node's replicas are.
+pub const STORES: &str = "shards/";
+
+#[derive(Debug, Default)]
+pub struct Remains {
+    stores: Vec<Store>,
+    logs: Vec<Entries>,
+    /// The shards of the stores in which the simulation has flipped a bit. These are not among `stores`.
+    damaged: Vec<ShardId>,
+}
+
+/// A store can be read as of any commit from `horizon` to `durable`.
+#[derive(Debug)]
+struct Store {
+    shard: ShardId,
+    horizon: Commit,
+    durable: Commit,
+    terms: RaftTerms,
+}
+
+impl Remains {
+    /// Reads the disks of nodes that are stopped.
+    pub fn read(world: &World, ids: &[NodeId]) -> Result<Self> {
+        let mut remains = Self::default();
+        for &id in ids {
+            let read = remains.add(world, id);
+            world.kill(id);
+            read?;
+        }
+        Ok(remains)
+    }
+
+    fn add(&mut self, world: &World, id: NodeId) -> Result<()> {
+        let (env, disk) = (world.start(id), world.disk(id));
+        self.logs.extend(log::inspect(&env.disk)?.entries);
+        let files = disk.files();
+        let names = files.iter().filter_map(|file| Some(file.strip_prefix(STORES)?.split_once('/')?.0));
+        for name in names.filter(|name| !name.ends_with(".part")).collect::<BTreeSet<_>>() {
+            let shard = name.split('.').next().unwrap_or(name).parse()?;
+            let folder = format!("{STORES}{name}");
+            let opened = ShardStore::open_existing(&env, &folder, shard, &Cache::new(&env.memory));
+            let is_flipped =
+                |file: &String| file.starts_with(&format!("{folder}/")) && disk.is_corrupted(file);
+            match opened.and_then(|store| store.verify().map(|()| store)) {
+                Err(Error::Corrupt(_)) if files.iter().any(is_flipped) => self.damaged.push(shard),
+                store => {
+                    let store = store?;
+                    let (horizon, durable) = (store.horizon(), store.durable());
+                    self.stores.push(Store { shard, horizon, durable, terms: store.lineage().terms });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `error` says that a shard is out of reach, and that shard has a damaged store.
+    pub fn is_damage_named_by(&self, error: &Error) -> bool {
+        let Error::Unavailable(text) = error else { return false };
+        self.damaged.iter().any(|shard| text.contains(&format!("shard {shard}")))
+    }
+
+    /// Whether every part of the data has a sound store, but there is no commit that all parts can be brought to.
+    pub fn are_too_far_apart(&self) -> bool {
+        let ranges = Vec::from_iter(self.stores.iter().map(|it| (it.shard, it.horizon..=self.reach(it))));
+        let is_common = |commit: Commit| {
+            covers_all(ranges.iter().filter(|(_, range)| range.contains(&commit)).map(|it| it.0))
+        };
+        // If some ranges share a commit, they share the latest of their starts.
+        covers_all(ranges.iter().map(|it| it.0)) && !ranges.iter().any(|(_, range)| is_common(*range.start()))
+    }
+
+    /// The last commit that a store gets to by replaying entries, each from any of the logs.
+    fn reach(&self, store: &Store) -> Commit {
+        let can_replay = |commit: &Commit| {
+            let holds = |log: &&Entries| (log.trimmed_through + 1..=log.last).contains(commit);
+            self.logs.iter().filter(holds).any(|log| !self.is_overruled(log, *commit))
+        };
+        (store.durable + 1..).take_while(can_replay).last().unwrap_or(store.durable)
+    }
+
+    /// Whether a store has applied another commit under the number of this entry, which is then a deposed leader's.
+    fn is_overruled(&self, log: &Entries, commit: Commit) -> bool {
+        let mut applied = self.stores.iter().filter(|store| store.durable >= commit);
+        applied
+            .any(|store| store.terms.term_at(commit).is_some_and(|it| Some(it) != log.terms.term_at(commit)))
+    }
+}
+
+fn covers_all(shards: impl Iterator<Item = ShardId>) -> bool {
+    shards.flat_map(|shard| shard.start..shard.end).collect::<BTreeSet<_>>().len() == BUCKETS
+}
