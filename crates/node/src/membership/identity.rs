@@ -14,7 +14,7 @@ pub(crate) const FILE: &str = "identity.json";
 /// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
 const SUPERSEDED_FILE: &str = "superseded.json";
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,9 +99,9 @@ impl Identity {
         disk.write_atomically(FILE, &serde_json::to_vec_pretty(&stored).expect("it is plain data"))
     }
 
-    /// Covers the fields that are not compared with the configuration at every start.
+    /// Covers all but the cluster's name, which both a node and `hexad recover` compare with the configuration.
     fn checksum(&self) -> String {
-        let fields = (self.epoch, self.known_commit, self.has_joined, &self.founding);
+        let fields = (self.epoch, self.node, &self.zone, self.known_commit, self.has_joined, &self.founding);
         format!("{:032x}", xxh3_128(&serde_json::to_vec(&fields).expect("it is plain data")))
     }
 
@@ -209,6 +209,18 @@ mod tests {
         disk.remove(FILE).unwrap();
         disk.create_dir(crate::replicas::FOLDER).unwrap();
         assert!(refusal(&config).contains("no identity.json"));
+    }
+
+    #[test]
+    fn a_damaged_node_id_or_zone_is_noticed_without_a_configuration() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::new(folder.path()).unwrap();
+        for (sound, damaged) in [(r#""node": 1"#, r#""node": 3"#), ("zone1", "zone3")] {
+            identity(1, Epoch::first(RandomId(7)), 5).write(&disk).unwrap();
+            let text = String::from_utf8(disk.read(FILE).unwrap().unwrap()).unwrap();
+            disk.write_atomically(FILE, text.replacen(sound, damaged, 1).as_bytes()).unwrap();
+            assert!(matches!(Identity::read(&disk), Err(Error::Corrupt(_))), "{damaged}");
+        }
     }
 
     #[test]
