@@ -37,6 +37,14 @@ pub fn reports(world: &World, ids: &[NodeId]) -> Result<Vec<Report>> {
     ids.iter().filter_map(report).collect()
 }
 
+/// Makes a plan as `hexad recover` does, which first compares the reports with the name in the cluster's file.
+fn plan_for(name: &str, reports: &[Report]) -> Result<Plan> {
+    if reports.iter().any(|report| report.identity.cluster != name) {
+        return Err(Error::Invalid(format!("not every report is about the cluster {name}")));
+    }
+    Plan::new(reports)
+}
+
 /// Applies a plan to the folders of nodes as `hexad recover` does, which checks all before it changes any. With
 /// `cut_short`, a node loses power after that many writes.
 pub fn apply(world: &World, plan: &Plan, ids: &[NodeId], cut_short: Option<(NodeId, u64)>) -> Result<()> {
@@ -75,6 +83,7 @@ impl Disaster<'_> {
         let leader = cluster.leader().unwrap_or_else(|| cluster.any_id());
         let survivors = cluster.zone_of(if random.chance(0.7) { leader } else { cluster.any_id() });
         let copy_bytes_per_second = cluster.running()[0].settings().copy_bytes_per_second;
+        let name = cluster.running()[0].identity().cluster.clone();
         let is_deposed = random.chance(0.6);
         self.write_until_the_end(leader, is_deposed).await;
         cluster.ids().into_iter().for_each(|id| world.crash(id));
@@ -89,7 +98,7 @@ impl Disaster<'_> {
             }
         }
         let contents = || Vec::from_iter(survivors.iter().map(|&id| world.disk(id).contents()));
-        let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| Plan::new(&it)));
+        let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| plan_for(&name, &it)));
         if contents() != before {
             return Err("a report changed the folder".into());
         }
@@ -105,7 +114,7 @@ impl Disaster<'_> {
         let cut_short = random.choose(&survivors).map(|&id| (id, random.below(200)));
         if apply(world, &plan, &survivors, cut_short).is_err() {
             cluster.count("recoveries cut short", 1);
-            let again = reports(world, &survivors).and_then(|it| Plan::new(&it));
+            let again = reports(world, &survivors).and_then(|it| plan_for(&name, &it));
             plan = again.map_err(|error| format!("a recovery that was cut short cannot go on: {error}"))?;
             apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
         }
