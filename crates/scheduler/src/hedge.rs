@@ -94,3 +94,32 @@ impl Peers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Spends the whole budget, and gives the number of hedges that it paid for.
+    fn drain(budget: &RetryBudget) -> usize {
+        (0..1_000).take_while(|_| budget.try_withdraw()).count()
+    }
+
+    #[test]
+    fn when_every_query_is_late_a_tenth_of_them_are_hedged() {
+        let budget = RetryBudget::default();
+        drain(&budget);
+        let hedged = (0..1_005).filter(|_| {
+            budget.deposit();
+            budget.try_withdraw()
+        });
+        assert_eq!(hedged.count(), 100);
+    }
+
+    #[test]
+    fn a_budget_starts_with_ten_hedges_and_a_calm_spell_saves_no_more() {
+        let budget = RetryBudget::default();
+        assert_eq!(drain(&budget), 10);
+        (0..10_000).for_each(|_| budget.deposit());
+        assert_eq!(drain(&budget), 10);
+    }
+}

@@ -275,6 +275,7 @@ mod tests {
 
     use super::*;
     use crate::ClientKey;
+    use crate::tuning::LONG_QUERY;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -354,6 +355,32 @@ mod tests {
                 _ = join_all((0..8).map(endless)) => unreachable!(),
                 took = compute(&scheduler, &long, cost) => assert!(took.unwrap() < 20 * cost),
             }
+        });
+    }
+
+    #[test]
+    fn a_job_moves_to_the_background_once_it_is_long_or_is_expected_to_be() {
+        sim::run(0, async |world| {
+            let scheduler = scheduler(&world);
+            // Gives the CPU time that the job had while it held a core of the foreground.
+            let time_in_foreground = async |job: Job| {
+                let (own, job) = (scheduler.clone(), Arc::new(job));
+                let work = |job: Arc<Job>| async move {
+                    let is_in_background =
+                        || CURRENT_PERMIT.with_borrow(|it| it.as_ref().unwrap().is_of(&own.0.background));
+                    while !is_in_background() {
+                        own.checkpoint(&job, 1_000).await.expect("it moves before its deadline");
+                    }
+                    job.service()
+                };
+                scheduler.run_movable(job.clone(), work(job)).await
+            };
+            let unannounced = time_in_foreground(job("a", Duration::ZERO)).await;
+            assert!((LONG_QUERY..LONG_QUERY + 2 * MORSEL).contains(&unannounced), "{unannounced:?}");
+
+            let announced = job("a", Duration::ZERO);
+            announced.expect_long(1);
+            assert_eq!(time_in_foreground(announced).await, Duration::ZERO);
         });
     }
 
