@@ -1,0 +1,47 @@
+# Hunting each area until nothing is found
+
+**Problem.** The store held its promises under crashes, pauses and cuts, and still lost writes in a dozen ways when it was used as
+an operator or a curator would use it. Our own tests go only where we thought of going. So after those bugs were fixed, each area
+was attacked by a reader who had written none of it, from the code and the public documents, on the running binary. That
+reader mended what was found, and a new one then began afresh. An area is done when a pass finds nothing that loses data or gives a wrong answer.
+
+Each cell gives the findings that **lose data / give a wrong answer / are of another kind**, such as a node over its memory budget, or an open door.
+A pass took 15 to 35 minutes, so a zero is modest evidence.
+
+| area | pass 1 | pass 2 | pass 3 | pass 4 | done |
+| --- | --- | --- | --- | --- | --- |
+| updates | 1 / 1 / 5 | 0 / 0 / 4 | | | yes |
+| expressions | 0 / 3 / 4 | 0 / 1 / 0 | 0 / 0 / 1 | | yes |
+| input and output formats | 1 / 3 / 2 | 1 / 4 / 2 | 0 / 3 / 2 | 0 / 0 / 2 | yes |
+| backups | 0 / 1 / 2 | 2 / 0 / 4 | 0 / 0 / 2 | | yes |
+| access control | 0 / 0 / 7 | 0 / 0 / 5 | | | yes, though both passes found open doors |
+| `EXISTS`, subqueries and `SERVICE` | 1 / 1 / 1 | 0 / 3 / 2 | 0 / 1 / 1 | 0 / 1 / 0 | **no** |
+| membership and recovery | 3 / 2 / 3 | 3 / 0 / 1 | 2 / 0 / 2 | | **no** |
+| the [scheduler](scheduler.md) | 0 / 0 / 2 | | | | yes |
+
+## What the counts say
+
+**Six of the seven wrong results among subqueries were in `SERVICE`,** and most have one cause: bindings are sent in batches, so whatever
+should happen once (a `LIMIT`, `NOW()`, the naming of a blank node) happened once for each batch. Such patterns now go in one request.
+
+**Membership is not converging, and the cause is one design.** Most of its findings are a process or a folder that was left
+behind, and later counts as a voter again: after `hexad cluster resume`, after a recovery, or after its node was replaced.
+Each fix has added a case. A voter is known by its node's number, and we expect that it must be known by its *folder* instead, as in
+Kafka's directory ids: an emptied node would then be a new voter, which only the log can admit.
+
+**Open, from the third pass.** None needs a damaged disk.
+
+1. *Loses writes.* Of six nodes, freeze 3, 4 and 5, resume without them, and write. Kill 1, 2 and 6, empty 6, wake the three, and start 6.
+   Four of the former six voters now serve a second history.
+2. *Loses writes.* Of three nodes, freeze node 1, start it at a new address with an empty folder, and wake the old process. Both count as voter 1.
+3. Two resumes that share an emptied node make every node set its log aside. `hexad recover` on a copy of `set-aside/1` brought all the writes back.
+4. A resume through a retired node that still runs ends with a closed connection.
+
+The limits that [the promises](../docs/promises.md) state were not counted, though several of them lose writes too.
+
+## Reviews of changed tests
+
+Changes to fault tests were read by somebody who had not made them. That was worth as much as the hunts: **six changes had made a test
+looser,** in each case after it had failed. They were the fuzzer's reference for quotients, the parser's stack test, the recovery simulation,
+the test of full disks, the operator's restarts, and the test of overload. Making them strict again found real bugs behind two: full disks on
+followers gave a 504, and [a waiting query was charged for watching its peer](scheduler.md#where-we-were-wrong).
