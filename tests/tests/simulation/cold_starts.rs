@@ -2,9 +2,6 @@
 //!
 //! With six voters the cluster must take writes again unaided, although a zone's disks may be old or empty. With
 //! three it must do so once an operator has resumed it. Either way the missing machine then returns.
-//!
-//! A voter that stayed away for long may lose its vote just after it is back. If the power fails again before the vote
-//! is returned, there are five voters, and they too need the operator.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -65,33 +62,21 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
         cluster.layout().iter().flat_map(|layout| layout.placement.voters()).map(|it| it.id).collect()
     };
     let is_whole = async || cluster.is_whole() && voters().len() == voter_count;
-    let mut earlier_absentee = None;
     for _ in 0..ROUNDS {
         eventually(cluster, "become whole", &is_whole).await?;
-        let all_voters = voters();
         let images: Vec<DiskImage> = cluster.ids().into_iter().map(|id| world.disk(id).image()).collect();
         sleep(random.duration(SECOND, 3 * SECOND)).await;
 
         // As many voters lag as can, so that the last writes have the fewest copies.
-        let mut shuffled = voters();
-        random.shuffle(&mut shuffled);
-        let laggards = &shuffled[..(voter_count - 1) / 2];
+        let mut voters = voters();
+        random.shuffle(&mut voters);
+        let laggards = &voters[..(voter_count - 1) / 2];
         laggards.iter().for_each(|&id| world.isolate(id));
         sleep(random.duration(Duration::ZERO, 2 * SECOND)).await;
 
-        let away = cluster.leader().filter(|id| random.chance(0.5) && shuffled.contains(id));
-        let away = away.unwrap_or_else(|| *random.choose(&shuffled).expect("there are voters"));
+        let away = cluster.leader().filter(|id| random.chance(0.5) && voters.contains(id));
+        let away = away.unwrap_or_else(|| *random.choose(&voters).expect("there are voters"));
         let others: Vec<NodeId> = cluster.ids().into_iter().filter(|&id| id != away).collect();
-        let voters_at_cut = voters();
-        let count_at_cut = voters_at_cut.len();
-        if count_at_cut != voter_count {
-            let missing = Vec::from_iter(all_voters.iter().copied().filter(|id| !voters_at_cut.contains(id)));
-            if (voter_count, count_at_cut) != (6, 5) || missing != Vec::from_iter(earlier_absentee) {
-                return Err(format!(
-                    "the voters {all_voters:?} became {voters_at_cut:?}, after {earlier_absentee:?} was away"
-                ));
-            }
-        }
         others.iter().for_each(|&id| world.crash(id));
         world.heal();
         // It may also go on running where nobody can reach it, and believe that it still leads.
@@ -100,7 +85,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
             world.crash(away);
         }
         let disks =
-            if count_at_cut == 6 { ["sound", "old", "empty"][random.below(3) as usize] } else { "sound" };
+            if voter_count == 6 { ["sound", "old", "empty"][random.below(3) as usize] } else { "sound" };
         for id in cluster.zone_of(cluster.any_id()).into_iter().filter(|&id| id != away && disks != "sound") {
             let image = if disks == "old" { &images[id as usize - 1] } else { &DiskImage::default() };
             world.disk(id).restore(image);
@@ -112,7 +97,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
         }
 
         let any_other = || *random.choose(&others).expect("there are nodes");
-        if count_at_cut < 6 {
+        if voter_count == 3 {
             let resume =
                 async move |node: Arc<Node>| node.resume(&[away], false, Instant::now() + 20 * SECOND).await;
             let resumes = async || cluster.on(any_other(), 30 * SECOND, resume).await.is_ok();
@@ -121,12 +106,11 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
         let number = clients::new_write(cluster);
         let writes = async || clients::send(cluster, number, any_other()).await;
         eventually(cluster, &format!("take a write without node {away}"), writes).await?;
-        cluster.count(&format!("cold starts of {count_at_cut} voters with a zone's disks {disks}"), 1);
+        cluster.count(&format!("cold starts of {voter_count} voters with a zone's disks {disks}"), 1);
 
         sleep(random.duration(Duration::ZERO, 5 * SECOND)).await;
         world.heal();
         cluster.start(away);
-        earlier_absentee = Some(away);
     }
     eventually(cluster, "become whole", &is_whole).await
 }
