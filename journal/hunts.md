@@ -37,11 +37,13 @@ Kafka's directory ids: an emptied node would then be a new voter, which only the
 3. Two resumes that share an emptied node make every node set its log aside. `hexad recover` on a copy of `set-aside/1` brought all the writes back.
 4. A resume through a retired node that still runs ends with a closed connection.
 
+The simulation found a fifth: [a zone whose shards share no commit](simulation.md) cannot be recovered alone, though its disks are sound.
+
 The limits that [the promises](../docs/promises.md) state were not counted, though several of them lose writes too.
 
 ## Reviews of changed tests
 
-Changes to fault tests were read by somebody who had not made them. That was worth as much as the hunts: **six changes had made a test
-looser,** in each case after it had failed. They were the fuzzer's reference for quotients, the parser's stack test, the recovery simulation,
-the test of full disks, the operator's restarts, and the test of overload. Making them strict again found real bugs behind two: full disks on
+Changes to fault tests were read by somebody who had not made them. That was worth as much as the hunts: **eight changes had made a test
+looser,** in each case after it had failed. They were the fuzzer's reference for quotients, the parser's stack test, the recovery simulation (twice),
+the cold starts, the test of full disks, the operator's restarts, and the test of overload. Making them strict again found real bugs behind two: full disks on
 followers gave a 504, and [a waiting query was charged for watching its peer](scheduler.md#where-we-were-wrong).

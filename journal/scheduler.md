@@ -38,9 +38,25 @@ Six nodes on six cores, 30 million triples, 25,000 triples/s written, 10 s for e
 | 900/s | stars refused too, 554 | 85 ms, 70 |
 | 2,700/s | stars refused too, 18,636 of 27,000 | 115 ms, 6,462 |
 
-PRODUCTION
+Thirty machines of two cores, 2 billion triples (two thirds of production's density), 50,000 triples/s written, 20 to 30 s for each rate, the builds in turn.
+No answer that was checked was wrong. Times are 99th percentiles, in ms.
 
-CHECKER
+| offered | 04a5ad8, two rounds | drafts of the scheduler | the scheduler as it is, one round |
+| --- | --- | --- | --- |
+| 200/s: all queries | 164, 149 | 161 to 207 | 210 |
+| 400/s: all queries | 193 | | 285 |
+| 500/s: refused | 0, 0 | 10, 287, 17 | 21 |
+| 650/s: refused; a star | 325; 133 | | 555; 105 |
+| 1,800/s: refused of 36,000; a star | 13,796; 573 | about 11,500; 193 to 242 | 10,740; 170 |
+| 200/s beside 12 heavy clients: all queries; errors | 464, 424; none | 506, 536, 649; 1, 0, 7 | HEAVY |
+| cores busy at 200/s; at 500/s | 10.8 to 11.5; 20.3 to 20.7 | | 13.1; 22.6 |
+
+**So it is better only under overload.** Below that it costs a tenth to a fifth more CPU, has a longer tail, and begins to refuse chains
+while the median machine is about 65% busy. We have not yet found where that CPU goes.
+
+[The independent check](../docs/checker.md#the-runs) still finds stops of more than 2 s.
+
+On three simulated nodes, with every query entering at one, passing work to other zones serves all of 312 queries/s, but only 72% of 375/s, which is hardly more than without it. The cause is unknown.
 
 ## Where we were wrong
 

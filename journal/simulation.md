@@ -73,21 +73,20 @@ Seed 103348 was [a bug](simulated-operator.md), and so was 100017 in an earlier 
 replaced the only copy in a cluster of one zone. All five pass with the changes up to 1f3321d, and so did the 3,000 of the operator's
 4,500 seeds that were run again. The whole has not been repeated since.
 
-The two cold starts were faults of the test. In both, a voter was cut off for longer than
+The two cold starts are not mended, although later changes of timing have made those seeds pass. In both, a voter was cut off for longer than
 `dead_after` (3 s). The leader's last question to it was sent before the cut healed and timed out after, so its vote went 0.5 and 0.9 s after it was back,
 and after the test had counted six. The power failed before the vote was returned, so five restarted without one and waited, as five must.
 Asking again would only move that window: a node can always return just after the last question, and one that is cut off calls itself ready for 8 s.
-So the test assumed what the cluster cannot promise. It now counts again when it cuts the power. If there are then five, it checks
-that the missing vote is that of the voter which was away, leaves the disks sound, and requires a write after `resume`, as it does with three.
-That case is rare: none of the seeds 0..1000 meets it.
+So the test may assume what the cluster cannot promise. 7555d98 counted again at the power cut, and let five voters be resumed by hand. A review found that less strict,
+and none of the seeds 0..1000 reached the new case, so the test is as it was.
 
-`recovery_from_one_zone` required every recovery from sound folders to succeed, and up to one seed in 250 failed: 400 and 462 at ab1123d, and 92 at 7c11d2e.
+`recovery_from_one_zone` requires every recovery from sound folders to succeed, and up to one seed in 250 has failed: 400 and 462 at ab1123d, and 92 at 7c11d2e.
 In seed 92 a deposed leader is cut off while its zone's other node goes on. Two shards can be read at commits 43 to 60, and the only log ends at 61, in an entry
 that was never committed. The third shard has merged its history, and can be read at 65 to 99. So those disks hold no state of whole writes, and refusing is right.
 That zone alone cannot be recovered, even with `--roll-back`. To prevent it, a node would have to keep old versions for as long as any other node of its zone is away.
 
-The test now reads the stores and logs itself (`remains.rs`). It excuses such a refusal only if every bucket has a sound store and no commit is common to all,
-even when entries are replayed from several logs, which the planner does not try. A store that the storm damaged excuses only an `Unavailable` that names its shard.
+**That is an open defect,** since it was the store's own merging that left those disks so. 0353c19 excused it in the test, and the excuse was taken out again after a review.
+The test reads the stores and logs itself (`remains.rs`). It excuses a refusal only if it names a shard whose store the storm damaged, and the sound stores share no commit.
 
 Seed 41 then flipped a bit of the cluster's name in `identity.json`, and the recovered node refused to start. `hexad recover` compares that name with the cluster's file first,
 and the simulation had left that step out. But nothing at all checked the node's id and zone before a recovery, so the file's checksum now covers them.

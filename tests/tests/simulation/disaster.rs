@@ -168,15 +168,11 @@ impl Disaster<'_> {
             format!("a recovery was refused ({error}), and a disk is unreadable: {cause}")
         })?;
         tracing::info!(%error, ?remains, "refused");
-        let reason = if remains.is_damage_named_by(error) {
-            // The storm damaged it so late that its node could not repair it before the end.
-            "recoveries refused for a store that the storm damaged"
-        } else if matches!(error, Error::Unavailable(_)) && remains.are_too_far_apart() {
-            "recoveries refused with no commit common to all shards"
-        } else {
+        // The storm may have damaged a store so late that its node could not repair it before the end.
+        if !remains.is_damage_named_by(error) || remains.has_whole_commit() {
             return Err(format!("a recovery from sound folders was refused: {error}\n  {remains:?}"));
-        };
-        self.cluster.count(reason, 1);
+        }
+        self.cluster.count("recoveries refused for a store that the storm damaged", 1);
         Ok(())
     }
 

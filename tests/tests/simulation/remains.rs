@@ -71,14 +71,14 @@ impl Remains {
         self.damaged.iter().any(|shard| text.contains(&format!("shard {shard}")))
     }
 
-    /// Whether every part of the data has a sound store, but there is no commit that all parts can be brought to.
-    pub fn are_too_far_apart(&self) -> bool {
+    /// Whether the sound stores alone can bring every part of the data to one commit.
+    pub fn has_whole_commit(&self) -> bool {
         let ranges = Vec::from_iter(self.stores.iter().map(|it| (it.shard, it.horizon..=self.reach(it))));
         let is_common = |commit: Commit| {
             covers_all(ranges.iter().filter(|(_, range)| range.contains(&commit)).map(|it| it.0))
         };
         // If some ranges share a commit, they share the latest of their starts.
-        covers_all(ranges.iter().map(|it| it.0)) && !ranges.iter().any(|(_, range)| is_common(*range.start()))
+        ranges.iter().any(|(_, range)| is_common(*range.start()))
     }
 
     /// The last commit that a store gets to by replaying entries, each from any of the logs.
