@@ -48,7 +48,7 @@ No answer that was checked was wrong. Times are 99th percentiles, in ms.
 | 500/s: refused | 0, 0 | 10, 287, 17 | 21 |
 | 650/s: refused; a star | 325; 133 | | 555; 105 |
 | 1,800/s: refused of 36,000; a star | 13,796; 573 | about 11,500; 193 to 242 | 10,740; 170 |
-| 200/s beside 12 heavy clients: all queries; errors | 464, 424; none | 506, 536, 649; 1, 0, 7 | HEAVY |
+| 200/s beside 12 heavy clients: all queries; errors | 464, 424; none | 506, 536, 649; 1, 0, 7 | 451; 1 |
 | cores busy at 200/s; at 500/s | 10.8 to 11.5; 20.3 to 20.7 | | 13.1; 22.6 |
 
 **So it is better only under overload.** Below that it costs a tenth to a fifth more CPU, has a longer tail, and begins to refuse chains
