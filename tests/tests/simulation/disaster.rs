@@ -169,7 +169,7 @@ impl Disaster<'_> {
         })?;
         tracing::info!(%error, ?remains, "refused");
         // The storm may have damaged a store so late that its node could not repair it before the end.
-        if !remains.is_damage_named_by(error) || remains.has_whole_commit() {
+        if !remains.is_damage_named_by(error) || !remains.needs_damaged_stores() {
             return Err(format!("a recovery from sound folders was refused: {error}\n  {remains:?}"));
         }
         self.cluster.count("recoveries refused for a store that the storm damaged", 1);

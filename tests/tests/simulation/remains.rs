@@ -71,14 +71,20 @@ impl Remains {
         self.damaged.iter().any(|shard| text.contains(&format!("shard {shard}")))
     }
 
-    /// Whether the sound stores alone can bring every part of the data to one commit.
-    pub fn has_whole_commit(&self) -> bool {
+    /// Whether the damage is all that stands in the way of a recovery.
+    pub fn needs_damaged_stores(&self) -> bool {
+        !self.has_whole_commit(&[]) && self.has_whole_commit(&self.damaged)
+    }
+
+    /// Whether the sound stores can bring all the data to one commit, but for that of the shards `left_out`.
+    fn has_whole_commit(&self, left_out: &[ShardId]) -> bool {
         let ranges = Vec::from_iter(self.stores.iter().map(|it| (it.shard, it.horizon..=self.reach(it))));
         let is_common = |commit: Commit| {
-            covers_all(ranges.iter().filter(|(_, range)| range.contains(&commit)).map(|it| it.0))
+            let readable = ranges.iter().filter(|(_, range)| range.contains(&commit)).map(|it| it.0);
+            covers_all(readable.chain(left_out.iter().copied()))
         };
         // If some ranges share a commit, they share the latest of their starts.
-        ranges.iter().any(|(_, range)| is_common(*range.start()))
+        ranges.iter().map(|(_, range)| *range.start()).chain([0]).any(is_common)
     }
 
     /// The last commit that a store gets to by replaying entries, each from any of the logs.
