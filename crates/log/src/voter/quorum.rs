@@ -11,7 +11,9 @@
 //! whether its disk is an old copy. The log allows for two such disks, or for all of one zone's if those are
 //! more. Six voters, two in each zone, are the fewest that can then do without one: 1 + 2 < 4.
 
-use hexad_model::Placement;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hexad_model::{NodeId, Placement};
 
 use super::messages::SurveyReply;
 use crate::state::{majority, voters_of};
@@ -43,7 +45,13 @@ impl Basis {
 /// Judges the `replies` of the voters of `placement`. `None` if they are not enough.
 ///
 /// `is_waived` says that an operator has named every voter that is missing.
-pub(super) fn basis(placement: &Placement, replies: &[SurveyReply], is_waived: bool) -> Option<Basis> {
+pub(super) fn basis(
+    placement: &Placement,
+    replies: &BTreeMap<NodeId, SurveyReply>,
+    is_waived: bool,
+) -> Option<Basis> {
+    let may_hide_resumption = may_hide_resumption(placement, replies);
+    let replies: &[SurveyReply] = &replies.values().cloned().collect::<Vec<_>>();
     let voters = voters_of(placement);
     let (missing, majority) = (voters.len().saturating_sub(replies.len()), majority(voters.len()));
     if missing == 0 {
@@ -59,7 +67,7 @@ pub(super) fn basis(placement: &Placement, replies: &[SurveyReply], is_waived: b
     if is_waived {
         return Some(Basis::Waiver);
     }
-    if replies.len() < majority {
+    if replies.len() < majority || may_hide_resumption {
         return None;
     }
     // The count below is only about these voters. Around a change, entries are committed by a majority of others.
@@ -77,6 +85,23 @@ pub(super) fn basis(placement: &Placement, replies: &[SurveyReply], is_waived: b
     let known_losses = restarted().filter(|it| it.last.index == 0 || it.last.index < it.lost_through).count();
     let may_have_lost_data = known_losses.max(largest_zone).max(OLD_DISKS_MIN);
     (missing + may_have_lost_data < majority).then_some(Basis::EnoughDisks)
+}
+
+/// Whether the voters that are missing or empty may have gone on by themselves, as half of the voters can with a
+/// [waiver](super::waiver). The empty ones would have forgotten it, and would help the rest to a second history.
+///
+/// The log must ride out one zone that is down while another is empty. That looks the same, so it is not counted.
+fn may_hide_resumption(placement: &Placement, replies: &BTreeMap<NodeId, SurveyReply>) -> bool {
+    let (mut missing_zones, mut empty_zones, mut count) = (BTreeSet::new(), BTreeSet::new(), 0);
+    for voter in placement.voters() {
+        match replies.get(&voter.id) {
+            None => missing_zones.insert(&voter.zone),
+            Some(reply) if reply.last.index == 0 => empty_zones.insert(&voter.zone),
+            Some(_) => continue,
+        };
+        count += 1;
+    }
+    count * 2 >= placement.voters().count() && (missing_zones.len() > 1 || empty_zones.len() > 1)
 }
 
 pub(super) fn has_confirmed_leader(replies: &[SurveyReply], voters: usize) -> bool {

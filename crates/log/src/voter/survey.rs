@@ -164,8 +164,8 @@ async fn pass(shared: &Shared, voters: &[NodeId], question: Survey) -> Option<(B
     let replies = ask_voters(shared, voters, question).await;
     let is_waived =
         voters.iter().all(|voter| replies.contains_key(voter) || shared.waived.lock().contains(voter));
-    let replies: Vec<_> = replies.into_values().collect();
     let basis = basis(&shared.layouts.current().placement, &replies, is_waived)?;
+    let replies: Vec<_> = replies.into_values().collect();
     let rumoured = if voters.len() == 1 { shared.layouts.rumoured_version() } else { 0 };
     let newest = replies.iter().map(|reply| reply.layout_version).fold(rumoured, Commit::max);
     has_same_voters(shared, voters, newest).await.then_some((basis, replies))

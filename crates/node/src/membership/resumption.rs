@@ -54,9 +54,12 @@ impl Resumption {
             || (applied <= last && store.lineage().terms.term_at(applied) == Some(term))
     }
 
-    /// Whether each was made by one half of the voters without the other.
-    fn is_rival_of(&self, other: &Self) -> bool {
-        self.earlier == other.earlier && self.present.iter().all(|node| !other.present.contains(node))
+    /// Whether each was made without knowledge of the other, and none of the nodes' `records` has both. Being present
+    /// at both proves nothing, since a node may have lost its disk in between.
+    fn is_rival_of(&self, other: &Self, records: &[Vec<Resumption>]) -> bool {
+        let has_both =
+            |record: &Vec<Self>| [self.id, other.id].iter().all(|id| record.iter().any(|it| it.id == *id));
+        self.id != other.id && self.earlier == other.earlier && !records.iter().any(has_both)
     }
 }
 
@@ -67,7 +70,7 @@ impl Message for Resumption {
     type Reply = ();
 }
 
-/// Asks a node which resumptions it has in force.
+/// Asks a node which resumptions it has recorded, in either phase.
 #[derive(Serialize, Deserialize)]
 struct AskResumptions;
 
@@ -148,9 +151,7 @@ impl Bootstrap {
         let this = self.clone();
         env.net.handle(move |_, AskResumptions| {
             let this = this.clone();
-            async move {
-                Ok(this.0.resumptions.lock().await.iter().filter(|it| it.is_in_force).cloned().collect())
-            }
+            async move { Ok(this.0.resumptions.lock().await.clone()) }
         });
         let this = self.clone();
         env.net.handle(move |_, resumption: Resumption| {
@@ -201,39 +202,48 @@ impl Bootstrap {
             Presence::Member { epoch: theirs, resumptions, .. } if theirs == epoch => Some(resumptions),
             _ => None,
         };
-        let mut asked = vec![0];
+        let (mut asked, mut records) = (vec![0], Vec::new());
         for (&seed, presence) in &census.answers {
             let Some(theirs) =
                 digest_of(presence).filter(|it| *it != net.resumptions() && !asked.contains(it))
             else {
                 continue;
             };
-            let Ok(Ok(in_force)) = timeout(ANSWER_TIMEOUT, net.call(seed, AskResumptions)).await else {
-                continue;
-            };
+            let Some(record) = self.ask_resumptions(seed).await else { continue };
             asked.push(theirs);
-            for resumption in in_force.into_iter().filter(|it| it.epoch == epoch) {
+            for resumption in record.iter().filter(|it| it.is_in_force && it.epoch == epoch).cloned() {
                 if self.has_prepared(&resumption).await {
                     self.record(resumption).await?;
                 } else if !missed.contains(&resumption) {
                     missed.push(resumption);
                 }
             }
+            records.push(record);
         }
-        self.check_no_rivals(&missed).await?;
+        if self.check_no_rivals(&missed, &records).await.is_err() {
+            // Only one seed was asked for each digest. Another may have prepared both resumptions.
+            let answers = join_all(census.answers.keys().map(|&seed| self.ask_resumptions(seed))).await;
+            records.extend(answers.into_iter().flatten());
+            self.check_no_rivals(&missed, &records).await?;
+        }
         let own = net.resumptions() ^ digest(&missed);
         census.answers.retain(|_, presence| digest_of(presence).is_none_or(|theirs| theirs == own));
         Ok(missed)
     }
 
-    /// Fails if both halves of the cluster have gone on. Each would set its log aside for the other, and none be left.
-    async fn check_no_rivals(&self, missed: &[Resumption]) -> Result<()> {
+    async fn ask_resumptions(&self, node: NodeId) -> Option<Vec<Resumption>> {
+        timeout(ANSWER_TIMEOUT, self.env().net.call(node, AskResumptions)).await.ok()?.ok()
+    }
+
+    /// Fails if two parts of the cluster have each gone on. Each would set its log aside for the other, and none be left.
+    async fn check_no_rivals(&self, missed: &[Resumption], records: &[Vec<Resumption>]) -> Result<()> {
         let recorded = self.0.resumptions.lock().await;
         for one in recorded.iter().filter(|it| it.is_in_force).chain(missed) {
-            if let Some(other) = missed.iter().find(|other| one.is_rival_of(other)) {
+            if let Some(other) = missed.iter().find(|other| one.is_rival_of(other, records)) {
                 return Err(Error::Invalid(format!(
-                    "the cluster was resumed twice, by nodes {:?} and by nodes {:?}, each without the others. Stop \
-                     every node, keep one of the two halves, and move the other's folders aside. Keep those too, \
+                    "the cluster was resumed twice, by nodes {:?} and by nodes {:?}, each unaware of the other. Stop \
+                     every node, keep one of the two groups, and move the other's folders aside. A node that is in both \
+                     belongs to the group that was resumed last. Keep the folders that you move, \
                      since they hold the only copy of what was written there",
                     one.present, other.present
                 )));

@@ -406,6 +406,77 @@ fn halves_that_were_each_resumed_without_the_other_set_nothing_aside() {
     });
 }
 
+#[test]
+fn two_resumptions_that_share_only_an_emptied_node_set_nothing_aside() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        sleep(3 * SECOND).await;
+        (1..=3).for_each(|node| world.crash(node));
+        for (node, absent, writes) in [(1, 3, 0), (3, 1, 4)] {
+            for present in [node, 2] {
+                cluster.restart(present).await.unwrap();
+            }
+            sleep(10 * SECOND).await;
+            resume(&cluster, node, &[absent]).await.unwrap();
+            insert(&cluster, node, "new", writes).await;
+            [node, 2].into_iter().for_each(|node| world.crash(node));
+            if node == 1 {
+                world.disk(2).wipe();
+            }
+        }
+        for node in 2..=3 {
+            cluster.restart(node).await.unwrap();
+        }
+        let error = cluster.restart(1).await.err().expect("it is refused").to_string();
+        assert!(error.contains("resumed twice"), "{error}");
+        sleep(30 * SECOND).await;
+        assert_eq!([1, 2, 3].map(|node| set_aside(world, node).len()), [0; 3]);
+
+        (1..=3).for_each(|node| world.crash(node));
+        world.disk(1).wipe();
+        for node in [3, 2, 1] {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 4]).await;
+    });
+}
+
+/// Nodes 1, 2 and 6 go on alone and then fail. Those of them that return empty have forgotten that.
+#[test]
+fn emptied_voters_do_not_give_a_majority_to_the_half_that_was_left_behind() {
+    for (emptied, silent) in [(&[6][..], &[1, 2][..]), (&[2, 6], &[1])] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 6).await;
+            insert(&cluster, 1, "kept", 5).await;
+            sleep(3 * SECOND).await;
+            (3..=5).for_each(|node| world.pause(node));
+            sleep(5 * SECOND).await;
+            resume(&cluster, 1, &[3, 4, 5]).await.unwrap();
+            insert(&cluster, 1, "new", 3).await;
+            [1, 2, 6].into_iter().for_each(|node| world.crash(node));
+            (3..=5).for_each(|node| world.resume(node));
+            for &node in emptied {
+                world.disk(node).wipe();
+                cluster.restart(node).await.unwrap();
+            }
+            sleep(30 * SECOND).await;
+            assert!(cluster.node(4).log().read_commit().await.is_err(), "it serves a second history");
+
+            // Two empty voters of the three that are left call for `hexad recover`.
+            if emptied.len() == 1 {
+                (3..=6).for_each(|node| world.crash(node));
+                for &node in silent.iter().chain(&[6, 3, 4, 5]) {
+                    cluster.restart(node).await.unwrap();
+                }
+                cluster.wait_ready().await;
+                assert_everywhere(&cluster, [5, 0, 3]).await;
+            }
+        });
+    }
+}
+
 /// The load is committed just after the three nodes that hold its shard have failed.
 #[test]
 fn absent_replicas_keep_the_staged_files_of_a_load_that_they_have_yet_to_adopt() {
