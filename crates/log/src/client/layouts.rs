@@ -79,8 +79,11 @@ impl Layouts {
     pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
         let layout = env.retry_io(|disk| disk.create_dir("log").and_then(|()| saved_layout(disk))).await?;
         let layout = layout.unwrap_or_else(|| founding_layout(founding));
-        for member in founding.members().iter().chain(layout.placement.members()) {
+        for member in founding.members() {
             env.net.set_address(member.id, &member.peer_address);
+        }
+        for member in layout.placement.members() {
+            env.net.set_registered_address(member.id, &member.peer_address, layout.version);
         }
         Ok(Self {
             env: env.clone(),
@@ -129,7 +132,9 @@ impl Layouts {
         if !Arc::ptr_eq(&old.placement, &layout.placement) {
             let changed =
                 layout.placement.members().iter().filter(|it| old.placement.member(it.id) != Some(it));
-            changed.for_each(|member| self.env.net.set_address(member.id, &member.peer_address));
+            for member in changed {
+                self.env.net.set_registered_address(member.id, &member.peer_address, layout.version);
+            }
             history.voters = voters(&layout);
         }
         self.current.send_replace(layout);
