@@ -97,38 +97,6 @@ async fn strangers_are_refused_and_do_no_harm() {
     one.net.call(2, echo("")).await.unwrap();
 }
 
-#[tokio::test]
-async fn a_replaced_process_is_fenced_off_in_both_directions() {
-    for old_one_calls in [true, false] {
-        let ((old, _a), (new, _b), (two, _c)) = (real(1, "c").await, real(1, "c").await, real(2, "c").await);
-        let [old_address, new_address] = [&old, &new].map(|env| env.net.address(1).unwrap());
-        for env in [&old, &new] {
-            env.net.set_address(2, &two.net.address(2).unwrap());
-        }
-        old.net.set_own_registration(&old_address, 5);
-        two.net.set_registered_address(1, &old_address, 5);
-        old.net.call(2, echo("")).await.unwrap();
-        two.net.call(1, echo("")).await.unwrap();
-        // A node that has moved must be heard before its address is listed.
-        new.net.call(2, echo("")).await.unwrap();
-
-        two.net.set_registered_address(1, &new_address, 6);
-        new.net.set_own_registration(&new_address, 6);
-        let handled = old.net.traffic().messages_received;
-        // The first call may fail with the connection that is being closed, and the second dials afresh.
-        for _ in 0..2 {
-            match old_one_calls {
-                true => drop(old.net.call(2, echo("")).await.unwrap_err()),
-                false => drop(two.net.call(1, echo("")).await),
-            }
-        }
-        assert_eq!(timeout(SECOND * 30, old.net.replaced()).await.unwrap(), new_address);
-        assert_eq!(old.net.traffic().messages_received, handled);
-        new.net.call(2, echo("")).await.unwrap();
-        two.net.call(1, echo("")).await.unwrap();
-    }
-}
-
 type Identity = rcgen::CertifiedKey<rcgen::KeyPair>;
 
 fn tls(own: &Identity, trusted: &Identity) -> Option<PeerTls> {

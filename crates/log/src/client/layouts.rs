@@ -79,11 +79,8 @@ impl Layouts {
     pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
         let layout = env.retry_io(|disk| disk.create_dir("log").and_then(|()| saved_layout(disk))).await?;
         let layout = layout.unwrap_or_else(|| founding_layout(founding));
-        for member in founding.members() {
+        for member in founding.members().iter().chain(layout.placement.members()) {
             env.net.set_address(member.id, &member.peer_address);
-        }
-        for member in layout.placement.members() {
-            env.net.set_registered_address(member.id, &member.peer_address, layout.version);
         }
         Ok(Self {
             env: env.clone(),
@@ -132,9 +129,7 @@ impl Layouts {
         if !Arc::ptr_eq(&old.placement, &layout.placement) {
             let changed =
                 layout.placement.members().iter().filter(|it| old.placement.member(it.id) != Some(it));
-            for member in changed {
-                self.env.net.set_registered_address(member.id, &member.peer_address, layout.version);
-            }
+            changed.for_each(|member| self.env.net.set_address(member.id, &member.peer_address));
             history.voters = voters(&layout);
         }
         self.current.send_replace(layout);

@@ -22,10 +22,6 @@ impl Bootstrap {
         let Err(reason) = tokio::select! {
             biased;
             later = self.env().net.superseded() => Err(self.give_way_to(node.identity(), later).await),
-            address = self.env().net.replaced() => Err(Error::Invalid(format!(
-                "another process has registered as node {} at {address}, so this one stops",
-                self.env().node
-            ))),
             outcome = self.register(&node) => outcome,
             outcome = self.watch_seeds(&node) => outcome,
         };
@@ -41,10 +37,7 @@ impl Bootstrap {
         let arrival = loop {
             let (point, layout) = confirmed_layout(node.log()).await;
             match layout.placement.member(me.id) {
-                Some(member) if member.is_same_node(me) => {
-                    self.env().net.set_own_registration(&me.peer_address, layout.version);
-                    break point;
-                }
+                Some(member) if member.is_same_node(me) => break point,
                 Some(member) if self.env().net.has_duplicate_at(&member.peer_address).await => {
                     return Err(Error::Invalid(format!(
                         "node {} is running at {} too. Stop that one first, or give this one a number of its own",

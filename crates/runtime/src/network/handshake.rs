@@ -1,5 +1,5 @@
 //! The first frame each way. It keeps out nodes of another cluster, another epoch or another format, and a node
-//! that has taken over the address of the one that was meant. It also keeps out a process that another has replaced.
+//! that has taken over the address of the one that was meant.
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,12 +10,11 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 
 use super::addresses::Source;
-use super::fencing::Registration;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Lane, Shared};
 
 /// Travels in the header, where every later format can find it.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 2;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
@@ -27,10 +26,6 @@ struct Hello {
     to: NodeId,
     /// Where the sender listens, for a receiver that has only an old address for it, or none.
     address: Option<String>,
-    /// The sending process's own, once it has registered.
-    registration: Option<Registration>,
-    /// Where the sender's layout has the receiver.
-    receiver: Option<Registration>,
     is_discovery: bool,
 }
 
@@ -41,18 +36,14 @@ struct Refusal {
     epoch: Option<Epoch>,
     /// Whether the reason is that one of the two nodes has missed a resumption.
     resumptions_differ: bool,
-    /// The registration that has replaced the caller's, if that is the reason.
-    replaced_by: Option<Box<Registration>>,
 }
 
 type Verdict = Result<(), Refusal>;
 
 /// A peer whose connection has been accepted.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub(super) struct Peer {
     pub id: NodeId,
-    /// Where it says that it listens.
-    pub address: Option<String>,
     /// It may be of any epoch, so it may send only the messages of [`Lane::Discovery`].
     pub is_discovery: bool,
 }
@@ -75,7 +66,6 @@ pub(super) async fn greet(
         network.handlers.clear();
         let _ = network.superseded_by.set(theirs);
     }
-    network.stop_if_replaced(refusal.replaced_by.map(|latest| *latest));
     if refusal.resumptions_differ {
         network.refused_for_resumptions.notify_one();
     }
@@ -110,8 +100,6 @@ pub(super) fn hello(network: &Shared, to: NodeId, lane: Lane) -> Vec<u8> {
         from: network.node,
         to,
         address: network.addresses.candidates(network.node).into_iter().next(),
-        registration: network.fencing.own.get().cloned(),
-        receiver: network.fencing.latest(to),
         is_discovery: lane == Lane::Discovery,
     })
 }
@@ -121,7 +109,7 @@ fn frame(payload: &impl Serialize) -> Vec<u8> {
 }
 
 fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
-    let refuse = |reason| Err(Refusal { reason, epoch: None, resumptions_differ: false, replaced_by: None });
+    let refuse = |reason| Err(Refusal { reason, epoch: None, resumptions_differ: false });
     if frame.message_type != FORMAT_VERSION {
         return refuse(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
     }
@@ -158,34 +146,16 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
         let name = |epoch: Option<Epoch>| epoch.map_or("no cluster yet".to_owned(), |it| it.to_string());
         let reason =
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
-        return Err(Refusal { reason, epoch, resumptions_differ: false, replaced_by: None });
+        return Err(Refusal { reason, epoch, resumptions_differ: false });
     }
     if hello.resumptions != *network.resumptions.borrow() && !hello.is_discovery {
         let reason = format!(
             "the cluster was resumed without node {} or node {}, which has yet to catch up on that",
             hello.from, network.node
         );
-        return Err(Refusal { reason, epoch: None, resumptions_differ: true, replaced_by: None });
+        return Err(Refusal { reason, epoch: None, resumptions_differ: true });
     }
-    // Versions of the layout can be compared only within one history, which a discovery connection need not share.
-    if !hello.is_discovery {
-        if network.stop_if_replaced(hello.receiver) {
-            return refuse(format!("another process has replaced this one as node {}", network.node));
-        }
-        if let (Some(latest), Some(theirs)) = (network.fencing.latest(hello.from), &hello.registration)
-            && latest.replaces(theirs)
-        {
-            let reason =
-                format!("node {} has moved from {} to {}", hello.from, theirs.address, latest.address);
-            return Err(Refusal {
-                reason,
-                epoch: None,
-                resumptions_differ: false,
-                replaced_by: Some(Box::new(latest)),
-            });
-        }
-    }
-    Ok(Peer { id: hello.from, address: hello.address, is_discovery: hello.is_discovery })
+    Ok(Peer { id: hello.from, is_discovery: hello.is_discovery })
 }
 
 async fn read(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<Frame> {

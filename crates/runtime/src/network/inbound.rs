@@ -40,7 +40,6 @@ struct Inbound {
 
 pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io::Result<Stream>>) {
     let mut resumptions = network.resumptions.subscribe();
-    let mut moves = network.fencing.watch_moves();
     let greeting = async {
         let Stream { reader, mut writer } = stream.await?;
         let mut reader = FrameReader::new(reader, &network.arriving);
@@ -57,7 +56,7 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
     let connection = Arc::new(Inbound {
         outbox: Outbox::new(&network.leaving),
         network,
-        peer: peer.clone(),
+        peer,
         cancellable: Mutex::default(),
         awaited: Notify::new(),
         heard: AtomicBool::new(false),
@@ -65,7 +64,6 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
     let outcome = tokio::select! {
         biased;
         outcome = handshake::outdated(&mut resumptions, peer.is_discovery) => outcome,
-        outcome = moves.moved_away(peer.id, peer.address.as_deref()) => outcome,
         outcome = connection.outbox.drain_into(&mut writer) => outcome,
         outcome = connection.read_requests(&mut reader) => outcome,
         () = connection.watch() => Ok(()),

@@ -12,7 +12,6 @@
 mod addresses;
 mod arbitrary;
 mod backlog;
-mod fencing;
 mod frame;
 mod handlers;
 mod handshake;
@@ -30,7 +29,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use hexad_model::{Commit, Epoch, Error, NodeId, Result};
+use hexad_model::{Epoch, Error, NodeId, Result};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -40,7 +39,6 @@ use tokio::sync::{Notify, SetOnce, watch};
 
 use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
-use self::fencing::{Fencing, Registration};
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
@@ -136,25 +134,11 @@ struct Shared {
     dialer: Box<dyn Dialer>,
     handlers: Handlers,
     addresses: AddressBook,
-    fencing: Fencing,
     outbound: RwLock<FxHashMap<(NodeId, Lane), Arc<Outbound>>>,
     sent: Counter,
     received: Counter,
     leaving: Arc<Backlog>,
     arriving: Arc<Backlog>,
-}
-
-impl Shared {
-    /// Stops handling messages, and returns true, if `latest` shows that another process has replaced this one.
-    fn stop_if_replaced(&self, latest: Option<Registration>) -> bool {
-        if let (Some(latest), Some(own)) = (latest, self.fencing.own.get())
-            && latest.replaces(own)
-        {
-            self.handlers.clear();
-            let _ = self.fencing.replaced_by.set(latest.address);
-        }
-        self.fencing.replaced_by.initialized()
-    }
 }
 
 #[derive(Default)]
@@ -190,7 +174,6 @@ impl Network {
             dialer: Box::new(dialer),
             handlers: Handlers::default(),
             addresses: AddressBook::default(),
-            fencing: Fencing::default(),
             outbound: RwLock::default(),
             sent: Counter::default(),
             received: Counter::default(),
@@ -281,39 +264,6 @@ impl Network {
     /// Says where the cluster's membership has `node`. Later connections try that address among others.
     pub fn set_address(&self, node: NodeId, address: &str) {
         self.0.addresses.set(node, Source::Membership, address);
-    }
-
-    /// As [`Network::set_address`], for a committed layout. A process that registered as `node` at another address
-    /// in an earlier layout loses its connections, and is refused from now on. Versions must not decrease.
-    pub fn set_registered_address(&self, node: NodeId, address: &str, layout_version: Commit) {
-        self.set_address(node, address);
-        self.0.fencing.record(node, Registration { layout_version, address: address.to_owned() });
-    }
-
-    /// Says that a confirmed layout lists this very process at `address`. Only the first call counts.
-    pub fn set_own_registration(&self, address: &str, layout_version: Commit) {
-        let _ = self.0.fencing.own.set(Registration { layout_version, address: address.to_owned() });
-    }
-
-    /// Waits until a peer or a layout shows that another process has registered as this node since this one did,
-    /// and gives that one's address. By then this node has stopped handling messages.
-    pub async fn replaced(&self) -> String {
-        let fencing = &self.0.fencing;
-        let watch_layouts = async {
-            let own = fencing.own.wait().await;
-            loop {
-                let mut moves = fencing.watch_moves();
-                if self.0.stop_if_replaced(fencing.latest(self.0.node)) {
-                    return std::future::pending().await;
-                }
-                let _ = moves.moved_away(self.0.node, Some(&own.address)).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            never = watch_layouts => never,
-            address = fencing.replaced_by.wait() => address.clone(),
-        }
     }
 
     /// Says where this node's own configuration has `node`.

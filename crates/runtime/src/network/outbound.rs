@@ -191,7 +191,6 @@ impl Running {
     async fn run(&mut self) {
         let (connection, network) = (&*self.connection, &*self.network);
         let mut resumptions = network.resumptions.subscribe();
-        let mut moves = network.fencing.watch_moves();
         let connect_to = async |address: Option<String>| {
             let dialling = network.dialer.dial(connection.peer, address.clone(), connection.lane);
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
@@ -199,10 +198,10 @@ impl Running {
             let greeting =
                 handshake::greet(network, connection.peer, connection.lane, &mut reader, &mut writer);
             timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
-            if let Some(address) = &address {
-                network.addresses.set(connection.peer, Source::LastConnection, address);
+            if let Some(address) = address {
+                network.addresses.set(connection.peer, Source::LastConnection, &address);
             }
-            io::Result::Ok((reader, writer, address))
+            io::Result::Ok((reader, writer))
         };
         let connect = async {
             let mut addresses = network.addresses.candidates(connection.peer).into_iter();
@@ -216,7 +215,7 @@ impl Running {
             }
             first
         };
-        let (mut reader, mut writer, address) = match connection.outbox.unless_stalled(connect).await {
+        let (mut reader, mut writer) = match connection.outbox.unless_stalled(connect).await {
             Ok(halves) => halves,
             Err(error) => return self.reason = format!("{NEVER_SENT}: {error}"),
         };
@@ -224,7 +223,6 @@ impl Running {
         let outcome = tokio::select! {
             biased;
             outcome = handshake::outdated(&mut resumptions, connection.lane == Lane::Discovery) => outcome,
-            outcome = moves.moved_away(connection.peer, address.as_deref()) => outcome,
             outcome = connection.outbox.drain_into(&mut writer) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
             outcome = connection.watch() => outcome,
