@@ -29,15 +29,22 @@ behind, and later counts as a voter again: after `hexad cluster resume`, after a
 Each fix has added a case. A voter is known by its node's number, and we expect that it must be known by its *folder* instead, as in
 Kafka's directory ids: an emptied node would then be a new voter, which only the log can admit.
 
-**Open, from the third pass.** None needs a damaged disk.
+**The third pass** found four things, and none needed a damaged disk.
 
-1. *Loses writes.* Of six nodes, freeze 3, 4 and 5, resume without them, and write. Kill 1, 2 and 6, empty 6, wake the three, and start 6.
-   Four of the former six voters now serve a second history.
-2. *Loses writes.* Of three nodes, freeze node 1, start it at a new address with an empty folder, and wake the old process. Both count as voter 1.
-3. Two resumes that share an emptied node make every node set its log aside. `hexad recover` on a copy of `set-aside/1` brought all the writes back.
-4. A resume through a retired node that still runs ends with a closed connection.
+1. *Loses writes; partly mended.* Of six nodes, freeze 3, 4 and 5, resume without them, and write. Kill 1, 2 and 6, empty 6, wake the three, and start 6.
+   Four of the former six voters served a second history. They now wait, but [two relatives](../docs/promises.md#the-faults) still lose writes.
+2. *Loses writes; open.* Of three nodes, freeze node 1, start it at a new address with an empty folder, and wake the old process. Both count as voter 1.
+3. *Mended.* Two resumes that shared an emptied node made every node set its log aside.
+4. *Open.* A resume through a retired node that still runs ends with a closed connection.
 
-The simulation found a fifth: [a zone whose shards share no commit](simulation.md) cannot be recovered alone, though its disks are sound.
+**883b932 fences off the old process of the second,** for every peer that has seen the new one register, and kept all the writes in that case. It was taken out again because two
+fault tests then failed. Its longer handshake seems only to have shifted their schedules, so we take both for defects that the code has without it, and that must be mended first.
+
+- `a_recovery_from_one_zone_…`, seeds 17 and 125. In seed 17 no write is taken for 90 s after a recovery: writes wait for a second zone to vote, and a node gets no vote
+  until all its replicas are copied. That grows with the data. Votes should not wait for copies. In seed 125 a recovery from sound folders is refused, probably for the reason below.
+- `at_three_times_its_capacity_…` refused three look-ups beside 2,571 chains, and allows none.
+
+The simulation also found that [a zone whose shards share no commit](simulation.md) cannot be recovered alone, though its disks are sound.
 
 The limits that [the promises](../docs/promises.md) state were not counted, though several of them lose writes too.
 
