@@ -38,6 +38,13 @@ Six nodes on six cores, 30 million triples, 25,000 triples/s written, 10 s for e
 | 900/s | stars refused too, 554 | 85 ms, 70 |
 | 2,700/s | stars refused too, 18,636 of 27,000 | 115 ms, 6,462 |
 
+One idle machine, 30 million triples, three runs each in turn (`TRIPLES=30M FIGURES="serial search" STEP_SECONDS=5 FIRST_RATE=2000 scripts/measure hexad`):
+
+| | 04a5ad8 | 2c5b130 |
+| --- | --- | --- |
+| highest rate that passed, queries/s | 2,750, 2,625, 2,375 | 2,625, 2,375, 2,125 |
+| one query at a time, geometric mean in ms | 3.37, 3.62, 3.42 | 3.28, 3.42, 4.74 |
+
 Thirty machines of two cores, 2 billion triples (two thirds of production's density), 50,000 triples/s written, 20 to 30 s for each rate, the builds in turn.
 No answer that was checked was wrong. Times are 99th percentiles, in ms.
 
