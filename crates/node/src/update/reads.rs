@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hexad_sparql::operands;
 use oxrdf::vocab::rdf;
 use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, OrderExpression, PropertyPathExpression as Path,
@@ -324,19 +325,10 @@ impl Walk {
     }
 
     fn expression(&mut self, expression: &Expression, graph: Graph<'_>, bound: &Domains) {
-        use Expression as E;
-        let operands: Vec<&Expression> = match expression {
-            E::Exists(pattern) => return drop(self.pattern(pattern, graph, bound)),
-            E::NamedNode(_) | E::Literal(_) | E::Variable(_) | E::Bound(_) => return,
-            E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => vec![a],
-            E::Or(a, b) | E::And(a, b) | E::Equal(a, b) | E::SameTerm(a, b) => vec![a, b],
-            E::Greater(a, b) | E::GreaterOrEqual(a, b) | E::Less(a, b) | E::LessOrEqual(a, b) => vec![a, b],
-            E::Add(a, b) | E::Subtract(a, b) | E::Multiply(a, b) | E::Divide(a, b) => vec![a, b],
-            E::If(a, b, c) => vec![a, b, c],
-            E::In(a, list) => list.iter().chain([&**a]).collect(),
-            E::Coalesce(list) | E::FunctionCall(_, list) => list.iter().collect(),
-        };
-        operands.into_iter().for_each(|operand| self.expression(operand, graph, bound));
+        if let Expression::Exists(pattern) = expression {
+            self.pattern(pattern, graph, bound);
+        }
+        operands(expression).into_iter().for_each(|operand| self.expression(operand, graph, bound));
     }
 
     fn whole_graph(&mut self, predicate: Option<&NamedNode>, graph: Graph<'_>) {

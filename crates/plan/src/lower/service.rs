@@ -4,6 +4,7 @@
 use std::collections::HashSet;
 
 use hexad_model::Result;
+use hexad_sparql::operands;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::NamedNodePattern;
@@ -158,25 +159,9 @@ impl Lowering {
         let (mut vars, mut pending) = (VarSet::default(), Vec::from_iter(expressions));
         while let Some(expression) = pending.pop() {
             match expression {
-                E::NamedNode(_) | E::Literal(_) => {}
                 E::Variable(variable) | E::Bound(variable) => vars.insert(self.variable(variable)),
                 E::Exists(pattern) => vars = vars.union(&self.uses(pattern)?.mentioned),
-                E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => pending.push(a),
-                E::Or(a, b)
-                | E::And(a, b)
-                | E::Equal(a, b)
-                | E::SameTerm(a, b)
-                | E::Greater(a, b)
-                | E::GreaterOrEqual(a, b)
-                | E::Less(a, b)
-                | E::LessOrEqual(a, b)
-                | E::Add(a, b)
-                | E::Subtract(a, b)
-                | E::Multiply(a, b)
-                | E::Divide(a, b) => pending.extend([&**a, b]),
-                E::If(a, b, c) => pending.extend([&**a, b, c]),
-                E::In(needle, list) => pending.extend(list.iter().chain([&**needle])),
-                E::FunctionCall(_, list) | E::Coalesce(list) => pending.extend(list),
+                _ => pending.extend(operands(expression)),
             }
         }
         Ok(vars)

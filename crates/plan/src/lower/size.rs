@@ -3,6 +3,7 @@
 //! Printing it would tell, but spargebra's printer compares each alias with every other's expression, which takes
 //! seconds for a thousand aliases.
 
+use hexad_sparql::operands;
 use oxrdf::vocab::xsd;
 use spargebra::Query;
 use spargebra::algebra::{
@@ -132,23 +133,9 @@ fn expression(tree: &Expression) -> usize {
         E::Literal(value) => literal(value),
         E::Variable(name) | E::Bound(name) => variable(name),
         E::Exists(inner) => pattern(inner),
-        E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => expression(a),
-        E::Or(a, b)
-        | E::And(a, b)
-        | E::Equal(a, b)
-        | E::SameTerm(a, b)
-        | E::Greater(a, b)
-        | E::GreaterOrEqual(a, b)
-        | E::Less(a, b)
-        | E::LessOrEqual(a, b)
-        | E::Add(a, b)
-        | E::Subtract(a, b)
-        | E::Multiply(a, b)
-        | E::Divide(a, b) => expression(a) + expression(b),
-        E::If(a, b, c) => expression(a) + expression(b) + expression(c),
-        E::In(needle, list) => expression(needle) + sum(list, expression),
         E::FunctionCall(Function::Custom(iri), list) => word(iri.as_str()) + sum(list, expression),
         E::FunctionCall(_, list) | E::Coalesce(list) => KEYWORD_BYTES + sum(list, expression),
+        _ => sum(operands(tree), expression),
     };
     PUNCTUATION_BYTES + inside
 }
