@@ -86,7 +86,7 @@ that was never committed. The third shard has merged its history, and can be rea
 That zone alone cannot be recovered, even with `--roll-back`. To prevent it, a node would have to keep old versions for as long as any other node of its zone is away.
 
 **That is an open defect,** since it was the store's own merging that left those disks so. 0353c19 excused it in the test, and the excuse was taken out again after a review.
-The test reads the stores and logs itself (`remains.rs`). It excuses a refusal only if it names a shard whose store the storm damaged, and that damage is all that stands in the way.
+The test reads the stores and logs itself (`remains.rs`). It excuses a refusal only if it names a shard whose store the storm damaged, and the other shards have a commit in common. It cannot tell whether the damaged store would have reached that commit.
 After the deliberate damage that two seeds in five get, any refusal is still excused, which is broader than it should be.
 
 Seed 41 then flipped a bit of the cluster's name in `identity.json`, and the recovered node refused to start. `hexad recover` compares that name with the cluster's file first,
