@@ -56,7 +56,7 @@ fn racing_writers_agree_on_the_ids_of_new_terms() {
 fn writes_go_round_a_paused_replica() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 6).await;
-        // Node 4 has no vote, and is the nearest replica of its shard for node 1.
+        // Node 4 is the nearest replica of its shard for node 1.
         world.pause(4);
         let triples: Vec<_> =
             (0..20).map(|number| [format!("<s{number}"), "<p".into(), "<o".into()]).collect();
