@@ -324,7 +324,7 @@ pub(crate) struct Grant {
 
 impl Grant {
     /// Resizes to `bytes`, unless the holder had better make do with less.
-    pub fn would_like(&mut self, bytes: usize) -> bool {
+    pub fn try_reserve_spillable(&mut self, bytes: usize) -> bool {
         bytes <= self.share.budget.limits.operator_bytes
             && (bytes <= SMALL_BYTES.max(self.reservation.bytes()) || self.has_room_for(bytes))
             && self.try_resize(bytes)
@@ -361,7 +361,7 @@ impl Grant {
     }
 
     /// Resizes to `bytes`, or fails the query.
-    pub fn need(&mut self, bytes: usize, what: &str) -> Result<()> {
+    pub fn reserve_required(&mut self, bytes: usize, what: &str) -> Result<()> {
         let limit = self.share.budget.env.memory.limit(Pool::Query);
         if bytes > limit / 2 {
             return Err(Error::OverBudget(format!(
@@ -413,13 +413,13 @@ mod tests {
                 let share = budget.share();
                 share.count_rows(1, LONG_ROWS);
                 let (mut grant, mut bytes) = (share.grant(), SMALL_BYTES);
-                while grant.would_like(bytes) {
+                while grant.try_reserve_spillable(bytes) {
                     bytes += SMALL_BYTES;
                 }
                 grant
             };
             let _hogs: Vec<Grant> = (0..50).map(hog).collect();
-            assert!(budget.share().grant().would_like(budget.env.memory.limit(Pool::Query) / 8));
+            assert!(budget.share().grant().try_reserve_spillable(budget.env.memory.limit(Pool::Query) / 8));
         });
     }
 
@@ -429,8 +429,8 @@ mod tests {
             let budget = budget(&world.start(1));
             let (share, limit) = (budget.share(), budget.env.memory.limit(Pool::Query));
             let mut operators: Vec<Grant> = (0..100).map(|_| share.grant()).collect();
-            operators.iter_mut().for_each(|grant| _ = grant.would_like(limit / 50));
-            share.grant().need(limit / 2, "a test").unwrap();
+            operators.iter_mut().for_each(|grant| _ = grant.try_reserve_spillable(limit / 50));
+            share.grant().reserve_required(limit / 2, "a test").unwrap();
         });
     }
 
@@ -440,9 +440,12 @@ mod tests {
             let budget = budget(&world.start(1));
             let (share, bytes) = (budget.share(), budget.env.memory.limit(Pool::Query) / 5 * 2);
             let (mut first, mut second) = (share.grant(), share.grant());
-            first.need(bytes, "a test").and(second.need(bytes, "a test")).unwrap();
-            assert!(matches!(share.grant().need(bytes, "a test"), Err(Error::OverBudget(_))));
-            assert!(matches!(budget.share().grant().need(bytes, "a test"), Err(Error::Overloaded(_))));
+            first.reserve_required(bytes, "a test").and(second.reserve_required(bytes, "a test")).unwrap();
+            assert!(matches!(share.grant().reserve_required(bytes, "a test"), Err(Error::OverBudget(_))));
+            assert!(matches!(
+                budget.share().grant().reserve_required(bytes, "a test"),
+                Err(Error::Overloaded(_))
+            ));
         });
     }
 

@@ -2,12 +2,12 @@
 //!
 //! A cell is about √n shards, on one machine where several nodes share one. Whoever has work for some of a
 //! cell's shards sends one message, to a *head* among them, which asks its neighbours and answers for all.
-//! Between stages, a cell's rows wait at its *deputy*.
+//! Between stages, a cell's rows wait at its *shuffle relay*.
 //!
-//! The cells are the rows of a grid. Each node prefers heads and deputies in one column of it, so the work
+//! The cells are the rows of a grid. Each node prefers heads and shuffle relays in one column of it, so the work
 //! is spread, and yet a node needs connections only along its own cell and along a column or two.
 //!
-//! In a small cluster every shard is a cell, and its own head and deputy.
+//! In a small cluster every shard is a cell, and its own head and shuffle relay.
 
 use std::collections::BTreeMap;
 
@@ -21,12 +21,12 @@ use crate::protocol::ShardIndex;
 pub(crate) struct Cells {
     /// The size of the largest cell.
     columns: u16,
-    /// For each shard, its cell's deputy, which also names the cell. Empty if every shard is a cell.
-    deputies: Vec<ShardIndex>,
+    /// For each shard, its cell's shuffle relay, which also names the cell. Empty if every shard is a cell.
+    shuffle_relays: Vec<ShardIndex>,
 }
 
 impl Cells {
-    /// `machines` has each shard's. Of a cell's shards, the least `reluctant` in `entry`'s column is the deputy.
+    /// `machines` has each shard's. Of a cell's shards, the least `reluctant` in `entry`'s column is the shuffle relay.
     pub fn new<R: Ord>(
         machines: impl Iterator<Item = impl Ord>,
         size_max: usize,
@@ -45,17 +45,20 @@ impl Cells {
         let members = || groups.iter().flat_map(|shards| shards.chunks(even_size(shards.len())));
         let mut cells = Self {
             columns: members().map(<[_]>::len).max().unwrap_or(0) as u16,
-            deputies: vec![0; groups.iter().map(Vec::len).sum()],
+            shuffle_relays: vec![0; groups.iter().map(Vec::len).sum()],
         };
         for cell in members() {
-            let deputy = cell.iter().min_by_key(|&&shard| (reluctance(shard), cells.distance(entry, shard)));
-            cell.iter().for_each(|&shard| cells.deputies[usize::from(shard)] = *deputy.unwrap_or(&shard));
+            let shuffle_relay =
+                cell.iter().min_by_key(|&&shard| (reluctance(shard), cells.distance(entry, shard)));
+            cell.iter().for_each(|&shard| {
+                cells.shuffle_relays[usize::from(shard)] = *shuffle_relay.unwrap_or(&shard)
+            });
         }
         cells
     }
 
-    pub fn deputy(&self, shard: ShardIndex) -> ShardIndex {
-        self.deputies.get(usize::from(shard)).copied().unwrap_or(shard)
+    pub fn shuffle_relay(&self, shard: ShardIndex) -> ShardIndex {
+        self.shuffle_relays.get(usize::from(shard)).copied().unwrap_or(shard)
     }
 
     /// How far `shard` is from `node`'s column.
@@ -73,19 +76,20 @@ impl Cells {
         shard_of: impl Fn(&T) -> ShardIndex,
     ) -> Vec<(ShardIndex, Vec<T>)> {
         let mut by_cell = BTreeMap::<ShardIndex, Vec<T>>::new();
-        work.into_iter().for_each(|item| by_cell.entry(self.deputy(shard_of(&item))).or_default().push(item));
-        let with_head = |(deputy, work): (ShardIndex, Vec<T>)| {
+        work.into_iter()
+            .for_each(|item| by_cell.entry(self.shuffle_relay(shard_of(&item))).or_default().push(item));
+        let with_head = |(shuffle_relay, work): (ShardIndex, Vec<T>)| {
             let head = work.iter().map(&shard_of).min_by_key(|&shard| self.distance(caller, shard));
-            (head.unwrap_or(deputy), work)
+            (head.unwrap_or(shuffle_relay), work)
         };
         by_cell.into_iter().map(with_head).collect()
     }
 }
 
-/// Every task carries the cells, so they are written as runs of shards with one deputy.
+/// Every task carries the cells, so they are written as runs of shards with one shuffle relay.
 impl Serialize for Cells {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let runs = self.deputies.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u16));
+        let runs = self.shuffle_relays.chunk_by(PartialEq::eq).map(|run| (run[0], run.len() as u16));
         (self.columns, runs.collect::<Vec<_>>()).serialize(serializer)
     }
 }
@@ -94,11 +98,14 @@ impl<'de> Deserialize<'de> for Cells {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (columns, runs) = <(u16, Vec<(ShardIndex, u16)>)>::deserialize(deserializer)?;
         let shards: usize = runs.iter().map(|&(_, len)| usize::from(len)).sum();
-        if shards > hexad_model::BUCKETS || runs.iter().any(|&(deputy, _)| usize::from(deputy) >= shards) {
+        if shards > hexad_model::BUCKETS
+            || runs.iter().any(|&(shuffle_relay, _)| usize::from(shuffle_relay) >= shards)
+        {
             return Err(D::Error::custom("the cells name shards that cannot exist"));
         }
-        let deputies = runs.into_iter().flat_map(|(deputy, len)| std::iter::repeat_n(deputy, len.into()));
-        Ok(Self { columns, deputies: deputies.collect() })
+        let shuffle_relays =
+            runs.into_iter().flat_map(|(shuffle_relay, len)| std::iter::repeat_n(shuffle_relay, len.into()));
+        Ok(Self { columns, shuffle_relays: shuffle_relays.collect() })
     }
 }
 
@@ -127,8 +134,8 @@ mod tests {
 
     use super::*;
 
-    fn deputies(cells: &Cells) -> Vec<ShardIndex> {
-        BTreeSet::from_iter(cells.deputies.iter().copied()).into_iter().collect()
+    fn shuffle_relays(cells: &Cells) -> Vec<ShardIndex> {
+        BTreeSet::from_iter(cells.shuffle_relays.iter().copied()).into_iter().collect()
     }
 
     #[test]
@@ -136,8 +143,8 @@ mod tests {
         let mut columns = BTreeSet::new();
         for entry in 0..1_000 {
             let cells = Cells::new((0..325).map(|shard| shard / 25), 36, entry, |_| ());
-            assert!((0..325).all(|shard| cells.deputy(shard) / 25 == shard / 25));
-            columns.insert(deputies(&cells));
+            assert!((0..325).all(|shard| cells.shuffle_relay(shard) / 25 == shard / 25));
+            columns.insert(shuffle_relays(&cells));
             let bytes = postcard::to_stdvec(&cells).unwrap();
             assert!(bytes.len() < 50);
             assert_eq!(postcard::from_bytes::<Cells>(&bytes).unwrap(), cells);
@@ -148,15 +155,15 @@ mod tests {
 
     #[test]
     fn large_machines_are_cut_and_small_ones_pooled() {
-        assert_eq!(deputies(&Cells::new((0..100).map(|_| 0), 20, 1, |_| ())).len(), 5);
-        assert_eq!(deputies(&Cells::new(0..100, 20, 1, |_| ())).len(), 5);
-        assert_eq!(deputies(&Cells::new(0..14, 7, 1, |_| ())).len(), 2);
+        assert_eq!(shuffle_relays(&Cells::new((0..100).map(|_| 0), 20, 1, |_| ())).len(), 5);
+        assert_eq!(shuffle_relays(&Cells::new(0..100, 20, 1, |_| ())).len(), 5);
+        assert_eq!(shuffle_relays(&Cells::new(0..14, 7, 1, |_| ())).len(), 2);
     }
 
     #[test]
-    fn a_reluctant_shard_is_no_deputy_and_a_head_has_work() {
+    fn a_reluctant_shard_is_no_shuffle_relay_and_a_head_has_work() {
         let cells = Cells::new((0..40).map(|shard| shard / 20), 20, 1, |shard| shard % 20 != 7);
-        assert_eq!(deputies(&cells), [7, 27]);
+        assert_eq!(shuffle_relays(&cells), [7, 27]);
         let gathered = cells.gather(1, [3, 30, 4], |&shard| shard);
         assert!(matches!(&gathered[..], [(3 | 4, low), (30, high)] if *low == [3, 4] && *high == [30]));
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hexad_model::{Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
 use hexad_plan::Var;
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use hexad_scheduler::{Expense, Priority};
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,7 @@ pub(crate) struct Delivery {
     pub route: Route,
     /// Those that came by way of the coordinator.
     pub rows: Batch,
-    /// Those that wait at the deputy, which is then the head.
+    /// Those that wait at the shuffle relay, which is then the head.
     pub held: Option<Input>,
 }
 
@@ -153,12 +153,12 @@ pub(crate) struct Pipeline {
 pub(crate) struct Output {
     pub route: Route,
     pub relation: RelationId,
-    /// What the rows are called while they wait at a deputy.
+    /// What the rows are called while they wait at a shuffle relay.
     pub held: RelationId,
-    /// The most that may ride with a task's report, with a head's, and from a head to one deputy.
+    /// The most that may ride with a task's report, with a head's, and from a head to one shuffle relay.
     pub task_bytes_max: usize,
     pub head_bytes_max: usize,
-    pub deputy_bytes_max: usize,
+    pub shuffle_relay_bytes_max: usize,
 }
 
 impl Output {
@@ -355,10 +355,10 @@ pub(crate) struct ReportStall(pub AttemptId, pub Stall);
 pub(crate) type WithEpoch<T> = (T, Option<u64>);
 
 macro_rules! messages {
-    ($($message:ty: $lane:ident -> $reply:ty, cancellable: $cancellable:literal;)*) => {$(
+    ($($message:ty: $traffic_class:ident -> $reply:ty, cancellable: $cancellable:literal;)*) => {$(
         impl Message for $message {
             const NAME: &'static str = concat!("query.", stringify!($message));
-            const LANE: Lane = Lane::$lane;
+            const TRAFFIC_CLASS: TrafficClass = TrafficClass::$traffic_class;
             const CANCELLABLE: bool = $cancellable;
             type Reply = $reply;
         }

@@ -1,9 +1,9 @@
-//! Groups of neighbouring shards, so that what concerns all of a large zone can go through a few deputies.
+//! Groups of neighbouring shards, so that what concerns all of a large zone can go through a few relays.
 //!
 //! With `s` shards a group has about `√s`, so nobody talks to more than that many. A group ends where a machine
-//! does, if it can. Its deputy then reaches the group over loopback, and fails only together with it.
+//! does, if it can. Its relay then reaches the group over loopback, and fails only together with it.
 //!
-//! Feeds and writes use groups, which follow from the layout alone, so that a deputy's relay and cache last.
+//! Feeds and writes use groups, which follow from the layout alone, so that a relay's feed and cache last.
 //! A query chooses its replicas anew each time, and so has *cells* of its own, in `hexad_exec`.
 
 use std::cmp::Reverse;
@@ -18,7 +18,7 @@ pub struct Group {
     pub buckets: ShardId,
     /// The last node of the machine that serves most of the group, since clients favour the first. Voters have
     /// other work, so there may be none.
-    pub deputy: Option<NodeId>,
+    pub relay: Option<NodeId>,
 }
 
 impl Placement {
@@ -39,9 +39,9 @@ impl Placement {
                     holders[start..end].chunk_by(|a, b| a.map(Member::host) == b.map(Member::host));
                 let most = on_machines
                     .filter_map(|nodes| Some((nodes.len(), nodes.iter().flatten().rfind(|it| !it.voter)?)));
-                let deputy = most.min_by_key(|&(count, _)| Reverse(count)).map(|(_, member)| member);
+                let relay = most.min_by_key(|&(count, _)| Reverse(count)).map(|(_, member)| member);
                 let buckets = ShardId { start: shards[start].id.start, end: shards[end - 1].id.end };
-                groups.push(Group { buckets, deputy: deputy.map(|member| member.id) });
+                groups.push(Group { buckets, relay: relay.map(|member| member.id) });
                 start = end;
             }
         }

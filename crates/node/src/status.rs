@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hexad_model::{Commit, Layout, NodeId, Placement, Replica, ShardId};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -67,7 +67,7 @@ pub(crate) struct AskStatus;
 
 impl Message for AskStatus {
     const NAME: &'static str = "node.status";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = NodeStatus;
 }
 

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 const NODES: NodeId = 42;
 const ENTRY: NodeId = 40;
-/// So many that rows wait at deputies, whatever the order of the joins.
+/// So many that rows wait at relays, whatever the order of the joins.
 const SUBJECTS: usize = 4_000;
 const DEGREE: usize = 2;
 const PATHS: usize = SUBJECTS * DEGREE.pow(3);

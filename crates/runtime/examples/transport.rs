@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hexad_model::{NodeId, Result};
-use hexad_runtime::{Env, EnvConfig, Lane, Message};
+use hexad_runtime::{Env, EnvConfig, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -16,7 +16,7 @@ struct Payload(Bytes);
 
 impl Message for Payload {
     const NAME: &'static str = "payload";
-    const LANE: Lane = Lane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Reply = ();
 }
 

@@ -23,7 +23,7 @@ pub enum Pool {
     /// Blocks and terms that could be read again.
     Cache,
     /// Commits that a shard has applied, but not yet written as runs.
-    Delta,
+    Memtable,
     /// Operators and batches in flight.
     Query,
     /// Request bodies and finished answers.
@@ -36,7 +36,7 @@ pub enum Pool {
 
 impl Pool {
     pub const ALL: [Self; 6] =
-        [Self::Cache, Self::Delta, Self::Query, Self::Client, Self::Log, Self::Background];
+        [Self::Cache, Self::Memtable, Self::Query, Self::Client, Self::Log, Self::Background];
 
     /// Its part of what all pools have together. Some need little more as the budget grows, and the cache
     /// takes what they leave: a block that it holds is read ten times as fast as one that it does not.
@@ -47,7 +47,7 @@ impl Pool {
                 let others = Self::ALL.into_iter().filter(|pool| *pool != self);
                 percent(100) - others.map(|pool| pool.limit_bytes(pooled_bytes)).sum::<usize>()
             }
-            Self::Delta => percent(14).min((48 << 20) + percent(2)),
+            Self::Memtable => percent(14).min((48 << 20) + percent(2)),
             Self::Query => percent(36).min((256 << 20) + percent(24)),
             Self::Client => percent(12),
             Self::Log => percent(8),

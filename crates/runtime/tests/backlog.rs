@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use hexad_model::{Error, NodeId};
 use hexad_runtime::sim::{self, World};
-use hexad_runtime::{Env, Lane, Message};
+use hexad_runtime::{Env, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +22,7 @@ struct Trade {
 
 impl Message for Trade {
     const NAME: &'static str = "trade";
-    const LANE: Lane = Lane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     const CANCELLABLE: bool = true;
     type Reply = Bytes;
 }

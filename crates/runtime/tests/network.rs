@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{Error, NodeId};
-use hexad_runtime::{Env, EnvConfig, Lane, Message, PeerTls, sim, was_never_sent};
+use hexad_runtime::{Env, EnvConfig, Message, PeerTls, TrafficClass, sim, was_never_sent};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,7 +24,7 @@ struct Echo {
 
 impl Message for Echo {
     const NAME: &'static str = "echo";
-    const LANE: Lane = Lane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Reply = (NodeId, String);
 }
 
@@ -33,7 +33,7 @@ struct Hang;
 
 impl Message for Hang {
     const NAME: &'static str = "hang";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
     type Reply = ();
 }

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_model::{NodeId, Placement, Shard};
-use hexad_runtime::{Env, Lane, Message};
+use hexad_runtime::{Env, Message, TrafficClass};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ struct Pong {
 
 impl Message for Ping {
     const NAME: &'static str = "peers.ping";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = Pong;
 }
 

@@ -1,8 +1,8 @@
 //! The node's block cache: verified copies of what is on disk, within [`Pool::Cache`].
 //!
-//! There is no hash table. Whoever knows where a page is on disk also owns a slot for it on a [`Shelf`], so
+//! There is no hash table. Whoever knows where a page is on disk also owns a slot for it on a [`CacheSlots`], so
 //! a hit is an array index and a reference count. Eviction is CLOCK over a queue of the filled slots. A page
-//! is charged until its last reader lets go, whether or not it is still on its shelf.
+//! is charged until its last reader lets go, whether or not it is still in its cache slot.
 //!
 //! A full cache keeps only one in eight of the blocks that are read (after Qureshi and others, 2007). Joins
 //! sweep ranges that are larger than the cache, and keeping every block would replace each before its next use.
@@ -74,9 +74,9 @@ struct Slot<T> {
     was_used: AtomicBool,
 }
 
-pub(crate) struct Shelf<T>(Box<[Slot<T>]>);
+pub(crate) struct CacheSlots<T>(Box<[Slot<T>]>);
 
-impl<T> Shelf<T> {
+impl<T> CacheSlots<T> {
     pub const SLOT_BYTES: usize = size_of::<Slot<T>>();
 
     pub fn new(len: usize) -> Arc<Self> {
@@ -110,7 +110,7 @@ trait Evict: Send + Sync {
     fn try_evict(&self, index: usize) -> bool;
 }
 
-impl<T: Send + Sync> Evict for Shelf<T> {
+impl<T: Send + Sync> Evict for CacheSlots<T> {
     fn try_evict(&self, index: usize) -> bool {
         let slot = &self.0[index];
         if slot.was_used.swap(false, Relaxed) {
@@ -145,9 +145,9 @@ impl Cache {
             if charge.try_grow(bytes) {
                 return charge;
             }
-            let Some((shelf, index)) = queue.slots.pop_front() else { break };
-            if shelf.upgrade().is_some_and(|shelf| !shelf.try_evict(index)) {
-                queue.slots.push_back((shelf, index));
+            let Some((slots, index)) = queue.slots.pop_front() else { break };
+            if slots.upgrade().is_some_and(|slots| !slots.try_evict(index)) {
+                queue.slots.push_back((slots, index));
             }
         }
         charge.force_grow(bytes);
@@ -157,7 +157,7 @@ impl Cache {
     /// Takes a block whose slot was found empty, and may keep it there. A long one always has room made for it.
     pub(crate) fn offer<T: Send + Sync + 'static>(
         &self,
-        shelf: &Arc<Shelf<T>>,
+        slots: &Arc<CacheSlots<T>>,
         index: usize,
         value: T,
         heap_bytes: usize,
@@ -168,7 +168,7 @@ impl Cache {
         let bytes = Page::<T>::size_bytes(heap_bytes);
         let may_pass = used > limit - limit / FULL_BELOW_PARTS && bytes <= LONG_BYTES;
         if !may_pass || draw < u64::MAX / KEPT_ONE_IN {
-            return self.keep(shelf, index, value, heap_bytes);
+            return self.keep(slots, index, value, heap_bytes);
         }
         let mut charge = self.0.memory.empty(Pool::Cache);
         charge.force_grow(bytes);
@@ -178,21 +178,21 @@ impl Cache {
     /// Fills a slot that was found empty.
     pub(crate) fn keep<T: Send + Sync + 'static>(
         &self,
-        shelf: &Arc<Shelf<T>>,
+        slots: &Arc<CacheSlots<T>>,
         index: usize,
         value: T,
         heap_bytes: usize,
     ) -> Arc<Page<T>> {
         let mut queue = self.0.queue.lock();
-        if let Some(page) = shelf.get(index) {
+        if let Some(page) = slots.get(index) {
             return page;
         }
         let charge = self.make_room(&mut queue, Page::<T>::size_bytes(heap_bytes));
         let page = Arc::new(Page { value, _charge: Some(charge) });
-        *shelf.0[index].page.lock() = Some(page.clone());
-        queue.slots.push_back((Arc::downgrade(shelf) as Weak<dyn Evict>, index));
+        *slots.0[index].page.lock() = Some(page.clone());
+        queue.slots.push_back((Arc::downgrade(slots) as Weak<dyn Evict>, index));
         if queue.slots.len() > SWEEP_LEN_MIN.max(2 * queue.len_after_sweep) {
-            queue.slots.retain(|(shelf, _)| shelf.strong_count() > 0);
+            queue.slots.retain(|(slots, _)| slots.strong_count() > 0);
             queue.len_after_sweep = queue.slots.len();
         }
         page
@@ -207,14 +207,14 @@ mod tests {
     fn stays_within_its_pool_and_keeps_what_is_used() {
         let memory = Memory::new(8 << 20);
         let cache = Cache::new(&memory);
-        let shelf = Shelf::new(10_000);
+        let slots = CacheSlots::new(10_000);
         for index in 0..10_000 {
-            cache.offer(&shelf, index, index, 4096);
+            cache.offer(&slots, index, index, 4096);
             assert!(memory.used(Pool::Cache) <= memory.limit(Pool::Cache));
-            assert!(shelf.get(0).is_some(), "a page in constant use was evicted");
+            assert!(slots.get(0).is_some(), "a page in constant use was evicted");
         }
-        assert!(shelf.get(1).is_none());
-        drop(shelf);
+        assert!(slots.get(1).is_none());
+        drop(slots);
         assert_eq!(memory.used(Pool::Cache), 0);
     }
 
@@ -222,9 +222,9 @@ mod tests {
     fn sweeps_of_twice_its_size_still_hit() {
         let memory = Memory::new(8 << 20);
         let (cache, blocks) = (Cache::new(&memory), 2 * memory.limit(Pool::Cache) / 4096);
-        let shelf = Shelf::new(blocks);
+        let slots = CacheSlots::new(blocks);
         for index in (0..10).flat_map(|_| 0..blocks) {
-            shelf.get(index).unwrap_or_else(|| cache.offer(&shelf, index, index, 4096));
+            slots.get(index).unwrap_or_else(|| cache.offer(&slots, index, index, 4096));
         }
         assert!(cache.misses() < 7 * blocks as u64, "{} misses of {blocks} blocks", cache.misses());
     }

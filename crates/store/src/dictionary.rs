@@ -84,9 +84,9 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
     let (text, start_bytes) = (text.as_str()?, out.size_bytes());
     out.reserve(ids.len(), text.len());
     for (id, place) in ids.iter().zip(places) {
-        let in_deltas = || view.deltas().find_map(|delta| delta.terms.term(term_key(*id)));
+        let in_memtables = || view.memtables().find_map(|memtable| memtable.terms.term(term_key(*id)));
         let term =
-            text.get(place).filter(|term| !term.is_empty()).map(TermRef::from_encoded).or_else(in_deltas);
+            text.get(place).filter(|term| !term.is_empty()).map(TermRef::from_encoded).or_else(in_memtables);
         out.push(term.ok_or_else(|| Error::Internal(format!("shard {} has no term {id:?}", view.shard)))?);
         if out.size_bytes() - start_bytes > max_bytes {
             return Ok(false);
@@ -117,7 +117,7 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
         missing.retain(|(_, position)| ids[*position].is_none());
     }
     for (hash, position) in missing {
-        ids[position] = view.deltas().find_map(|delta| delta.terms.id(hash, terms.get(position)));
+        ids[position] = view.memtables().find_map(|memtable| memtable.terms.id(hash, terms.get(position)));
     }
     Ok(ids)
 }

@@ -10,10 +10,10 @@ use hexad_model::{Commit, Error, Order, Result};
 use hexad_runtime::{Pool, Reservation};
 
 use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
-use crate::delta::Delta;
 use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
 use crate::manifest::Manifest;
+use crate::memtable::Memtable;
 use crate::run::{Run, Runs, run_name};
 use crate::store::ShardStore;
 
@@ -71,31 +71,31 @@ impl ShardStore {
         Ok(())
     }
 
-    /// Writes the deltas as runs, and raises [`Self::durable`] to the commit that was applied at the start.
+    /// Writes the memtables as runs, and raises [`Self::durable`] to the commit that was applied at the start.
     pub fn flush(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
-        let (deltas, commit) = {
+        let (memtables, commit) = {
             let _arranging = self.arranging.lock();
             let mut state = self.state.lock();
             if state.applied == state.durable {
                 return Ok(());
             }
             state.flushing = state.applied;
-            (state.layers.deltas.clone(), state.applied)
+            (state.layers.memtables.clone(), state.applied)
         };
         let _charge = self.charge_merge();
         let mut added = Vec::new();
-        let result = self.write_deltas(&deltas, &mut added).inspect_err(|_| self.remove_runs(&added));
+        let result = self.write_memtables(&memtables, &mut added).inspect_err(|_| self.remove_runs(&added));
         let change = Change { durable: commit, horizon: 0, replaced: Vec::new(), added, adopted_at: 0 };
         let result = result.and_then(|()| self.publish(change));
         self.state.lock().flushing = 0;
         result
     }
 
-    fn write_deltas(&self, deltas: &[Arc<Delta>], added: &mut Vec<u64>) -> Result<()> {
+    fn write_memtables(&self, memtables: &[Arc<Memtable>], added: &mut Vec<u64>) -> Result<()> {
         for order in Order::ALL {
             let mut inputs: Vec<&[Entry]> =
-                deltas.iter().map(|delta| &*delta.indexes[order as usize]).collect();
+                memtables.iter().map(|memtable| &*memtable.indexes[order as usize]).collect();
             if inputs.iter().any(|entries| !entries.is_empty()) {
                 let (number, sink) = self.create_run()?;
                 let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
@@ -106,7 +106,7 @@ impl ShardStore {
                 added.push(number);
             }
         }
-        let mut terms: Vec<_> = deltas.iter().flat_map(|delta| delta.terms.iter()).collect();
+        let mut terms: Vec<_> = memtables.iter().flat_map(|memtable| memtable.terms.iter()).collect();
         terms.sort_by_key(|(id, _)| term_key(*id));
         terms.dedup_by_key(|(id, _)| *id);
         if !terms.is_empty() {
@@ -126,7 +126,7 @@ impl ShardStore {
         if commit <= self.applied() {
             return Ok(());
         }
-        // Every delta must be older than the adopted runs, so none may be left.
+        // Every memtable must be older than the adopted runs, so none may be left.
         self.flush()?;
         let _flushing = self.flushing.lock();
         let mut added = Vec::new();
@@ -187,7 +187,7 @@ impl ShardStore {
         clears.add_after(&self.layers().clears, durable);
         self.change_layers(|layers, state| {
             (layers.clears, state.durable_clears) = (clears, manifest.clears.len());
-            layers.deltas.retain(|delta| delta.first_commit > durable);
+            layers.memtables.retain(|memtable| memtable.first_commit > durable);
             layers.runs = runs.clone();
             (state.durable, state.applied) = (durable, state.applied.max(durable));
         });

@@ -12,8 +12,8 @@ use crate::run::IndexRun;
 use crate::snapshot::View;
 use crate::store::Layers;
 
-/// Neighbouring pairs of a delta's range that are compared, to tell how many distinct values it has.
-const DELTA_SAMPLES: usize = 16;
+/// Neighbouring pairs of a memtable's range that are compared, to tell how many distinct values it has.
+const MEMTABLE_SAMPLES: usize = 16;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Estimate {
@@ -39,11 +39,11 @@ pub(crate) fn estimate(view: &View, order: Order, prefix: &[Id]) -> Result<Estim
     for run in view.runs().index(order) {
         add(in_run(run, prefix.len(), [low, high])?);
     }
-    for delta in view.deltas() {
-        let entries = &delta.indexes[order as usize];
+    for memtable in view.memtables() {
+        let entries = &memtable.indexes[order as usize];
         let [start, end] =
             [low, high].map(|key| entries.partition_point(|entry| precedes(&entry.key(), &key)));
-        add(in_delta(&entries[start..end], prefix.len()));
+        add(in_memtable(&entries[start..end], prefix.len()));
     }
     Ok(total)
 }
@@ -65,23 +65,23 @@ fn in_run(run: &IndexRun, prefix_len: usize, bounds: [Key; 2]) -> Result<Estimat
     })
 }
 
-fn in_delta(range: &[Entry], prefix_len: usize) -> Estimate {
-    let pairs = range.windows(2).step_by(range.len() / DELTA_SAMPLES + 1);
+fn in_memtable(range: &[Entry], prefix_len: usize) -> Estimate {
+    let pairs = range.windows(2).step_by(range.len() / MEMTABLE_SAMPLES + 1);
     let (samples, changes) = pairs.fold((1, 1), |(samples, changes), pair| {
         (samples + 1, changes + usize::from(pair[0].columns[prefix_len] != pair[1].columns[prefix_len]))
     });
     Estimate { entries: range.len() as u64, distinct_next: (range.len() * changes / samples) as u64 }
 }
 
-/// Adds up what each run noted of its heaviest objects, and what the deltas hold. Heaviest first.
+/// Adds up what each run noted of its heaviest objects, and what the memtables hold. Heaviest first.
 pub(crate) fn heavy_objects(layers: &Layers, at_least: u64) -> Vec<(Id, u64)> {
     let mut counts = FxHashMap::<Id, u64>::default();
     for &(object, entries) in layers.runs.index(Order::Ops).iter().flat_map(|run| &run.summary.heavy_objects)
     {
         *counts.entry(object).or_default() += entries;
     }
-    for delta in &layers.deltas {
-        for group in delta.indexes[Order::Ops as usize].chunk_by(|a, b| a.columns[0] == b.columns[0]) {
+    for memtable in &layers.memtables {
+        for group in memtable.indexes[Order::Ops as usize].chunk_by(|a, b| a.columns[0] == b.columns[0]) {
             let entries = group.iter().filter(|entry| entry.is_insert()).count() as u64;
             let object = Id(group[0].columns[0]);
             if entries > 1 || counts.contains_key(&object) {

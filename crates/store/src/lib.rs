@@ -1,7 +1,7 @@
 //! One replica of one shard on one disk: a dictionary, and quads in six orderings.
 //!
 //! ```text
-//! commit ──apply──▶ deltas ──flush──▶ runs ◀──adopt── files of a bulk load
+//! commit ──apply──▶ memtables ──flush──▶ runs ◀──adopt── files of a bulk load
 //!                   (memory)          (disk) ◀─▶ compaction
 //!                       └──── snapshot ────┘
 //!                       scan, estimate, ids_of, terms_of
@@ -12,7 +12,7 @@
 //! so any commit from the horizon on can be read as a [`Snapshot`].
 //!
 //! To read the code, start at `store`, then follow a query through `snapshot`, `scan`, `file` and `codec`,
-//! and a write through `delta`, `durability` and `compaction`.
+//! and a write through `memtable`, `durability` and `compaction`.
 //!
 //! Nothing here is asynchronous or starts a thread. The node decides when to flush, compact and scrub.
 
@@ -21,13 +21,13 @@ mod clears;
 mod codec;
 mod compaction;
 mod copy;
-mod delta;
 mod dictionary;
 mod durability;
 mod entry;
 mod estimate;
 mod file;
 mod manifest;
+mod memtable;
 mod run;
 mod scan;
 mod scrub;

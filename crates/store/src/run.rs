@@ -114,8 +114,8 @@ impl Run {
 
     pub fn directories(&self) -> Vec<&Directory> {
         match self {
-            Self::Index(run) => vec![run.table.chapters()],
-            Self::Dictionary(run) => vec![run.terms.chapters(), run.hashes.chapters()],
+            Self::Index(run) => vec![run.table.index_pages()],
+            Self::Dictionary(run) => vec![run.terms.index_pages(), run.hashes.index_pages()],
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::run::{Run, run_name};
 pub struct Scrub {
     /// `None` until the manifest is checked.
     runs_left: Option<Vec<u64>>,
-    chapter: usize,
+    index_page: usize,
 }
 
 impl ShardStore {
@@ -36,12 +36,12 @@ impl ShardStore {
         };
         while let Some(&number) = runs_left.last() {
             let run = self.layers().runs.iter().find(|run| run.number() == number);
-            if let Some(bytes) = run.and_then(|run| verify_chapter(&run, scrub.chapter)) {
-                scrub.chapter += 1;
+            if let Some(bytes) = run.and_then(|run| verify_index_page(&run, scrub.index_page)) {
+                scrub.index_page += 1;
                 return bytes.map(Some);
             }
             runs_left.pop();
-            scrub.chapter = 0;
+            scrub.index_page = 0;
         }
         Ok(None)
     }
@@ -54,13 +54,13 @@ impl ShardStore {
     }
 }
 
-/// Chapters are counted through all of a run's tables. `None` past the last.
-fn verify_chapter(run: &Run, mut chapter: usize) -> Option<Result<u64>> {
+/// Index pages are counted through all of a run's tables. `None` past the last.
+fn verify_index_page(run: &Run, mut index_page: usize) -> Option<Result<u64>> {
     for directory in run.directories() {
-        if chapter < directory.len() {
-            return Some(directory.verify_chapter(&run.file().file, chapter, usize::MAX));
+        if index_page < directory.len() {
+            return Some(directory.verify_index_page(&run.file().file, index_page, usize::MAX));
         }
-        chapter -= directory.len();
+        index_page -= directory.len();
     }
     None
 }

@@ -7,12 +7,12 @@ use hexad_model::{Commit, Id, Order, Quad, Result, ShardChanges, ShardId, TermLi
 use hexad_runtime::{Memory, Pool};
 
 use crate::clears::Clears;
-use crate::delta::Delta;
+use crate::memtable::Memtable;
 use crate::run::Runs;
 use crate::store::Layers;
 use crate::{Estimate, Matches, Scan};
 
-/// Holds on to the runs and deltas that it reads, so flushes and compactions never disturb it.
+/// Holds on to the runs and memtables that it reads, so flushes and compactions never disturb it.
 #[derive(Clone)]
 pub struct Snapshot(pub(crate) Arc<View>);
 
@@ -23,7 +23,7 @@ pub(crate) struct View {
     pub applied: Commit,
     pub layers: Arc<Layers>,
     /// Each counts as one more commit after `at`.
-    pub overlays: Vec<Arc<Delta>>,
+    pub overlays: Vec<Arc<Memtable>>,
     pub clears: Clears,
     pub memory: Memory,
 }
@@ -35,21 +35,21 @@ impl View {
     }
 
     #[inline]
-    pub fn delta_count(&self) -> usize {
-        self.layers.deltas.len() + self.overlays.len()
+    pub fn memtable_count(&self) -> usize {
+        self.layers.memtables.len() + self.overlays.len()
     }
 
-    /// The deltas and then the overlays, each with the last commit that is visible in it.
+    /// The memtables and then the overlays, each with the last commit that is visible in it.
     #[inline]
-    pub fn delta(&self, index: usize) -> (&Delta, Commit) {
-        match self.layers.deltas.get(index) {
-            Some(delta) => (delta, self.at),
-            None => (&self.overlays[index - self.layers.deltas.len()], Commit::MAX),
+    pub fn memtable(&self, index: usize) -> (&Memtable, Commit) {
+        match self.layers.memtables.get(index) {
+            Some(memtable) => (memtable, self.at),
+            None => (&self.overlays[index - self.layers.memtables.len()], Commit::MAX),
         }
     }
 
-    pub fn deltas(&self) -> impl Iterator<Item = &Delta> {
-        self.layers.deltas.iter().chain(&self.overlays).map(|delta| &**delta)
+    pub fn memtables(&self) -> impl Iterator<Item = &Memtable> {
+        self.layers.memtables.iter().chain(&self.overlays).map(|memtable| &**memtable)
     }
 }
 
@@ -74,14 +74,14 @@ impl Snapshot {
         let commit = view.at + 1 + view.overlays.len() as Commit;
         view.clears.add(commit, &changes.clears);
         let mut charge = view.memory.empty(Pool::Query);
-        charge.force_grow(Delta::bytes_for(changes));
-        view.overlays.push(Arc::new(Delta::new(commit, changes, charge)));
+        charge.force_grow(Memtable::bytes_for(changes));
+        view.overlays.push(Arc::new(Memtable::new(commit, changes, charge)));
         Self(Arc::new(view))
     }
 
     /// How much query memory [`Self::with_overlay`] takes for `changes`.
     pub fn overlay_bytes(changes: &ShardChanges) -> usize {
-        Delta::bytes_for(changes)
+        Memtable::bytes_for(changes)
     }
 
     /// This snapshot with the overlays of `other`, which is of the same shard and commit. They share one index.
@@ -159,7 +159,7 @@ impl Snapshot {
         for run in self.0.runs().index(Order::Pso) {
             graphs.extend(run.summary.graphs.as_ref()?.iter().map(|(graph, _)| *graph));
         }
-        for entry in self.0.deltas().flat_map(|delta| &delta.indexes[Order::Pso as usize]) {
+        for entry in self.0.memtables().flat_map(|memtable| &memtable.indexes[Order::Pso as usize]) {
             graphs.insert(entry.graph());
         }
         graphs.remove(&Id::DEFAULT_GRAPH);

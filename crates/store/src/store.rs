@@ -10,16 +10,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::clears::ClearLog;
 use crate::compaction::Job;
-use crate::delta::Delta;
 use crate::durability::Durable;
 use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
+use crate::memtable::Memtable;
 use crate::run::{RUN_EXTENSION, Runs};
 use crate::snapshot::View;
 use crate::{Cache, Snapshot};
 
-/// A delta is merged with the next once that is this many times smaller, or larger.
-const DELTA_SIZE_RATIO: usize = 4;
-/// Bounds the time that one commit spends on merging deltas, and that a flush takes.
+/// A memtable is merged with the next once that is this many times smaller, or larger.
+const MEMTABLE_SIZE_RATIO: usize = 4;
+/// Bounds the time that one commit spends on merging memtables, and that a flush takes.
 const FLUSH_BYTES: usize = 16 << 20;
 /// Clears take memory, and only a flush finds those that hide nothing.
 const FLUSH_CLEARS: usize = 1000;
@@ -31,14 +31,14 @@ const BACKLOG_RUNS: usize = 24;
 pub(crate) struct Layers {
     pub runs: Arc<Runs>,
     /// Oldest first, and all newer than every run.
-    pub deltas: Vec<Arc<Delta>>,
+    pub memtables: Vec<Arc<Memtable>>,
     /// Only those that may still hide something.
     pub clears: ClearLog,
 }
 
 impl Layers {
-    fn delta_bytes(&self) -> usize {
-        self.deltas.iter().map(|delta| delta.size_bytes()).sum()
+    fn memtable_bytes(&self) -> usize {
+        self.memtables.iter().map(|memtable| memtable.size_bytes()).sum()
     }
 }
 
@@ -47,13 +47,13 @@ pub(crate) struct State {
     pub applied: Commit,
     pub durable: Commit,
     pub horizon: Commit,
-    /// The deltas up to this commit are being flushed, and must not be merged with later ones.
+    /// The memtables up to this commit are being flushed, and must not be merged with later ones.
     pub flushing: Commit,
     /// It may run ahead of `applied`, but never lags behind it.
     pub lineage: Lineage,
     /// How many of the clears are in the manifest.
     pub durable_clears: usize,
-    /// Counts the clears against the memory for deltas, so that the deltas make room for them.
+    /// Counts the clears against the memory for memtables, so that the memtables make room for them.
     clears_charge: Reservation,
 }
 
@@ -73,7 +73,7 @@ pub struct ShardStore {
     pub(crate) applying: Mutex<()>,
     pub(crate) flushing: Mutex<()>,
     pub(crate) on_disk: Mutex<Durable>,
-    /// Held while the list of deltas or of clears is rewritten.
+    /// Held while the list of memtables or of clears is rewritten.
     pub(crate) arranging: Mutex<()>,
     /// Never held for more than a few pointer copies.
     pub(crate) state: Mutex<State>,
@@ -86,7 +86,7 @@ pub struct Stats {
     pub terms: u64,
     pub index_bytes: u64,
     pub dictionary_bytes: u64,
-    pub delta_bytes: u64,
+    pub memtable_bytes: u64,
     /// The most runs that any scan or look-up consults.
     pub runs: u64,
 }
@@ -121,14 +121,14 @@ impl ShardStore {
             return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
         }
         let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
-        let mut clears_charge = env.memory.empty(Pool::Delta);
+        let mut clears_charge = env.memory.empty(Pool::Memtable);
         clears_charge.force_grow(manifest.clears.size_bytes());
         let state = State {
             durable_clears: manifest.clears.len(),
             clears_charge,
             layers: Arc::new(Layers {
                 runs: runs.clone(),
-                deltas: Vec::new(),
+                memtables: Vec::new(),
                 clears: manifest.clears.clone(),
             }),
             applied: manifest.durable,
@@ -219,7 +219,7 @@ impl ShardStore {
         drop(old);
     }
 
-    /// Makes a commit visible, or does nothing if it is applied already. If memory for deltas has run out, it
+    /// Makes a commit visible, or does nothing if it is applied already. If memory for memtables has run out, it
     /// flushes first. After an error nothing has changed, and the call can be repeated.
     pub fn apply(&self, commit: Commit, changes: &ShardChanges) -> Result<()> {
         let _applying = self.applying.lock();
@@ -228,30 +228,30 @@ impl ShardStore {
             return Ok(());
         }
         self.check_terms(changes)?;
-        let (mut charge, bytes) = (self.memory.empty(Pool::Delta), Delta::bytes_for(changes));
+        let (mut charge, bytes) = (self.memory.empty(Pool::Memtable), Memtable::bytes_for(changes));
         if !charge.try_grow(bytes) {
             // Waiting for other shards or for old snapshots to let go could take for ever. Instead each shard
             // may overdraw the pool by one commit.
-            if !self.layers().deltas.is_empty() {
+            if !self.layers().memtables.is_empty() {
                 self.flush()?;
             }
             charge.force_grow(bytes);
         }
-        let delta = Arc::new(Delta::new(commit, changes, charge));
+        let memtable = Arc::new(Memtable::new(commit, changes, charge));
         let arranging = self.arranging.lock();
         let mut clears = self.layers().clears.clone();
         clears.add(commit, &changes.clears);
         self.change_layers(|layers, state| {
-            layers.deltas.push(delta);
+            layers.memtables.push(memtable);
             layers.clears = clears;
             state.applied = state.applied.max(commit);
         });
         drop(arranging);
-        self.merge_deltas();
+        self.merge_memtables();
         Ok(())
     }
 
-    /// A wrong id that reached a delta would make every flush fail.
+    /// A wrong id that reached a memtable would make every flush fail.
     fn check_terms(&self, changes: &ShardChanges) -> Result<()> {
         let is_sound = changes.term_ids.len() == changes.terms.len()
             && changes.term_ids.iter().zip(changes.terms.iter()).all(|(id, term)| {
@@ -264,23 +264,23 @@ impl ShardStore {
         }
     }
 
-    fn merge_deltas(&self) {
+    fn merge_memtables(&self) {
         let _arranging = self.arranging.lock();
         loop {
             let (layers, flushing) = {
                 let state = self.state.lock();
                 (state.layers.clone(), state.flushing)
             };
-            let [.., older, newer] = layers.deltas.as_slice() else { return };
+            let [.., older, newer] = layers.memtables.as_slice() else { return };
             let is_due = older.first_commit > flushing
-                && older.size_bytes() <= DELTA_SIZE_RATIO * newer.size_bytes()
+                && older.size_bytes() <= MEMTABLE_SIZE_RATIO * newer.size_bytes()
                 && older.size_bytes() < FLUSH_BYTES;
-            let Some(merged) = is_due.then(|| Delta::merge(older, newer, &self.memory)).flatten() else {
+            let Some(merged) = is_due.then(|| Memtable::merge(older, newer, &self.memory)).flatten() else {
                 return;
             };
             self.change_layers(|layers, _| {
-                layers.deltas.truncate(layers.deltas.len() - 2);
-                layers.deltas.push(Arc::new(merged));
+                layers.memtables.truncate(layers.memtables.len() - 2);
+                layers.memtables.push(Arc::new(merged));
             });
         }
     }
@@ -307,7 +307,7 @@ impl ShardStore {
         })))
     }
 
-    /// Whether the deltas or the new clears are enough to be worth a flush, or memory for deltas is getting short.
+    /// Whether the memtables or the new clears are enough to be worth a flush, or memory for memtables is getting short.
     pub fn needs_flush(&self) -> bool {
         let (layers, old_clears) = {
             let state = self.state.lock();
@@ -317,9 +317,9 @@ impl ShardStore {
         if layers.clears.len().saturating_sub(old_clears) >= FLUSH_CLEARS.max(old_clears) {
             return true;
         }
-        let bytes = layers.delta_bytes();
-        let (used, limit) = (self.memory.used(Pool::Delta), self.memory.limit(Pool::Delta));
-        // Merging deltas needs room for a copy, and commits keep coming during the flush.
+        let bytes = layers.memtable_bytes();
+        let (used, limit) = (self.memory.used(Pool::Memtable), self.memory.limit(Pool::Memtable));
+        // Merging memtables needs room for a copy, and commits keep coming during the flush.
         bytes >= FLUSH_BYTES.min(limit / 3) || (used > limit / 2 && bytes >= limit / 32)
     }
 
@@ -335,14 +335,20 @@ impl ShardStore {
     pub fn stats(&self) -> Stats {
         let layers = self.layers();
         let runs = &layers.runs;
-        let in_deltas = layers.deltas.iter().map(|delta| delta.indexes[Order::Spo as usize].len() as u64);
-        let terms_in_deltas = layers.deltas.iter().map(|delta| delta.terms.len() as u64);
+        let in_memtables =
+            layers.memtables.iter().map(|memtable| memtable.indexes[Order::Spo as usize].len() as u64);
+        let terms_in_memtables = layers.memtables.iter().map(|memtable| memtable.terms.len() as u64);
         Stats {
-            entries: runs.index(Order::Spo).iter().map(|run| run.summary.entries).chain(in_deltas).sum(),
-            terms: runs.dictionaries.iter().map(|run| run.terms.end().entries).chain(terms_in_deltas).sum(),
+            entries: runs.index(Order::Spo).iter().map(|run| run.summary.entries).chain(in_memtables).sum(),
+            terms: runs
+                .dictionaries
+                .iter()
+                .map(|run| run.terms.end().entries)
+                .chain(terms_in_memtables)
+                .sum(),
             index_bytes: runs.indexes.iter().flatten().map(|run| run.file.bytes).sum(),
             dictionary_bytes: runs.dictionaries.iter().map(|run| run.file.bytes).sum(),
-            delta_bytes: layers.delta_bytes() as u64,
+            memtable_bytes: layers.memtable_bytes() as u64,
             runs: runs.depth() as u64,
         }
     }

@@ -12,9 +12,9 @@ use hexad_model::{AnswerRows, Id, Inline, Result, TermParts};
 use hexad_plan::Var;
 use rustc_hash::FxHashMap;
 
-use super::flow::Start;
+use super::fragment::Start;
 use super::summary::final_ops;
-use super::{AnswerSink, Coordinator, Flow, stage};
+use super::{AnswerSink, Coordinator, Fragment, stage};
 use crate::operator::{self, Rows};
 use crate::protocol::{ENTRY, Route};
 use crate::rows::{Batch, Buffer};
@@ -23,12 +23,12 @@ use crate::worker::{Context, Terms};
 impl Coordinator<'_> {
     pub(super) async fn answer(&mut self, sink: &mut impl AnswerSink) -> Result<()> {
         let select = &self.program.select;
-        let flow = self.select_at(select, ENTRY).await?;
+        let fragment = self.select_at(select, ENTRY).await?;
         let (context, ops) = (&self.context, final_ops(select));
         let batches = operator::pipeline(
             context,
             &ops,
-            operator::read(context, self.received(flow).await?),
+            operator::read(context, self.received(fragment).await?),
             usize::MAX,
         );
         let mut pieces = pin!(with_text(context, &select.columns, batches));
@@ -39,14 +39,14 @@ impl Coordinator<'_> {
         Ok(())
     }
 
-    /// Brings a flow's rows here.
-    pub(super) async fn collect(&mut self, flow: Flow) -> Result<Arc<Buffer>> {
-        let flow = self.run(flow, Route::To(vec![ENTRY])).await?;
-        self.received(flow).await
+    /// Brings a fragment's rows here.
+    pub(super) async fn collect(&mut self, fragment: Fragment) -> Result<Arc<Buffer>> {
+        let fragment = self.run(fragment, Route::To(vec![ENTRY])).await?;
+        self.received(fragment).await
     }
 
-    async fn received(&self, mut flow: Flow) -> Result<Arc<Buffer>> {
-        let Some(Start::Stored(relation)) = flow.branches.pop().map(|branch| branch.start) else {
+    async fn received(&self, mut fragment: Fragment) -> Result<Arc<Buffer>> {
+        let Some(Start::Stored(relation)) = fragment.branches.pop().map(|branch| branch.start) else {
             return Ok(Arc::new(self.context.buffer()));
         };
         self.context.await_input(stage::input(&relation, ENTRY)).await?;

@@ -9,17 +9,23 @@ use hexad_sparql::Expr;
 
 use super::equality::equality_to_seek;
 use super::evaluate::accepts_rows;
-use super::{Coordinator, Flow, Want};
+use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::{Op, Operand};
 
 impl Coordinator<'_> {
     /// Evaluates a plan that has a [`Plan::row_input`], with `input` passed in.
-    pub(super) async fn chain(&mut self, input: Flow, top: &Plan, want: &Want) -> Result<Flow> {
-        let (mut plan, mut want, mut steps) = (top, want.clone(), Vec::new());
-        let mut flow = loop {
+    pub(super) async fn chain(
+        &mut self,
+        input: Fragment,
+        top: &Plan,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let (mut plan, mut required, mut steps) = (top, required.clone(), Vec::new());
+        let mut fragment = loop {
             self.context.checkpoint().await?;
-            let (inner, before) = (plan.row_input().expect("it is part of a chain"), input_want(plan, &want));
-            steps.push((plan, want, before.clone()));
+            let (inner, before) =
+                (plan.row_input().expect("it is part of a chain"), input_want(plan, &required));
+            steps.push((plan, required, before.clone()));
             if let Kind::Filter { formula, .. } = &plan.kind
                 && equality_to_seek(&input, inner, &formula.expr, &before).is_some()
             {
@@ -29,57 +35,74 @@ impl Coordinator<'_> {
             {
                 break self.join(input, inner, &before).await?;
             }
-            (plan, want) = (inner, before);
+            (plan, required) = (inner, before);
         };
-        for (plan, want, before) in steps.into_iter().rev() {
+        for (plan, required, before) in steps.into_iter().rev() {
             self.context.checkpoint().await?;
             // Filters are merged into one operator instead.
             if !matches!(plan.kind, Kind::Filter { .. }) {
-                flow = self.cut_if_long(flow, &before).await?;
+                fragment = self.cut_if_long(fragment, &before).await?;
             }
-            flow = self.apply_operator(flow, plan, &want, &before).await?;
+            fragment = self.apply_operator(fragment, plan, &required, &before).await?;
         }
-        Ok(flow)
+        Ok(fragment)
     }
 
     /// Applies the plan's own operator to the solutions of its input, which were evaluated for `before`.
-    async fn apply_operator(&mut self, flow: Flow, plan: &Plan, want: &Want, before: &Want) -> Result<Flow> {
+    async fn apply_operator(
+        &mut self,
+        fragment: Fragment,
+        plan: &Plan,
+        required: &RequiredProperties,
+        before: &RequiredProperties,
+    ) -> Result<Fragment> {
         match &plan.kind {
             Kind::Optional { right, condition, .. } => {
-                let want = Want { counted: before.counted, ..want.clone() };
-                self.optional(flow, right, condition.as_ref(), read_by_optional(right, condition), &want)
-                    .await
+                let required = RequiredProperties { counted: before.counted, ..required.clone() };
+                self.optional(
+                    fragment,
+                    right,
+                    condition.as_ref(),
+                    read_by_optional(right, condition),
+                    &required,
+                )
+                .await
             }
-            Kind::Minus { left, right } => self.minus(flow, &left.vars, right, want).await,
-            Kind::Filter { formula, .. } => self.filter(flow, formula, want).await,
+            Kind::Minus { left, right } => self.minus(fragment, &left.vars, right, required).await,
+            Kind::Filter { formula, .. } => self.filter(fragment, formula, required).await,
             Kind::Extend { var, formula, .. } => {
                 if let Expr::Column(from) = formula.expr {
-                    return Ok(flow.assign(*var, Operand::Var(from)));
+                    return Ok(fragment.assign(*var, Operand::Var(from)));
                 }
-                let (flow, bound) = (self.run_tests(flow, formula, before).await?, VarSet::of(*var));
-                let flow = flow.binds(&bound, &bound.intersection(&plan.certain));
-                Ok(flow.then(Op::Extend { var: *var, expr: formula.expr.clone() }))
+                let (fragment, bound) = (self.run_tests(fragment, formula, before).await?, VarSet::of(*var));
+                let fragment = fragment.binds(&bound, &bound.intersection(&plan.certain));
+                Ok(fragment.then(Op::Extend { var: *var, expr: formula.expr.clone() }))
             }
             _ => unreachable!("it is part of a chain"),
         }
     }
 
-    pub(super) async fn filter(&mut self, flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
-        let tested = self.run_tests(flow, formula, &want.feeding(formula)).await?;
+    pub(super) async fn filter(
+        &mut self,
+        fragment: Fragment,
+        formula: &Formula,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let tested = self.run_tests(fragment, formula, &required.feeding(formula)).await?;
         Ok(tested.then(Op::Filter(formula.expr.clone())))
     }
 }
 
-/// What the plan's own operator needs of its input, if `want` is needed of it.
-fn input_want(plan: &Plan, want: &Want) -> Want {
+/// What the plan's own operator needs of its input, if `required` is needed of it.
+fn input_want(plan: &Plan, required: &RequiredProperties) -> RequiredProperties {
     match &plan.kind {
-        Kind::Optional { right, condition, .. } => Want {
-            counted: want.counted || plan.is_volatile(),
-            ..want.and(&read_by_optional(right, condition))
+        Kind::Optional { right, condition, .. } => RequiredProperties {
+            counted: required.counted || plan.is_volatile(),
+            ..required.and(&read_by_optional(right, condition))
         },
-        Kind::Minus { right, .. } => want.and(&right.mentions),
-        Kind::Filter { formula, .. } => want.feeding(formula),
-        Kind::Extend { var, formula, .. } => want.feeding(formula).and(&VarSet::of(*var)),
+        Kind::Minus { right, .. } => required.and(&right.mentions),
+        Kind::Filter { formula, .. } => required.feeding(formula),
+        Kind::Extend { var, formula, .. } => required.feeding(formula).and(&VarSet::of(*var)),
         _ => unreachable!("it is part of a chain"),
     }
 }
@@ -88,7 +111,7 @@ fn read_by_optional(right: &Plan, condition: &Option<Formula>) -> VarSet {
     right.mentions.union(&condition.as_ref().map(Formula::mentions).unwrap_or_default())
 }
 
-impl Want {
+impl RequiredProperties {
     /// What an operator that evaluates `formula` needs of its input.
     fn feeding(&self, formula: &Formula) -> Self {
         Self { counted: self.counted || formula.is_volatile(), ..self.and(&formula.mentions()) }

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use hexad_model::{Result, Side};
 use hexad_plan::{Closure, Kind, Slot, Triple, Var, VarSet};
 
-use super::flow::Start;
-use super::{Coordinator, Flow, Location, Want};
+use super::fragment::Start;
+use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::operator::{Op, Operand};
 use crate::protocol::{Route, Source};
 use crate::rows::Batch;
@@ -23,37 +23,45 @@ struct Walk<'a> {
     /// The step's variables: the frontier is in `from`.
     from: Var,
     to: Var,
-    /// See [`Want::cap`].
+    /// See [`RequiredProperties::cap`].
     cap: Option<u64>,
 }
 
 impl Walk<'_> {
     /// A node, and the origin that it was reached from if there are several.
-    fn pair(&self, node: Var) -> Want {
-        Want { cap: self.cap, ..Want::set_of(self.start.var().into_iter().chain([node]).collect()) }
+    fn pair(&self, node: Var) -> RequiredProperties {
+        RequiredProperties {
+            cap: self.cap,
+            ..RequiredProperties::set_of(self.start.var().into_iter().chain([node]).collect())
+        }
     }
 }
 
 impl Coordinator<'_> {
-    pub(super) async fn closure(&mut self, input: Flow, closure: &Closure, want: &Want) -> Result<Flow> {
-        let is_constant = |var| want.outer.contains(var) && input.certain.contains(var);
+    pub(super) async fn closure(
+        &mut self,
+        input: Fragment,
+        closure: &Closure,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let is_constant = |var| required.outer.contains(var) && input.certain.contains(var);
         let knowledge = |slot: Slot| {
             slot.var().map_or(3, |var| u8::from(input.certain.contains(var)) + u8::from(is_constant(var)))
         };
         let Closure { subject, object, from, to, .. } = *closure;
         let walk = if knowledge(object) > knowledge(subject) {
-            Walk { closure, start: object, end: subject, from: to, to: from, cap: want.cap }
+            Walk { closure, start: object, end: subject, from: to, to: from, cap: required.cap }
         } else {
-            Walk { closure, start: subject, end: object, from, to, cap: want.cap }
+            Walk { closure, start: subject, end: object, from, to, cap: required.cap }
         };
         let is_from_constant = walk.start.var().is_none_or(is_constant);
         let ends: VarSet = subject.var().into_iter().chain(object.var()).collect();
         let keys = walk.start.var().filter(|&var| input.certain.contains(var)).into_iter().collect();
-        let (input, seed) = self.with_keys(input, &keys, &want.and(&ends)).await?;
+        let (input, seed) = self.with_keys(input, &keys, &required.and(&ends)).await?;
 
         let origins = match walk.start {
             Slot::Const(constant) => {
-                Some(Flow::of(Batch::blank(1).bind([(walk.from, vec![self.constants[constant]])])))
+                Some(Fragment::of(Batch::blank(1).bind([(walk.from, vec![self.constants[constant]])])))
             }
             Slot::Var(var) => {
                 let may_stay = closure.zero_steps || !closure.step.zero_step_ends().is_empty();
@@ -69,44 +77,44 @@ impl Coordinator<'_> {
         let frontier = match origins {
             Some(origins) if closure.zero_steps => origins,
             Some(origins) => self.advance(origins, &walk).await?,
-            None => self.advance(Flow::unit(), &walk).await?,
+            None => self.advance(Fragment::unit(), &walk).await?,
         };
         let reached = self.search(frontier, &walk).await?;
         let reached = match self.operand(walk.end) {
             Operand::Var(var) => reached.rename(walk.from, var),
             end => reached.assign(walk.from, end),
         };
-        self.join_flows(input, reached.project(&Want::set_of(ends)), want).await
+        self.join_fragments(input, reached.project(&RequiredProperties::set_of(ends)), required).await
     }
 
     /// The values of `var` that are a subject or an object in the graph: of the seed's, or else all.
-    async fn graph_nodes(&mut self, seed: Flow, var: Var, closure: &Closure) -> Result<Flow> {
-        let (node, want) = (Slot::Var(var), Want::set_of(VarSet::of(var)));
+    async fn graph_nodes(&mut self, seed: Fragment, var: Var, closure: &Closure) -> Result<Fragment> {
+        let (node, required) = (Slot::Var(var), RequiredProperties::set_of(VarSet::of(var)));
         let (predicate, other) = (Slot::Var(self.fresh_var()), Slot::Var(self.fresh_var()));
-        let (seed, mut flows) = (self.share(seed, &want).await?, Vec::new());
+        let (seed, mut fragments) = (self.share(seed, &required).await?, Vec::new());
         for (subject, object) in [(node, other), (other, node)] {
             let triple = Triple { subject, predicate, object, graph: closure.graph };
-            flows.push(self.match_triple(seed.clone(), &triple, Side::Subject, &want).await?);
+            fragments.push(self.match_triple(seed.clone(), &triple, Side::Subject, &required).await?);
         }
-        Ok(Flow::union(flows))
+        Ok(Fragment::union(fragments))
     }
 
-    /// One step. From the unit flow, it is taken from everywhere.
-    async fn advance(&mut self, frontier: Flow, walk: &Walk<'_>) -> Result<Flow> {
+    /// One step. From the unit fragment, it is taken from everywhere.
+    async fn advance(&mut self, frontier: Fragment, walk: &Walk<'_>) -> Result<Fragment> {
         let is_first = frontier.is_unit();
-        let want = walk.pair(walk.to).and(&is_first.then_some(walk.from).into_iter().collect());
+        let required = walk.pair(walk.to).and(&is_first.then_some(walk.from).into_iter().collect());
         let step = &walk.closure.step;
         let mut reached = match &step.kind {
             Kind::Group(group)
                 if group.triples.len() == 1 && group.members.is_empty() && group.filters.is_empty() =>
             {
-                self.match_triple(frontier, &group.triples[0], Side::Subject, &want).await?
+                self.match_triple(frontier, &group.triples[0], Side::Subject, &required).await?
             }
             // The frontier must be remembered even if the step finds that it need not read it.
             _ => {
                 let frontier = self.share(frontier, &walk.pair(walk.from)).await?;
                 let outer = (!is_first).then_some(walk.from).into_iter().collect();
-                self.join(frontier, step, &Want { outer, ..want }).await?
+                self.join(frontier, step, &RequiredProperties { outer, ..required }).await?
             }
         };
         if let Some(origin) = walk.start.var().filter(|_| is_first) {
@@ -115,7 +123,7 @@ impl Coordinator<'_> {
         Ok(reached.project(&walk.pair(walk.to)).rename(walk.to, walk.from))
     }
 
-    async fn search(&mut self, mut frontier: Flow, walk: &Walk<'_>) -> Result<Flow> {
+    async fn search(&mut self, mut frontier: Fragment, walk: &Walk<'_>) -> Result<Fragment> {
         let (set, pair) = (self.fresh_number(), walk.pair(walk.from));
         let (mut shards, mut rows) = (BTreeSet::new(), 0.0);
         for round in 0.. {
@@ -130,7 +138,7 @@ impl Coordinator<'_> {
             shards.extend(frontier.shards(self.near_shard));
             rows += frontier.rows;
             frontier =
-                Flow { may_repeat: false, ..frontier }.then(Op::Unseen { set, vars: pair.vars.to_vec() });
+                Fragment { may_repeat: false, ..frontier }.then(Op::Unseen { set, vars: pair.vars.to_vec() });
             let has_enough = walk.cap.is_some_and(|cap| rows > cap as f64);
             self.truncated |= has_enough;
             frontier = if (walk.closure.many_steps || round == 0) && !has_enough {
@@ -140,10 +148,10 @@ impl Coordinator<'_> {
             };
         }
         if shards.is_empty() {
-            return Ok(Flow::empty());
+            return Ok(Fragment::empty());
         }
         let sources = shards.into_iter().map(|shard| (shard, Source::Seen(set))).collect();
-        Ok(Flow::new(
+        Ok(Fragment::new(
             Start::Given(sources),
             pair.vars,
             Location::Home { var: walk.from, hub_free: false },

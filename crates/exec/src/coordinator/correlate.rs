@@ -10,7 +10,7 @@ use hexad_model::{Error, Inline, Result, Side};
 use hexad_plan::{Formula, Group, Kind, Plan, Service, Var, VarSet};
 use hexad_sparql::{Arithmetic, Expr, Function};
 
-use super::{Coordinator, Flow, Want};
+use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::{Call, JoinKind, Match, Op, Operand};
 
 /// A larger star is worth planning.
@@ -22,12 +22,12 @@ impl Coordinator<'_> {
     /// `read` is all that the pattern and the condition mention.
     pub(super) async fn optional(
         &mut self,
-        mut left: Flow,
+        mut left: Fragment,
         right: &Plan,
         condition: Option<&Formula>,
         mut read: VarSet,
-        want: &Want,
-    ) -> Result<Flow> {
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
         if left.is_empty() {
             return Ok(left);
         }
@@ -36,83 +36,107 @@ impl Coordinator<'_> {
             left = with_row_tag(left, tag);
             read.insert(tag);
         }
-        let (read, before) = (&read, want.and(&read));
+        let (read, before) = (&read, required.and(&read));
         if let Some(star) =
             local_star(&left, right).filter(|_| condition.is_none_or(|formula| formula.tests.is_empty()))
         {
-            let (flow, mut ops) = self.visit_star(left, star, &before, &before).await?;
+            let (fragment, mut ops) = self.visit_star(left, star, &before, &before).await?;
             ops.extend(condition.map(|formula| Op::Filter(formula.expr.clone())));
             let nested = Op::Nested { ops, row: self.fresh_var(), outcome: None };
-            return Ok(flow.binds(&right.vars, &VarSet::default()).then(nested));
+            return Ok(fragment.binds(&right.vars, &VarSet::default()).then(nested));
         }
         let (left, seed, keys) = self.seed(left, read, &before).await?;
-        let inner = Want { cap: None, ..want.and(&keys) };
+        let inner = RequiredProperties { cap: None, ..required.and(&keys) };
         let matches = if let Some(formula) = condition {
             let matches = self.join_before_filter(seed, right, &formula.expr, &inner.and(read)).await?;
             self.filter(matches, formula, &inner).await?
         } else {
             self.join(seed, right, &inner.and(read)).await?
         };
-        self.join_on(left, matches, &keys, JoinKind::Left, want).await
+        self.join_on(left, matches, &keys, JoinKind::Left, required).await
     }
 
-    /// Binds the outcome of each `EXISTS` in the formula. `want` includes all that the formula mentions.
-    pub(super) async fn run_tests(&mut self, mut flow: Flow, formula: &Formula, want: &Want) -> Result<Flow> {
-        let want =
-            want.and(&formula.tests.iter().map(|(outcome, _)| *outcome).chain(formula.row_tag).collect());
-        flow = formula.row_tag.into_iter().fold(flow, with_row_tag);
+    /// Binds the outcome of each `EXISTS` in the formula. `required` includes all that the formula mentions.
+    pub(super) async fn run_tests(
+        &mut self,
+        mut fragment: Fragment,
+        formula: &Formula,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let required =
+            required.and(&formula.tests.iter().map(|(outcome, _)| *outcome).chain(formula.row_tag).collect());
+        fragment = formula.row_tag.into_iter().fold(fragment, with_row_tag);
         for (outcome, pattern) in &formula.tests {
             self.context.checkpoint().await?;
-            flow = self.cut_if_long(flow, &want).await?;
-            flow = self.exists(flow, pattern, *outcome, &want).await?;
+            fragment = self.cut_if_long(fragment, &required).await?;
+            fragment = self.exists(fragment, pattern, *outcome, &required).await?;
         }
-        Ok(flow)
+        Ok(fragment)
     }
 
-    async fn exists(&mut self, flow: Flow, pattern: &Plan, outcome: Var, want: &Want) -> Result<Flow> {
-        if flow.is_empty() {
-            return Ok(flow);
+    async fn exists(
+        &mut self,
+        fragment: Fragment,
+        pattern: &Plan,
+        outcome: Var,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        if fragment.is_empty() {
+            return Ok(fragment);
         }
-        if let Some(star) = local_star(&flow, pattern) {
-            let (flow, ops) = self.visit_star(flow, star, want, &Want::default()).await?;
+        if let Some(star) = local_star(&fragment, pattern) {
+            let (fragment, ops) =
+                self.visit_star(fragment, star, required, &RequiredProperties::default()).await?;
             let (nested, bound) =
                 (Op::Nested { ops, row: self.fresh_var(), outcome: Some(outcome) }, VarSet::of(outcome));
-            return Ok(flow.binds(&bound, &bound).then(nested));
+            return Ok(fragment.binds(&bound, &bound).then(nested));
         }
-        let (flow, seed, keys) = self.seed(flow, &pattern.mentions, want).await?;
+        let (fragment, seed, keys) = self.seed(fragment, &pattern.mentions, required).await?;
         let found = self.substitute(seed, pattern, &keys).await?;
-        self.join_on(flow, found, &keys, JoinKind::Mark(outcome), want).await
+        self.join_on(fragment, found, &keys, JoinKind::Mark(outcome), required).await
     }
 
     /// The seed's rows that [match when put into the pattern](https://www.w3.org/TR/sparql11-query/#defn_substitute).
     /// A variable acts as a constant only in the rows that bind it.
     fn substitute<'s>(
         &'s mut self,
-        seed: Flow,
+        seed: Fragment,
         pattern: &'s Plan,
         keys: &'s VarSet,
-    ) -> BoxFuture<'s, Result<Flow>> {
+    ) -> BoxFuture<'s, Result<Fragment>> {
         Box::pin(async move {
             if seed.is_empty() {
                 return Ok(seed);
             }
             let outer = seed.vars.intersection(&pattern.mentions);
             let Some(var) = outer.difference(&seed.certain).iter().next() else {
-                let want = Want { outer: outer.clone(), ..Want::set_of(keys.union(&outer)) };
-                return Ok(self.join(seed, pattern, &want).await?.project(&Want::set_of(keys.clone())));
+                let required = RequiredProperties {
+                    outer: outer.clone(),
+                    ..RequiredProperties::set_of(keys.union(&outer))
+                };
+                return Ok(self
+                    .join(seed, pattern, &required)
+                    .await?
+                    .project(&RequiredProperties::set_of(keys.clone())));
             };
-            let [bound, unbound] = self.split_by_bound(seed, var, &Want::set_of(keys.union(&outer))).await?;
+            let [bound, unbound] =
+                self.split_by_bound(seed, var, &RequiredProperties::set_of(keys.union(&outer))).await?;
             self.descend()?;
             let bound = self.substitute(bound, pattern, keys).await?;
             let unbound = self.substitute(unbound, pattern, keys).await?;
             self.nesting -= 1;
-            self.reunite([bound, unbound], &Want::set_of(keys.clone())).await
+            self.reunite([bound, unbound], &RequiredProperties::set_of(keys.clone())).await
         })
     }
 
     /// The rows; their distinct values for the variables in `read`; and the keys on which to join those back.
     /// A variable that is unbound in some rows may get bound on the way, so a copy of it is the key.
-    async fn seed(&mut self, mut rows: Flow, read: &VarSet, want: &Want) -> Result<(Flow, Flow, VarSet)> {
+    async fn seed(
+        &mut self,
+        mut rows: Fragment,
+        read: &VarSet,
+        required: &RequiredProperties,
+    ) -> Result<(Fragment, Fragment, VarSet)> {
         let shared = rows.vars.intersection(read);
         let mut keys = shared.intersection(&rows.certain);
         for var in shared.difference(&keys).iter() {
@@ -120,29 +144,30 @@ impl Coordinator<'_> {
             rows = rows.assign(copy, Operand::Var(var));
             keys.insert(copy);
         }
-        let (rows, seed) = self.with_keys(rows, &keys.union(&shared), want).await?;
+        let (rows, seed) = self.with_keys(rows, &keys.union(&shared), required).await?;
         Ok((rows, seed, keys))
     }
 
     /// Sends each different combination of the rows' values for `vars` to the endpoint once.
     pub(super) async fn service(
         &mut self,
-        rows: Flow,
+        rows: Fragment,
         service: &Service,
         vars: &VarSet,
-        want: &Want,
-    ) -> Result<Flow> {
-        if let Some(var) = service.substituted_only.intersection(&want.outer).iter().next() {
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        if let Some(var) = service.substituted_only.intersection(&required.outer).iter().next() {
             return Err(Error::Invalid(format!(
                 "?{} comes from outside an EXISTS, and a SERVICE inside that can be sent its value only to match \
                  triples: move the FILTER, BIND, OPTIONAL, MINUS or LIMIT that depends on it out of the SERVICE",
                 self.program.names[var]
             )));
         }
-        let (rows, seed, keys) = self.seed(rows, vars, &want.and(vars)).await?;
+        let (rows, seed, keys) = self.seed(rows, vars, &required.and(vars)).await?;
         let (endpoint, address) = (self.fresh_var(), self.operand(service.endpoint));
-        let kept = Want { vars: keys.union(vars), counted: true, ..Want::default() };
-        let call = |seed: Flow, is_single_request| {
+        let kept =
+            RequiredProperties { vars: keys.union(vars), counted: true, ..RequiredProperties::default() };
+        let call = |seed: Fragment, is_single_request| {
             let call = Op::Call(Call { endpoint, remote: service.remote.clone(), is_single_request });
             seed.assign(endpoint, address).binds(vars, &VarSet::default()).then(call).project(&kept)
         };
@@ -151,7 +176,7 @@ impl Coordinator<'_> {
             return if rows.is_unit() {
                 Ok(found)
             } else {
-                self.join_on(rows, found, &keys, JoinKind::Inner, want).await
+                self.join_on(rows, found, &keys, JoinKind::Inner, required).await
             };
         }
 
@@ -160,14 +185,14 @@ impl Coordinator<'_> {
         let seed = self.share(seed, &kept).await?;
         if !service.may_vary {
             let found = self.share(call(seed.clone(), false), &kept).await?;
-            let from_endpoint = vars.difference(&seed.certain).intersection(&want.vars);
+            let from_endpoint = vars.difference(&seed.certain).intersection(&required.vars);
             if seed.rows <= 1.0 || !self.has_blank_node(found.clone(), &from_endpoint).await? {
-                return self.join_on(rows, found, &keys, JoinKind::Inner, want).await;
+                return self.join_on(rows, found, &keys, JoinKind::Inner, required).await;
             }
         }
         let by_endpoint = seed.vars.intersection(&service.endpoint.var().into_iter().collect());
         let found = call(self.gather(seed, &by_endpoint).await?, true);
-        self.join_on(rows, found, &keys, JoinKind::Inner, want).await
+        self.join_on(rows, found, &keys, JoinKind::Inner, required).await
     }
 
     /// Fails if there are any `endpoints`: variables of `SERVICE`s in `place` that are bound only outside it. Left
@@ -181,14 +206,14 @@ impl Coordinator<'_> {
     }
 
     /// Whether any row has a blank node for one of `vars`.
-    async fn has_blank_node(&mut self, rows: Flow, vars: &VarSet) -> Result<bool> {
+    async fn has_blank_node(&mut self, rows: Fragment, vars: &VarSet) -> Result<bool> {
         if vars.is_empty() {
             return Ok(false);
         }
         let tests = vars.iter().map(|var| Expr::Call(Function::IsBlank, vec![Expr::Column(var)]));
         let first =
             rows.then(Op::Filter(Expr::Or(tests.collect()))).then(Op::Slice { offset: 0, limit: Some(1) });
-        Ok(!self.share(first, &Want::default()).await?.is_empty())
+        Ok(!self.share(first, &RequiredProperties::default()).await?.is_empty())
     }
 
     /// `left_scope` is what the left pattern itself binds.
@@ -197,14 +222,14 @@ impl Coordinator<'_> {
     /// Jena and Oxigraph. Replacing it by a constant, as SPARQL 1.1 says, would make `MINUS` remove nothing.
     pub(super) async fn minus(
         &mut self,
-        left: Flow,
+        left: Fragment,
         left_scope: &VarSet,
         right: &Plan,
-        want: &Want,
-    ) -> Result<Flow> {
-        let shared = left.vars.intersection(&right.vars).difference(&want.outer);
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let shared = left.vars.intersection(&right.vars).difference(&required.outer);
         self.refuse_endpoints(&right.open_endpoints().intersection(&shared), "a MINUS")?;
-        let shares_outer = left_scope.intersection(&right.vars).overlaps(&want.outer);
+        let shares_outer = left_scope.intersection(&right.vars).overlaps(&required.outer);
         if shared.is_empty() && !shares_outer || left.is_empty() {
             return Ok(left);
         }
@@ -212,37 +237,41 @@ impl Coordinator<'_> {
         if local_star(&left, right).is_some() {
             let outcome = self.fresh_var();
             let tested =
-                self.exists(left, right, outcome, &want.and(&right.mentions.with([outcome]))).await?;
+                self.exists(left, right, outcome, &required.and(&right.mentions.with([outcome]))).await?;
             return Ok(tested.then(Op::Filter(Expr::Not(Box::new(Expr::Exists(outcome))))));
         }
         let sure = shared.intersection(&left.certain).intersection(&right.certain);
-        let keys = sure.union(&want.outer.intersection(&right.mentions));
-        let (left, seed) = self.with_keys(left, &keys, &want.and(&shared)).await?;
-        let inner = Want { outer: want.outer.clone(), ..Want::set_of(keys.union(&shared)) };
+        let keys = sure.union(&required.outer.intersection(&right.mentions));
+        let (left, seed) = self.with_keys(left, &keys, &required.and(&shared)).await?;
+        let inner = RequiredProperties {
+            outer: required.outer.clone(),
+            ..RequiredProperties::set_of(keys.union(&shared))
+        };
         let removed = self.join(seed, right, &inner).await?.project(&inner);
         let needs_overlap = sure.is_empty() && !shares_outer;
-        self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap }, want).await
+        self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap }, required).await
     }
 
-    /// Moves the rows to the star's centre, and gives the operators that try it there. `want` is what the rows
+    /// Moves the rows to the star's centre, and gives the operators that try it there. `required` is what the rows
     /// must keep, and `found` what is needed of the star's own variables.
     async fn visit_star(
         &mut self,
-        flow: Flow,
+        fragment: Fragment,
         star: &Group,
-        want: &Want,
-        found: &Want,
-    ) -> Result<(Flow, Vec<Op>)> {
-        let flow = self.approach(flow, &star.triples[0], Side::Subject, false, want).await?;
-        let (mut bound, mut ops) = (flow.certain.clone(), Vec::new());
+        required: &RequiredProperties,
+        found: &RequiredProperties,
+    ) -> Result<(Fragment, Vec<Op>)> {
+        let fragment = self.approach(fragment, &star.triples[0], Side::Subject, false, required).await?;
+        let (mut bound, mut ops) = (fragment.certain.clone(), Vec::new());
         let filtered = star.filters.iter().flat_map(|filter| filter.columns());
         let read = found.vars.with(filtered);
         // Tests before patterns that bind something.
         let mut triples: Vec<_> = star.triples.iter().collect();
         triples.sort_by_key(|triple| triple.vars().filter(|&var| !bound.contains(var)).count());
         for (position, triple) in triples.iter().enumerate() {
-            let needed =
-                read.union(&flow.vars).with(triples[position + 1..].iter().flat_map(|later| later.vars()));
+            let needed = read
+                .union(&fragment.vars)
+                .with(triples[position + 1..].iter().flat_map(|later| later.vars()));
             let dropped = triple.vars().filter(|&var| !needed.contains(var)).collect();
             ops.push(Op::Match(Match {
                 dropped,
@@ -252,7 +281,7 @@ impl Coordinator<'_> {
             bound.extend(triple.vars());
         }
         ops.extend(star.filters.iter().cloned().map(Op::Filter));
-        Ok((flow, ops))
+        Ok((fragment, ops))
     }
 }
 
@@ -260,7 +289,7 @@ impl Coordinator<'_> {
 ///
 /// The value is a random integer, which needs no dictionary and no agreement between shards. Two equal rows that
 /// draw the same one share their random numbers, which is an outcome that they could have had anyway.
-fn with_row_tag(rows: Flow, tag: Var) -> Flow {
+fn with_row_tag(rows: Fragment, tag: Var) -> Fragment {
     let range = Expr::Inline(Inline::Integer(ROW_TAGS).id().expect("it is small enough to be inline"));
     let scaled =
         Expr::Arithmetic(Arithmetic::Multiply, Box::new([Expr::Call(Function::Rand, Vec::new()), range]));
@@ -269,13 +298,13 @@ fn with_row_tag(rows: Flow, tag: Var) -> Flow {
 }
 
 /// The pattern, if it is a star around a subject that every row knows.
-fn local_star<'a>(flow: &Flow, pattern: &'a Plan) -> Option<&'a Group> {
+fn local_star<'a>(fragment: &Fragment, pattern: &'a Plan) -> Option<&'a Group> {
     let Kind::Group(group) = &pattern.kind else { return None };
     let centre = group.triples.first()?.subject;
     let is_local = group.members.is_empty()
         && group.triples.len() <= LOCAL_TRIPLES_MAX
         && group.triples.iter().all(|triple| triple.subject == centre)
-        && centre.var().is_none_or(|var| flow.certain.contains(var))
-        && flow.vars.intersection(&pattern.vars).is_subset(&flow.certain);
+        && centre.var().is_none_or(|var| fragment.certain.contains(var))
+        && fragment.vars.intersection(&pattern.vars).is_subset(&fragment.certain);
     is_local.then_some(group)
 }

@@ -45,10 +45,10 @@ impl Drop for Ending {
         let mut holders = std::mem::take(&mut self.running);
         holders.extend(self.unread.iter().map(|&(_, shard)| shard).filter(|&shard| shard != ENTRY));
         if is_abandoned || !self.epochs.is_empty() {
-            // Rows from a stage that broke off have not been reported, but most of them are at deputies.
+            // Rows from a stage that broke off have not been reported, but most of them are at shuffle relays.
             holders.extend((0..header.routes.len() as ShardIndex).filter(|&shard| {
                 self.epochs.contains_key(&header.node(shard))
-                    || (is_abandoned && header.cells.deputy(shard) == shard)
+                    || (is_abandoned && header.cells.shuffle_relay(shard) == shard)
             }));
         }
         holders.sort_unstable();

@@ -7,66 +7,72 @@ use hexad_model::Result;
 use hexad_plan::{Keyed, Plan, Var, equals_only_itself};
 use hexad_sparql::{Comparison, Expr};
 
-use super::{Coordinator, Flow, Want};
+use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::{Op, Operand};
 
 impl Coordinator<'_> {
     /// Joins the two sides of a group that were given a key for their equality.
     pub(super) async fn seek_keyed(
         &mut self,
-        input: Flow,
+        input: Fragment,
         plan: &Plan,
         keyed: Keyed,
-        want: &Want,
-    ) -> Result<Flow> {
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
         let is_shared = Expr::SameTerm(Box::new([Expr::Column(keyed.key), Expr::Inline(keyed.shared)]));
         let [sought, others] =
-            self.seek(input, Expr::Not(is_shared.into()), [keyed.key, keyed.var], plan, want).await?;
+            self.seek(input, Expr::Not(is_shared.into()), [keyed.key, keyed.var], plan, required).await?;
         if others.is_empty() {
             return Ok(sought);
         }
-        let whole = self.join(Flow::unit(), plan, &want.and(&others.vars)).await?;
-        let others = self.join_flows(others, whole, want).await?;
-        self.reunite([sought, others], want).await
+        let whole = self.join(Fragment::unit(), plan, &required.and(&others.vars)).await?;
+        let others = self.join_fragments(others, whole, required).await?;
+        self.reunite([sought, others], required).await
     }
 
     /// As [`Coordinator::join`], less some rows that `filter` would remove. This is for the filters of `OPTIONAL`
     /// and `EXISTS`, which compare with a variable from outside their pattern.
     pub(super) async fn join_before_filter(
         &mut self,
-        input: Flow,
+        input: Fragment,
         plan: &Plan,
         filter: &Expr,
-        want: &Want,
-    ) -> Result<Flow> {
-        let Some(pair) = equality_to_seek(&input, plan, filter, want) else {
-            return self.join(input, plan, want).await;
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let Some(pair) = equality_to_seek(&input, plan, filter, required) else {
+            return self.join(input, plan, required).await;
         };
-        let [sought, others] = self.seek(input, equals_only_itself(pair[0]), pair, plan, want).await?;
-        let others = self.join(others, plan, want).await?;
-        self.reunite([sought, others], want).await
+        let [sought, others] = self.seek(input, equals_only_itself(pair[0]), pair, plan, required).await?;
+        let others = self.join(others, plan, required).await?;
+        self.reunite([sought, others], required).await
     }
 
     /// The rows that pass `test`, joined with the solutions whose `to` is their `from`; and the other rows.
     async fn seek(
         &mut self,
-        input: Flow,
+        input: Fragment,
         test: Expr,
         [from, to]: [Var; 2],
         plan: &Plan,
-        want: &Want,
-    ) -> Result<[Flow; 2]> {
-        let before = want.and(&plan.mentions.with([from]));
+        required: &RequiredProperties,
+    ) -> Result<[Fragment; 2]> {
+        let before = required.and(&plan.mentions.with([from]));
         let input = self.share(input, &before).await?;
         let passed = input.clone().then(Op::Filter(test.clone())).assign(to, Operand::Var(from));
         let others = input.then(Op::Filter(Expr::Not(test.into())));
-        Ok([self.join(passed, plan, want).await?, self.share(others, &before).await?])
+        Ok([self.join(passed, plan, required).await?, self.share(others, &before).await?])
     }
 }
 
 /// A variable of `input`, and one that `plan` adds, that must be equal for a row to pass `filter`.
-pub(super) fn equality_to_seek(input: &Flow, plan: &Plan, filter: &Expr, want: &Want) -> Option<[Var; 2]> {
-    let is_new = |var| plan.certain.contains(var) && !input.vars.contains(var) && !want.outer.contains(var);
+pub(super) fn equality_to_seek(
+    input: &Fragment,
+    plan: &Plan,
+    filter: &Expr,
+    required: &RequiredProperties,
+) -> Option<[Var; 2]> {
+    let is_new =
+        |var| plan.certain.contains(var) && !input.vars.contains(var) && !required.outer.contains(var);
     let pair = equalities(filter).into_iter().find(|&[x, y]| input.certain.contains(x) && is_new(y));
     pair.filter(|_| !plan.may_vary())
 }

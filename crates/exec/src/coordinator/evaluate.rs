@@ -9,13 +9,13 @@ use futures::future::BoxFuture;
 use hexad_model::{Error, Id, Result};
 use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 
-use super::flow::Start;
-use super::{Coordinator, Flow, Location, Want};
+use super::fragment::Start;
+use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::operator::{self, Graphs, Op, Operand};
 use crate::protocol::{Route, ShardIndex, Source};
 use crate::rows::Batch;
 
-/// Each arm of a `UNION`, and each graph, adds branches to a flow. Every branch has its own tasks, and its own copy
+/// Each arm of a `UNION`, and each graph, adds branches to a fragment. Every branch has its own tasks, and its own copy
 /// of the rows and operators that come from the query's text. Beyond either limit they are run and made one.
 const BRANCHES_MAX: f64 = 64.0;
 const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
@@ -23,24 +23,29 @@ const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
 /// How deep evaluation may recurse, so that it fits in a thread's stack.
 const NESTING_MAX: usize = 200;
 
-/// The union of any number of flows, with a bounded number of branches.
+/// The union of any number of fragments, with a bounded number of branches.
 struct Merger {
-    stored: Flow,
-    pending: Flow,
+    stored: Fragment,
+    pending: Fragment,
 }
 
 impl Merger {
     fn new() -> Self {
-        Self { stored: Flow::empty(), pending: Flow::empty() }
+        Self { stored: Fragment::empty(), pending: Fragment::empty() }
     }
 
-    async fn add(self, flow: Flow, coordinator: &mut Coordinator<'_>, want: &Want) -> Result<Self> {
+    async fn add(
+        self,
+        fragment: Fragment,
+        coordinator: &mut Coordinator<'_>,
+        required: &RequiredProperties,
+    ) -> Result<Self> {
         let copies_max = COPIED_TEXT_BYTES_MAX / coordinator.program.text_bytes;
         let branches_max = (coordinator.tuned(BRANCHES_MAX) as usize).min(copies_max).max(1);
-        let (mut stored, mut pending) = (self.stored, Flow::union([self.pending, flow]));
+        let (mut stored, mut pending) = (self.stored, Fragment::union([self.pending, fragment]));
         if pending.branches.len() > branches_max {
-            stored = Flow::union([stored, coordinator.run(pending.trim(want), Route::Stay).await?]);
-            pending = Flow::empty();
+            stored = Fragment::union([stored, coordinator.run(pending.trim(required), Route::Stay).await?]);
+            pending = Fragment::empty();
         }
         if stored.branches.len() > branches_max {
             stored = coordinator.run(stored, Route::Stay).await?;
@@ -48,8 +53,8 @@ impl Merger {
         Ok(Self { stored, pending })
     }
 
-    fn finish(self) -> Flow {
-        Flow::union([self.stored, self.pending])
+    fn finish(self) -> Fragment {
+        Fragment::union([self.stored, self.pending])
     }
 }
 
@@ -57,16 +62,16 @@ impl Coordinator<'_> {
     /// The join of `input` with the solutions of `plan`.
     pub(super) fn join<'s>(
         &'s mut self,
-        input: Flow,
+        input: Fragment,
         plan: &'s Plan,
-        want: &'s Want,
-    ) -> BoxFuture<'s, Result<Flow>> {
+        required: &'s RequiredProperties,
+    ) -> BoxFuture<'s, Result<Fragment>> {
         Box::pin(async move {
             self.context.checkpoint().await?;
             self.descend()?;
-            let flow = self.join_nested(input, plan, want).await?;
+            let fragment = self.join_nested(input, plan, required).await?;
             self.nesting -= 1;
-            Ok(flow)
+            Ok(fragment)
         })
     }
 
@@ -80,26 +85,31 @@ impl Coordinator<'_> {
         Ok(())
     }
 
-    async fn join_nested(&mut self, input: Flow, plan: &Plan, want: &Want) -> Result<Flow> {
+    async fn join_nested(
+        &mut self,
+        input: Fragment,
+        plan: &Plan,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
         if input.is_empty() {
             return Ok(input);
         }
         if let Some(keyed) = plan.keyed()
             && input.certain.contains(keyed.key)
             && !input.vars.contains(keyed.var)
-            && want.outer.is_empty()
+            && required.outer.is_empty()
             && !plan.may_vary()
         {
-            return self.seek_keyed(input, plan, keyed, want).await;
+            return self.seek_keyed(input, plan, keyed, required).await;
         }
-        if accepts_rows(plan, &input, want) {
-            return self.evaluate(input, plan, want).await;
+        if accepts_rows(plan, &input, required) {
+            return self.evaluate(input, plan, required).await;
         }
-        let (shared, before) = (input.vars.intersection(&plan.mentions), want.and(&plan.mentions));
+        let (shared, before) = (input.vars.intersection(&plan.mentions), required.and(&plan.mentions));
         let endpoints = plan.open_endpoints().intersection(&input.vars);
         if matches!(&plan.kind, Kind::Select(select) if select.is_positional()) {
             self.refuse_endpoints(
-                &endpoints.difference(&want.outer),
+                &endpoints.difference(&required.outer),
                 "a subquery with LIMIT, OFFSET or ORDER BY",
             )?;
         }
@@ -110,13 +120,13 @@ impl Coordinator<'_> {
         let partial_endpoint = endpoints.difference(&input.certain).iter().next();
         if let Some(var) = partial_endpoint.or(partial_key.filter(|_| !plan.may_vary())) {
             let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
-            let bound = self.join(bound, plan, want).await?;
-            let unbound = self.join(unbound, plan, want).await?;
-            return self.reunite([bound, unbound], want).await;
+            let bound = self.join(bound, plan, required).await?;
+            let unbound = self.join(unbound, plan, required).await?;
+            return self.reunite([bound, unbound], required).await;
         }
 
         // Inside `EXISTS`, the tested row's values are constants of the pattern, so they always go in.
-        let outer = shared.intersection(&want.outer);
+        let outer = shared.intersection(&required.outer);
         let keys = match &plan.kind {
             // Leaving out the solutions that will not join would change the positions of the others.
             Kind::Select(select) if select.is_positional() => outer.clone(),
@@ -124,30 +134,39 @@ impl Coordinator<'_> {
             _ => keys.union(&outer),
         };
         let (input, seed) = self.with_keys(input, &keys, &before).await?;
-        let inner = Want { outer, ..want.and(&shared) };
+        let inner = RequiredProperties { outer, ..required.and(&shared) };
         let solutions =
-            if input.is_empty() { Flow::empty() } else { self.evaluate(seed, plan, &inner).await? };
-        let Some(var) = partial_key else { return self.join_flows(input, solutions, want).await };
+            if input.is_empty() { Fragment::empty() } else { self.evaluate(seed, plan, &inner).await? };
+        let Some(var) = partial_key else { return self.join_fragments(input, solutions, required).await };
         // Evaluated again, the plan could give other solutions.
         let solutions = self.share(solutions, &inner).await?;
         let [bound, unbound] = self.split_by_bound(input, var, &before).await?;
-        let bound = self.join_flows(bound, solutions.clone(), want).await?;
-        let unbound = self.join_flows(unbound, solutions, want).await?;
-        self.reunite([bound, unbound], want).await
+        let bound = self.join_fragments(bound, solutions.clone(), required).await?;
+        let unbound = self.join_fragments(unbound, solutions, required).await?;
+        self.reunite([bound, unbound], required).await
     }
 
     /// The union of two halves of a split. Each half may have been split again, so without a bound the branches
     /// would double with every variable that only some rows bind.
-    pub(super) async fn reunite(&mut self, halves: [Flow; 2], want: &Want) -> Result<Flow> {
-        Ok(Merger::new().add(Flow::union(halves), self, want).await?.finish())
+    pub(super) async fn reunite(
+        &mut self,
+        halves: [Fragment; 2],
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        Ok(Merger::new().add(Fragment::union(halves), self, required).await?.finish())
     }
 
     /// The rows, and each different combination of their `keys`.
-    pub(super) async fn with_keys(&mut self, rows: Flow, keys: &VarSet, want: &Want) -> Result<(Flow, Flow)> {
+    pub(super) async fn with_keys(
+        &mut self,
+        rows: Fragment,
+        keys: &VarSet,
+        required: &RequiredProperties,
+    ) -> Result<(Fragment, Fragment)> {
         if keys.is_empty() {
-            return Ok((rows, Flow::unit()));
+            return Ok((rows, Fragment::unit()));
         }
-        let rows = self.share(rows, &want.and(keys)).await?;
+        let rows = self.share(rows, &required.and(keys)).await?;
         let seed = self.distinct(rows.clone(), keys).await?;
         Ok((rows, seed))
     }
@@ -155,69 +174,82 @@ impl Coordinator<'_> {
     /// As [`Coordinator::join`], where it is known that `input` may be passed in.
     fn evaluate<'s>(
         &'s mut self,
-        input: Flow,
+        input: Fragment,
         plan: &'s Plan,
-        want: &'s Want,
-    ) -> BoxFuture<'s, Result<Flow>> {
+        required: &'s RequiredProperties,
+    ) -> BoxFuture<'s, Result<Fragment>> {
         match &plan.kind {
-            Kind::Group(group) => Box::pin(self.group(input, group, want)),
-            Kind::Values { vars, rows } => Box::pin(self.join_flows(input, self.values(vars, rows), want)),
-            Kind::Service(service) => Box::pin(self.service(input, service, &plan.vars, want)),
-            Kind::Closure(closure) => Box::pin(self.closure(input, closure, want)),
+            Kind::Group(group) => Box::pin(self.group(input, group, required)),
+            Kind::Values { vars, rows } => {
+                Box::pin(self.join_fragments(input, self.values(vars, rows), required))
+            }
+            Kind::Service(service) => Box::pin(self.service(input, service, &plan.vars, required)),
+            Kind::Closure(closure) => Box::pin(self.closure(input, closure, required)),
             Kind::Union(branches) => Box::pin(async move {
-                let (input, mut all) = (self.share(input, &want.and(&plan.mentions)).await?, Merger::new());
+                let (input, mut all) =
+                    (self.share(input, &required.and(&plan.mentions)).await?, Merger::new());
                 for branch in branches {
-                    let flow = self.join(input.clone(), branch, want).await?;
-                    all = all.add(flow, self, want).await?;
+                    let fragment = self.join(input.clone(), branch, required).await?;
+                    all = all.add(fragment, self, required).await?;
                 }
                 Ok(all.finish())
             }),
             Kind::Optional { .. } | Kind::Minus { .. } | Kind::Filter { .. } | Kind::Extend { .. } => {
-                Box::pin(self.chain(input, plan, want))
+                Box::pin(self.chain(input, plan, required))
             }
             Kind::Aggregate { input: inner, keys, aggregates, order } => {
-                let outer = want.outer.intersection(&plan.mentions);
+                let outer = required.outer.intersection(&plan.mentions);
                 Box::pin(self.aggregate(input, inner, keys, aggregates, order, outer))
             }
             Kind::Select(select) => {
-                Box::pin(self.subquery(input, select, want.outer.intersection(&plan.mentions)))
+                Box::pin(self.subquery(input, select, required.outer.intersection(&plan.mentions)))
             }
-            Kind::EachGraph { name, inner } => Box::pin(self.each_graph(input, *name, inner, want)),
+            Kind::EachGraph { name, inner } => Box::pin(self.each_graph(input, *name, inner, required)),
             Kind::Construct { input: inner, template } => Box::pin(async move {
                 let read = template.triples.iter().flatten().filter_map(|slot| slot.var()).collect();
-                let flow = self.join(input, inner, &Want::set_of(read)).await?;
+                let fragment = self.join(input, inner, &RequiredProperties::set_of(read)).await?;
                 let triples =
                     template.triples.iter().map(|triple| triple.map(|slot| self.operand(slot))).collect();
-                let flow = flow
+                let fragment = fragment
                     .binds(&plan.vars, &plan.vars)
                     .then(Op::Instantiate { triples, output: template.output });
-                Ok(Flow { rows: flow.rows * template.triples.len() as f64, ..flow }.narrowed(&plan.vars))
+                Ok(Fragment { rows: fragment.rows * template.triples.len() as f64, ..fragment }
+                    .narrowed(&plan.vars))
             }),
         }
     }
 
-    fn values(&self, vars: &[Var], rows: &[Vec<Option<usize>>]) -> Flow {
+    fn values(&self, vars: &[Var], rows: &[Vec<Option<usize>>]) -> Fragment {
         let id = |constant: Option<usize>| constant.map_or(Id::UNBOUND, |constant| self.constants[constant]);
         let columns = vars
             .iter()
             .enumerate()
             .map(|(column, &var)| (var, rows.iter().map(|row| id(row[column])).collect()));
-        if rows.is_empty() { Flow::empty() } else { Flow::of(Batch::blank(rows.len()).bind(columns)) }
+        if rows.is_empty() { Fragment::empty() } else { Fragment::of(Batch::blank(rows.len()).bind(columns)) }
     }
 
-    async fn each_graph(&mut self, input: Flow, name: Slot, inner: &Plan, want: &Want) -> Result<Flow> {
+    async fn each_graph(
+        &mut self,
+        input: Fragment,
+        name: Slot,
+        inner: &Plan,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
         let mut graphs = self.list_graphs().await?;
         if let Slot::Const(constant) = name {
             graphs.retain(|graph| *graph == self.constants[constant]);
         }
-        let inner_want = want.and(&name.var().into_iter().collect());
+        let inner_want = required.and(&name.var().into_iter().collect());
         let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
         let (enclosing, mut all) = (self.current_graph, Merger::new());
         for graph in graphs {
             self.current_graph = graph;
-            let flow = self.join(input.clone(), inner, &inner_want).await?;
-            let flow = name.var().into_iter().fold(flow, |flow, var| flow.assign(var, Operand::Const(graph)));
-            all = all.add(flow, self, want).await?;
+            let fragment = self.join(input.clone(), inner, &inner_want).await?;
+            let fragment = name
+                .var()
+                .into_iter()
+                .fold(fragment, |fragment, var| fragment.assign(var, Operand::Const(graph)));
+            all = all.add(fragment, self, required).await?;
         }
         self.current_graph = enclosing;
         Ok(all.finish())
@@ -231,10 +263,10 @@ impl Coordinator<'_> {
         let vars = VarSet::of(var);
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();
         let listed = self
-            .distinct(Flow::new(Start::Given(sources), vars.clone(), Location::Scattered, 1.0), &vars)
+            .distinct(Fragment::new(Start::Given(sources), vars.clone(), Location::Scattered, 1.0), &vars)
             .await?;
         let (buffer, mut grant, mut graphs) = (self.collect(listed).await?, self.context.grant(), Vec::new());
-        grant.need(buffer.rows * size_of::<Flow>(), "visiting each named graph")?;
+        grant.reserve_required(buffer.rows * size_of::<Fragment>(), "visiting each named graph")?;
         let mut batches = operator::read(&self.context, buffer);
         while let Some(batch) = batches.try_next().await? {
             graphs.extend_from_slice(&batch.column(var));
@@ -244,7 +276,7 @@ impl Coordinator<'_> {
 }
 
 /// Whether passing `rows` into the plan gives the same as joining them with its solutions.
-pub(super) fn accepts_rows(plan: &Plan, rows: &Flow, want: &Want) -> bool {
+pub(super) fn accepts_rows(plan: &Plan, rows: &Fragment, required: &RequiredProperties) -> bool {
     match plan.kind {
         _ if rows.is_unit() => true,
         Kind::Group(_) | Kind::Union(_) | Kind::Values { .. } | Kind::Service(_) => true,
@@ -253,7 +285,7 @@ pub(super) fn accepts_rows(plan: &Plan, rows: &Flow, want: &Want) -> bool {
         // A volatile plan is evaluated once for each of its own solutions, not for each row that they join.
         _ if plan.is_volatile() => false,
         _ => {
-            let constants = rows.certain.intersection(&plan.certain).union(&want.outer);
+            let constants = rows.certain.intersection(&plan.certain).union(&required.outer);
             rows.vars.intersection(&plan.mentions).is_subset(&constants)
         }
     }

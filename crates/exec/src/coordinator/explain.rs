@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::{AnswerSink, Coordinator, Flow};
+use super::{AnswerSink, Coordinator, Fragment};
 use crate::operator::{Fold, JoinKind, Op, Place};
 use crate::protocol::{ENTRY, Route, Usage};
 
@@ -111,9 +111,9 @@ impl Coordinator<'_> {
         Ok(explanation)
     }
 
-    pub(super) fn describe_steps(&self, flow: &Flow, route: &Route) -> Vec<String> {
+    pub(super) fn describe_steps(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
         let branches =
-            flow.branches.iter().map(|branch| branch.ops.iter().map(|op| self.op_text(op)).collect());
+            fragment.branches.iter().map(|branch| branch.ops.iter().map(|op| self.op_text(op)).collect());
         let mut steps = branches.collect::<Vec<Vec<String>>>().join(&"and also".to_owned());
         steps.push(match route {
             Route::Stay => "keep".into(),

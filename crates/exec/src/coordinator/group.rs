@@ -6,7 +6,7 @@ use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
 use super::triple::side_of;
-use super::{Coordinator, Flow, Want};
+use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::Op;
 
 /// Before a pattern that multiplies rows by more than this, equal rows are merged.
@@ -21,7 +21,7 @@ const HUGE_GROUP_ATOMS_MAX: usize = 6;
 enum Part<'a> {
     Triple(&'a Triple),
     Member(&'a Plan),
-    Fragment(Flow),
+    Fragment(Fragment),
     /// Joined with a fragment, or taken out to be worked on.
     Gone,
 }
@@ -45,7 +45,7 @@ impl Part<'_> {
         match self {
             Part::Triple(triple) => vars.extend(triple.vars()),
             Part::Member(member) => *vars = vars.union(&member.mentions),
-            Part::Fragment(flow) => *vars = vars.union(&flow.vars),
+            Part::Fragment(fragment) => *vars = vars.union(&fragment.vars),
             Part::Gone => {}
         }
     }
@@ -88,36 +88,37 @@ impl<'a> Progress<'a> {
     }
 
     /// What must be kept of the fragment that is being worked on.
-    fn want(&self, want: &Want) -> Want {
-        let mut vars = want.vars.union(&self.filtered);
+    fn required(&self, required: &RequiredProperties) -> RequiredProperties {
+        let mut vars = required.vars.union(&self.filtered);
         vars.extend(self.backlog_vars.iter().map(|&(_, var)| var));
         self.parts.iter().for_each(|part| part.add_vars_to(&mut vars));
-        Want { vars, ..want.clone() }
+        RequiredProperties { vars, ..required.clone() }
     }
 
     fn take(&mut self, part: usize) -> Part<'a> {
         std::mem::replace(&mut self.parts[part], Part::Gone)
     }
 
-    fn take_flow(&mut self, fragment: usize) -> Flow {
-        let Part::Fragment(flow) = self.take(fragment) else { unreachable!("a step names a fragment") };
-        flow
+    fn take_fragment(&mut self, index: usize) -> Fragment {
+        let Part::Fragment(fragment) = self.take(index) else { unreachable!("a step names a fragment") };
+        fragment
     }
 
     /// Puts a fragment back, after every filter that it can now answer. `joined` is the part that it took in.
-    fn put(&mut self, fragment: usize, mut flow: Flow, joined: usize) {
-        let certain = flow.certain.clone();
+    fn put(&mut self, index: usize, mut fragment: Fragment, joined: usize) {
+        let certain = fragment.certain.clone();
         if self.filters.iter().any(|(_, read)| read.is_subset(&certain)) {
             for (filter, _) in self.filters.extract_if(.., |(_, read)| read.is_subset(&certain)) {
-                flow = flow.then(Op::Filter(filter.clone()));
+                fragment = fragment.then(Op::Filter(filter.clone()));
             }
             self.filtered = read_by(&self.filters);
         }
-        if let Ok([atom, other]) = self.atoms.get_disjoint_mut([fragment, joined]) {
+        if let Ok([atom, other]) = self.atoms.get_disjoint_mut([index, joined]) {
             atom.absorb(other);
         }
-        (self.atoms[fragment].rows, self.atoms[fragment].access) = (flow.rows, Access::Fragment(flow.site()));
-        self.parts[fragment] = Part::Fragment(flow);
+        (self.atoms[index].rows, self.atoms[index].access) =
+            (fragment.rows, Access::Fragment(fragment.site()));
+        self.parts[index] = Part::Fragment(fragment);
     }
 
     fn forget_what_is_gone(&mut self) {
@@ -177,16 +178,21 @@ impl Coordinator<'_> {
         Ok(atoms)
     }
 
-    pub(super) async fn group(&mut self, mut input: Flow, group: &Group, want: &Want) -> Result<Flow> {
+    pub(super) async fn group(
+        &mut self,
+        mut input: Fragment,
+        group: &Group,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
         let turns: Vec<_> =
-            group.members.iter().map(|member| (turn_of(member, &want.outer), member)).collect();
+            group.members.iter().map(|member| (turn_of(member, &required.outer), member)).collect();
         let at = |wanted| {
             turns.iter().filter(|(turn, _)| *turn == wanted).map(|(_, member)| *member).collect::<Vec<_>>()
         };
         let (first, members) = (at(Turn::First), at(Turn::Any));
         let correlated = [at(Turn::Last), at(Turn::AfterAll)].concat();
         if !first.is_empty() {
-            let mut needed = want.clone();
+            let mut needed = required.clone();
             needed.vars.extend(group.triples.iter().flat_map(Triple::vars));
             needed.vars.extend(group.members.iter().flat_map(|member| member.mentions.iter()));
             needed.vars.extend(group.filters.iter().flat_map(Expr::columns));
@@ -202,7 +208,7 @@ impl Coordinator<'_> {
         });
         let filters: Vec<(&Expr, VarSet)> =
             filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
-        let mut later = want.clone();
+        let mut later = required.clone();
         if !correlated.is_empty() {
             later.vars.extend(correlated.iter().flat_map(|member| member.mentions.iter()));
             later.vars.extend(filters.iter().flat_map(|(_, read)| read.iter()));
@@ -221,8 +227,8 @@ impl Coordinator<'_> {
         while progress.refill() {
             for step in order::steps(&progress.atoms, self.shards()) {
                 let is_as_planned = self.take_step(&mut progress, step, &later).await?;
-                if matches!(&progress.parts[step.fragment], Part::Fragment(flow) if flow.is_empty()) {
-                    return Ok(Flow::empty());
+                if matches!(&progress.parts[step.fragment], Part::Fragment(fragment) if fragment.is_empty()) {
+                    return Ok(Fragment::empty());
                 }
                 if !is_as_planned {
                     break;
@@ -231,74 +237,86 @@ impl Coordinator<'_> {
             progress.forget_what_is_gone();
         }
 
-        let mut flow = progress.take_flow(0);
+        let mut fragment = progress.take_fragment(0);
         for (position, member) in correlated.iter().enumerate() {
             // Without its own variables, since a `SERVICE` minds blank nodes only in those that are needed.
             let rest = correlated[position + 1..].iter();
-            let after = rest.fold(want.and(&progress.filtered), |after, next| after.and(&next.mentions));
-            flow = self.join(flow, member, &after).await?;
+            let after = rest.fold(required.and(&progress.filtered), |after, next| after.and(&next.mentions));
+            fragment = self.join(fragment, member, &after).await?;
         }
-        Ok(progress.filters.into_iter().fold(flow, |flow, (filter, _)| flow.then(Op::Filter(filter.clone()))))
+        Ok(progress
+            .filters
+            .into_iter()
+            .fold(fragment, |fragment, (filter, _)| fragment.then(Op::Filter(filter.clone()))))
     }
 
     /// Returns false if the steps that were to follow should be thought over.
-    async fn take_step(&mut self, progress: &mut Progress<'_>, step: Step, want: &Want) -> Result<bool> {
+    async fn take_step(
+        &mut self,
+        progress: &mut Progress<'_>,
+        step: Step,
+        required: &RequiredProperties,
+    ) -> Result<bool> {
         self.context.checkpoint().await?;
-        let (mut flow, part) = match step.action {
-            Action::Start => (Flow::unit(), step.fragment),
-            Action::Extend { atom } => (progress.take_flow(step.fragment), atom),
+        let (mut fragment, part) = match step.action {
+            Action::Start => (Fragment::unit(), step.fragment),
+            Action::Extend { atom } => (progress.take_fragment(step.fragment), atom),
             Action::Join { other } => {
-                let (a, b) = (progress.take_flow(step.fragment), progress.take_flow(other));
-                let joined = self.join_flows(a, b, &progress.want(want)).await?;
-                progress.put(step.fragment, Flow { rows: step.rows, ..joined }, other);
+                let (a, b) = (progress.take_fragment(step.fragment), progress.take_fragment(other));
+                let joined = self.join_fragments(a, b, &progress.required(required)).await?;
+                progress.put(step.fragment, Fragment { rows: step.rows, ..joined }, other);
                 return Ok(true);
             }
         };
-        let before = progress.want(want);
-        flow = self.cut_if_long(flow, &before).await?;
+        let before = progress.required(required);
+        fragment = self.cut_if_long(fragment, &before).await?;
         let triple = match progress.take(part) {
             Part::Triple(triple) => triple,
             Part::Member(member) => {
-                let flow = self.join(flow, member, &progress.want(want)).await?;
-                let is_as_planned = !is_surprise(step.rows, flow.rows);
-                progress.put(step.fragment, flow, part);
+                let fragment = self.join(fragment, member, &progress.required(required)).await?;
+                let is_as_planned = !is_surprise(step.rows, fragment.rows);
+                progress.put(step.fragment, fragment, part);
                 return Ok(is_as_planned);
             }
             _ => unreachable!("a step names an atom that is still to be joined"),
         };
-        let (after, fan_out) = (progress.want(want), step.rows / step.rows_before.max(f64::MIN_POSITIVE));
-        if triple.vars().any(|var| flow.vars.contains(var) && !flow.certain.contains(var)) {
-            let flow = Flow { rows: step.rows, ..self.match_triple(flow, triple, step.side, &after).await? };
-            progress.put(step.fragment, flow, part);
+        let (after, fan_out) =
+            (progress.required(required), step.rows / step.rows_before.max(f64::MIN_POSITIVE));
+        if triple.vars().any(|var| fragment.vars.contains(var) && !fragment.certain.contains(var)) {
+            let fragment =
+                Fragment { rows: step.rows, ..self.match_triple(fragment, triple, step.side, &after).await? };
+            progress.put(step.fragment, fragment, part);
             return Ok(true);
         }
 
         // A scan for objects alone reads them in order, and on the shards that have their text.
-        let is_new = |slot: Slot| slot.var().is_some_and(|var| !flow.vars.contains(var));
+        let is_new = |slot: Slot| slot.var().is_some_and(|var| !fragment.vars.contains(var));
         let is_read = |slot: Slot| slot.var().is_some_and(|var| after.vars.contains(var));
         let lists_objects = is_new(triple.subject)
             && is_new(triple.object)
             && !is_read(triple.subject)
             && is_read(triple.object);
-        let side = if lists_objects { Side::Object } else { side_of(triple, step.side, &flow.certain) };
-        let was_at = flow.site();
+        let side = if lists_objects { Side::Object } else { side_of(triple, step.side, &fragment.certain) };
+        let was_at = fragment.site();
         let is_object_later =
             |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);
-        flow = self.approach(flow, triple, side, progress.parts.iter().any(is_object_later), &before).await?;
+        fragment = self
+            .approach(fragment, triple, side, progress.parts.iter().any(is_object_later), &before)
+            .await?;
         // If the rows have moved they have been counted. They can take another way unless they were also copied.
-        let is_single = matches!(flow.site(), Site::Home(var) if [triple.subject, triple.object].contains(&Slot::Var(var)));
-        if is_single && flow.site() != was_at && is_surprise(step.rows_before, flow.rows) {
+        let is_single = matches!(fragment.site(), Site::Home(var) if [triple.subject, triple.object].contains(&Slot::Var(var)));
+        if is_single && fragment.site() != was_at && is_surprise(step.rows_before, fragment.rows) {
             progress.parts[part] = Part::Triple(triple);
-            progress.put(step.fragment, flow, step.fragment);
+            progress.put(step.fragment, fragment, step.fragment);
             return Ok(false);
         }
-        let rows = flow.rows * fan_out;
+        let rows = fragment.rows * fan_out;
         // Rows that are nothing but the pattern's keys are merged by the join itself.
-        if fan_out > EXPANSION_MIN && !flow.vars.is_subset(&triple.vars().collect()) {
-            flow = flow.combine(want.counted);
+        if fan_out > EXPANSION_MIN && !fragment.vars.is_subset(&triple.vars().collect()) {
+            fragment = fragment.combine(required.counted);
         }
-        let flow = Flow { rows, ..self.match_here(flow, triple, side, &after).await? };
-        progress.put(step.fragment, flow, part);
+        let fragment = Fragment { rows, ..self.match_here(fragment, triple, side, &after).await? };
+        progress.put(step.fragment, fragment, part);
         Ok(true)
     }
 }

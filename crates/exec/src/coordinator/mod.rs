@@ -1,7 +1,7 @@
 //! One attempt at a query, as seen from the node that took the request.
 //!
-//! The coordinator walks the plan with [`Flow`]s: descriptions of rows that are, or will be, on the shards.
-//! Most steps only add an operator to a flow. When the next step needs the rows somewhere else, the
+//! The coordinator walks the plan with [`Fragment`]s: descriptions of rows that are, or will be, on the shards.
+//! Most steps only add an operator to a fragment. When the next step needs the rows somewhere else, the
 //! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
 //!
 //! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
@@ -17,7 +17,7 @@ mod ending;
 mod equality;
 mod evaluate;
 mod explain;
-mod flow;
+mod fragment;
 mod group;
 mod moves;
 mod stage;
@@ -37,7 +37,7 @@ use rustc_hash::FxHashSet;
 
 use self::ending::Ending;
 use self::explain::Trace;
-use self::flow::{Flow, Location, Want};
+use self::fragment::{Fragment, Location, RequiredProperties};
 use crate::cells::Cells;
 use crate::operator::{Graphs, Operand};
 use crate::protocol::{ENTRY, Header, OverlaySlice, RelationId, ShardIndex, Stall};
@@ -184,7 +184,7 @@ struct Coordinator<'a> {
     near_shard: ShardIndex,
     next_var: Var,
     next_number: u32,
-    /// Whether a [`Want::cap`] has cut rows off.
+    /// Whether a [`RequiredProperties::cap`] has cut rows off.
     truncated: bool,
     ending: Ending,
     trace: Trace,

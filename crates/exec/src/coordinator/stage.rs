@@ -1,4 +1,4 @@
-//! Runs a flow's pending operators on the shards, and counts what they send where.
+//! Runs a fragment's pending operators on the shards, and counts what they send where.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,8 +8,8 @@ use futures::stream::FuturesUnordered;
 use hexad_model::{Error, Result};
 use tokio::time::Instant;
 
-use super::flow::{Branch, Relation, Start};
-use super::{Coordinator, Flow, Location};
+use super::fragment::{Branch, Relation, Start};
+use super::{Coordinator, Fragment, Location};
 use crate::budget::Growth;
 use crate::operator::Op;
 use crate::protocol::{
@@ -21,7 +21,7 @@ use crate::worker::Addressed;
 
 /// A task that has this much for each shard sends it there itself.
 const DIRECT_BYTES_PER_SHARD: f64 = 8_192.0;
-/// The most of one stage's rows that pass through the coordinator, and through one deputy.
+/// The most of one stage's rows that pass through the coordinator, and through one shuffle relay.
 const RETURNED_BYTES_MAX: f64 = 65_536.0;
 const HELD_BYTES_MAX: f64 = 4_194_304.0;
 
@@ -37,23 +37,24 @@ struct Tally {
 }
 
 impl Coordinator<'_> {
-    /// The flow that comes back has one branch and no work left, or is empty.
-    pub(super) async fn run(&mut self, mut flow: Flow, route: Route) -> Result<Flow> {
-        if flow.is_empty() {
-            return Ok(flow);
+    /// The fragment that comes back has one branch and no work left, or is empty.
+    pub(super) async fn run(&mut self, mut fragment: Fragment, route: Route) -> Result<Fragment> {
+        if fragment.is_empty() {
+            return Ok(fragment);
         }
         let started_at = Instant::now();
-        let steps = self.context.header.analyze.then(|| self.describe_steps(&flow, &route));
-        let was_combined = matches!(flow.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
-        let (output, cells) = self.divide(std::mem::take(&mut flow.branches), &route);
+        let steps = self.context.header.analyze.then(|| self.describe_steps(&fragment, &route));
+        let was_combined =
+            matches!(fragment.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
+        let (output, cells) = self.divide(std::mem::take(&mut fragment.branches), &route);
         let task_count = cells.iter().map(|cell| cell.tasks.len()).sum();
         let tally = self.run_cells(cells, &output).await?;
         if let Some(steps) = steps {
-            self.trace.add_stage(steps, task_count, flow.rows, tally.rows, started_at.elapsed());
+            self.trace.add_stage(steps, task_count, fragment.rows, tally.rows, started_at.elapsed());
         }
 
         if tally.parts.is_empty() {
-            return Ok(Flow::empty());
+            return Ok(Fragment::empty());
         }
         let only = tally.parts.keys().next().copied().filter(|_| tally.parts.len() == 1);
         let location = match route {
@@ -62,17 +63,20 @@ impl Coordinator<'_> {
                 Location::Home { var, hub_free: count_hubs && tally.hub_rows == 0 }
             }
             Route::Object(var) if tally.hub_rows == 0 => Location::Home { var, hub_free: true },
-            Route::Stay if matches!(flow.location, Location::Home { .. } | Location::Hashed { .. }) => {
-                flow.location
+            Route::Stay if matches!(fragment.location, Location::Home { .. } | Location::Hashed { .. }) => {
+                fragment.location
             }
             Route::Hash { vars, shards } if shards.len() > 1 => Location::Hashed { vars, shards },
             _ => only.map_or(Location::Scattered, Location::Shard),
         };
         let returned = Addressed::new(&self.context, &self.layout.hubs, &output.route, tally.returned);
         let returned: BTreeMap<_, _> =
-            returned.cut(|shard| self.context.header.cells.deputy(shard)).collect();
+            returned.cut(|shard| self.context.header.cells.shuffle_relay(shard)).collect();
         let mut grant = self.context.grant();
-        grant.need(returned.values().map(Batch::size_bytes).sum(), "keeping rows between stages")?;
+        grant.reserve_required(
+            returned.values().map(Batch::size_bytes).sum(),
+            "keeping rows between stages",
+        )?;
         let start = Start::Stored(Arc::new(Relation {
             id: output.relation,
             parts: tally.parts,
@@ -82,11 +86,11 @@ impl Coordinator<'_> {
             returned,
             _grant: grant,
         }));
-        let may_repeat = flow.may_repeat || (was_combined && tally.senders > 1);
-        Ok(Flow {
-            certain: flow.certain,
+        let may_repeat = fragment.may_repeat || (was_combined && tally.senders > 1);
+        Ok(Fragment {
+            certain: fragment.certain,
             may_repeat,
-            ..Flow::new(start, flow.vars, location, tally.rows as f64)
+            ..Fragment::new(start, fragment.vars, location, tally.rows as f64)
         })
     }
 
@@ -109,17 +113,21 @@ impl Coordinator<'_> {
             held: self.fresh_number(),
             task_bytes_max: self.tuned(DIRECT_BYTES_PER_SHARD * self.shards() as f64) as usize,
             head_bytes_max: (self.tuned(RETURNED_BYTES_MAX) / cells.len() as f64) as usize,
-            deputy_bytes_max: (self.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
+            shuffle_relay_bytes_max: (self.tuned(HELD_BYTES_MAX) / cells.len() as f64) as usize,
         });
         let message = |(head, tasks): (ShardIndex, Vec<Task>)| {
-            let deputy = header.cells.deputy(head);
+            let shuffle_relay = header.cells.shuffle_relay(head);
             let deliveries: Vec<_> =
-                relations.iter().filter_map(|relation| delivery(relation, deputy)).collect();
+                relations.iter().filter_map(|relation| delivery(relation, shuffle_relay)).collect();
             let has_rows = deliveries.iter().any(|delivery| delivery.held.is_some());
             RunCell {
                 header: header.clone(),
                 priority: self.context.job.priority(),
-                head: if has_rows || tasks.iter().any(|task| task.shard == deputy) { deputy } else { head },
+                head: if has_rows || tasks.iter().any(|task| task.shard == shuffle_relay) {
+                    shuffle_relay
+                } else {
+                    head
+                },
                 number: self.fresh_number(),
                 pipelines: pipelines.clone(),
                 output: output.clone(),
@@ -224,15 +232,15 @@ impl Coordinator<'_> {
     }
 }
 
-/// A relation that no flow refers to any more is freed as it is read.
+/// A relation that no fragment refers to any more is freed as it is read.
 pub(super) fn input(relation: &Arc<Relation>, shard: ShardIndex) -> Input {
     let due = relation.parts.get(&shard).cloned().unwrap_or_default();
     Input { relation: relation.id, due, rows: None, last_use: Arc::strong_count(relation) == 1 }
 }
 
-fn delivery(relation: &Arc<Relation>, deputy: ShardIndex) -> Option<Delivery> {
-    let (rows, last_use) = (relation.returned.get(&deputy), Arc::strong_count(relation) == 1);
-    let held = relation.held.get(&deputy);
+fn delivery(relation: &Arc<Relation>, shuffle_relay: ShardIndex) -> Option<Delivery> {
+    let (rows, last_use) = (relation.returned.get(&shuffle_relay), Arc::strong_count(relation) == 1);
+    let held = relation.held.get(&shuffle_relay);
     let held = held.map(|due| Input { relation: relation.held_id, due: due.clone(), rows: None, last_use });
     (rows.is_some() || held.is_some()).then(|| Delivery {
         relation: relation.id,

@@ -8,8 +8,8 @@ use hexad_model::Result;
 use hexad_plan::{Aggregate, Plan, Select, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
-use super::flow::Start;
-use super::{Coordinator, Flow, Location, Want};
+use super::fragment::Start;
+use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::operator::{Fold, Function, Op, Reduce};
 use crate::protocol::{ENTRY, Route, ShardIndex, Source};
 use crate::rows::Batch;
@@ -25,17 +25,17 @@ impl Coordinator<'_> {
     /// `order` holds the ranks that `GROUP_CONCAT` follows.
     pub(super) async fn aggregate(
         &mut self,
-        mut seed: Flow,
+        mut seed: Fragment,
         input: &Plan,
         keys: &[Var],
         aggregates: &[Aggregate],
         order: &[Var],
         outer: VarSet,
-    ) -> Result<Flow> {
+    ) -> Result<Fragment> {
         // Without `GROUP BY` there is a group even if nothing matches, and so one for each tested row.
         let mut tested_rows = None;
         if keys.is_empty() && !outer.is_empty() {
-            seed = self.share(seed, &Want::set_of(outer.clone())).await?;
+            seed = self.share(seed, &RequiredProperties::set_of(outer.clone())).await?;
             tested_rows = Some(seed.clone());
         }
         let keys = outer.with(keys.iter().copied());
@@ -48,8 +48,13 @@ impl Coordinator<'_> {
                 .chain(aggregate.argument.iter().flat_map(Expr::columns))
         });
         let counted = aggregates.iter().any(|aggregate| aggregate.distinct.is_none());
-        let want = Want { vars: keys.with(read.chain(order.iter().copied())), counted, cap: None, outer };
-        let flow = self.join(seed, input, &want).await?;
+        let required = RequiredProperties {
+            vars: keys.with(read.chain(order.iter().copied())),
+            counted,
+            cap: None,
+            outer,
+        };
+        let fragment = self.join(seed, input, &required).await?;
 
         let fold = |is_fed: &dyn Fn(&Aggregate) -> bool| {
             let function = |aggregate: &Aggregate| {
@@ -71,16 +76,16 @@ impl Coordinator<'_> {
         feeds.sort_unstable();
         feeds.dedup();
         let mut groups = if feeds.iter().all(Option::is_none) && order.is_empty() && tested_rows.is_none() {
-            self.reduce(flow, &keys, fold(&|_| true)).await?
+            self.reduce(fragment, &keys, fold(&|_| true)).await?
         } else {
             // The rows as they are, and each set of distinct arguments, feed their own functions.
-            let rows = if feeds.len() > 1 { self.share(flow, &want).await? } else { flow };
+            let rows = if feeds.len() > 1 { self.share(fragment, &required).await? } else { fragment };
             // Each feed has a copy of every function, though of the arguments only its own.
             let mut grant = self.context.grant();
             let function_bytes = |aggregate: &Aggregate| {
                 size_of::<Function>() + Accumulator::new(&aggregate.kind).heap_bytes()
             };
-            grant.need(
+            grant.reserve_required(
                 feeds.len() * aggregates.iter().map(function_bytes).sum::<usize>(),
                 "planning DISTINCT aggregates",
             )?;
@@ -101,29 +106,26 @@ impl Coordinator<'_> {
                 // An ordered group leaves as one partial result, because several could arrive in any order.
                 partials.push(rows.then(op(fold(&is_fed), is_ordered, false)).narrowed(&keys));
             }
-            self.gather(Flow::union(partials), &keys).await?.then(op(fold(&|_| true), true, true))
+            self.gather(Fragment::union(partials), &keys).await?.then(op(fold(&|_| true), true, true))
         };
         if keys.is_empty() && groups.is_empty() {
             let nothing = Start::Given(vec![(self.near_shard, Source::Rows(Batch::default()))]);
-            groups = Flow::new(nothing, VarSet::default(), Location::Shard(self.near_shard), 1.0).then(op(
-                fold(&|_| true),
-                true,
-                true,
-            ));
+            groups = Fragment::new(nothing, VarSet::default(), Location::Shard(self.near_shard), 1.0)
+                .then(op(fold(&|_| true), true, true));
         }
         let rows = if keys.is_empty() { 1.0 } else { groups.rows };
         let results = aggregates.iter().map(|aggregate| aggregate.var).collect();
-        Ok(Flow { rows, may_repeat: false, ..groups.binds(&results, &VarSet::default()) })
+        Ok(Fragment { rows, may_repeat: false, ..groups.binds(&results, &VarSet::default()) })
     }
 
     /// Brings each group's rows into one task, sorted by `order`. Of rows that agree on `distinct`, the first stays.
     async fn sorted_in_groups(
         &mut self,
-        rows: Flow,
+        rows: Fragment,
         keys: &VarSet,
         distinct: Option<&VarSet>,
         order: &[Var],
-    ) -> Result<Flow> {
+    ) -> Result<Fragment> {
         let mut rows = rows.then(Op::SortKeys { partition: Vec::new(), keys: rank_order(order), top: None });
         if let Some(vars) = distinct {
             rows = self.reduce(rows, vars, Fold::LeastNote).await?;
@@ -132,26 +134,31 @@ impl Coordinator<'_> {
         Ok(self.gather(rows, keys).await?.then(Op::Sort).then(Op::Slice { offset: 0, limit: None }))
     }
 
-    pub(super) async fn subquery(&mut self, seed: Flow, select: &Select, outer: VarSet) -> Result<Flow> {
+    pub(super) async fn subquery(
+        &mut self,
+        seed: Fragment,
+        select: &Select,
+        outer: VarSet,
+    ) -> Result<Fragment> {
         if !select.is_positional() {
             return self.solutions(seed, select, None, &outer).await;
         }
-        let flow = if outer.is_empty() {
-            let flow = self.select_at(select, self.receivers(1.0)[0]).await?;
-            let rows = flow.rows.min(select.limit.unwrap_or(u64::MAX) as f64);
-            final_ops(select).into_iter().fold(Flow { rows, ..flow }, Flow::then)
+        let fragment = if outer.is_empty() {
+            let fragment = self.select_at(select, self.receivers(1.0)[0]).await?;
+            let rows = fragment.rows.min(select.limit.unwrap_or(u64::MAX) as f64);
+            final_ops(select).into_iter().fold(Fragment { rows, ..fragment }, Fragment::then)
         } else {
             let solutions = self.solutions(seed, select, None, &outer).await?;
             let slice =
                 Op::SliceEach { partition: outer.to_vec(), offset: select.offset, limit: select.limit };
             self.gather(solutions, &outer).await?.then(Op::Sort).then(slice)
         };
-        let Some(rank) = select.rank else { return Ok(flow) };
-        Ok(flow.binds(&VarSet::of(rank), &VarSet::of(rank)).then(Op::Number(rank)))
+        let Some(rank) = select.rank else { return Ok(fragment) };
+        Ok(fragment.binds(&VarSet::of(rank), &VarSet::of(rank)).then(Op::Number(rank)))
     }
 
     /// Sends the solutions to one place, where [`final_ops`] are still to be applied.
-    pub(super) async fn select_at(&mut self, select: &Select, place: ShardIndex) -> Result<Flow> {
+    pub(super) async fn select_at(&mut self, select: &Select, place: ShardIndex) -> Result<Fragment> {
         let needed = select.rows_needed();
         let mut cap = needed
             .filter(|_| select.order.is_empty())
@@ -159,12 +166,12 @@ impl Coordinator<'_> {
         let enclosing = self.truncated;
         loop {
             self.truncated = false;
-            let flow = self.solutions(Flow::unit(), select, cap, &VarSet::default()).await?;
-            let flow = self.run(flow, Route::To(vec![place])).await?;
-            if !self.truncated || needed.is_some_and(|needed| flow.rows >= needed as f64) {
+            let fragment = self.solutions(Fragment::unit(), select, cap, &VarSet::default()).await?;
+            let fragment = self.run(fragment, Route::To(vec![place])).await?;
+            if !self.truncated || needed.is_some_and(|needed| fragment.rows >= needed as f64) {
                 self.truncated = enclosing;
                 let location = if place == ENTRY { Location::Scattered } else { Location::Shard(place) };
-                return Ok(Flow { location, may_repeat: false, ..flow });
+                return Ok(Fragment { location, may_repeat: false, ..fragment });
             }
             cap = cap.and_then(|cap| cap.checked_mul(CAP_GROWTH));
         }
@@ -173,44 +180,54 @@ impl Coordinator<'_> {
     /// The solutions, projected and distinct, with their sort keys, and no more from each task than can matter.
     async fn solutions(
         &mut self,
-        seed: Flow,
+        seed: Fragment,
         select: &Select,
         cap: Option<u64>,
         outer: &VarSet,
-    ) -> Result<Flow> {
+    ) -> Result<Fragment> {
         let (columns, sorted_by) = (outer.with(select.columns.iter().copied()), select.sorted_by());
-        let mut want =
-            Want { vars: columns.union(&sorted_by), counted: !select.distinct, cap, outer: outer.clone() };
-        let mut flow = self.join(seed, &select.input, &want).await?;
+        let mut required = RequiredProperties {
+            vars: columns.union(&sorted_by),
+            counted: !select.distinct,
+            cap,
+            outer: outer.clone(),
+        };
+        let mut fragment = self.join(seed, &select.input, &required).await?;
         // Each partition has a slice of its own, so no task can tell that it has enough.
         let is_partitioned = select.is_positional() && !outer.is_empty();
         let needed = select.rows_needed().filter(|_| !is_partitioned);
 
         let distinct_first = select.distinct && sorted_by.is_subset(&columns);
         if distinct_first {
-            flow = self
-                .distinct(cap.into_iter().fold(flow, |flow, cap| flow.then(Op::Truncate(cap))), &columns)
+            fragment = self
+                .distinct(
+                    cap.into_iter().fold(fragment, |fragment, cap| fragment.then(Op::Truncate(cap))),
+                    &columns,
+                )
                 .await?;
         }
-        let projected = Want { vars: columns.clone(), ..want.clone() };
+        let projected = RequiredProperties { vars: columns.clone(), ..required.clone() };
         if select.order.is_empty() && !is_partitioned {
-            let flow = flow.project(&projected);
-            return Ok(needed
-                .into_iter()
-                .fold(flow, |flow, needed| flow.then(Op::Slice { offset: 0, limit: Some(needed) })));
+            let fragment = fragment.project(&projected);
+            return Ok(needed.into_iter().fold(fragment, |fragment, needed| {
+                fragment.then(Op::Slice { offset: 0, limit: Some(needed) })
+            }));
         }
 
-        want.vars.extend(select.order.iter().flat_map(|key| &key.formula.tests).map(|(outcome, _)| *outcome));
+        required
+            .vars
+            .extend(select.order.iter().flat_map(|key| &key.formula.tests).map(|(outcome, _)| *outcome));
         for key in &select.order {
-            flow = self.run_tests(flow, &key.formula, &want).await?;
+            fragment = self.run_tests(fragment, &key.formula, &required).await?;
         }
         let keys = select.order.iter().map(|key| (key.formula.expr.clone(), key.descending)).collect();
         let distinct_last = select.distinct && !distinct_first;
         let top = needed
             .filter(|needed| *needed <= self.tuned(TOP_ROWS_MAX) as u64 && !distinct_last)
             .map(|needed| needed as usize);
-        let flow = flow.then(Op::SortKeys { partition: outer.to_vec(), keys, top }).project(&projected);
-        if distinct_last { self.reduce(flow, &columns, Fold::LeastNote).await } else { Ok(flow) }
+        let fragment =
+            fragment.then(Op::SortKeys { partition: outer.to_vec(), keys, top }).project(&projected);
+        if distinct_last { self.reduce(fragment, &columns, Fold::LeastNote).await } else { Ok(fragment) }
     }
 }
 

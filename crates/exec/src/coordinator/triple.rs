@@ -1,10 +1,10 @@
-//! Joins a flow with one triple pattern: moves the rows to the index entries, and picks the ordering.
+//! Joins a fragment with one triple pattern: moves the rows to the index entries, and picks the ordering.
 
 use futures::future::BoxFuture;
 use hexad_model::{HubState, Id, Order, Result, Side};
 use hexad_plan::{Graph, Slot, Triple, VarSet};
 
-use super::{Coordinator, Flow, Location, Want};
+use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::operator::{Graphs, Match, Op, Place};
 
 impl Coordinator<'_> {
@@ -16,97 +16,111 @@ impl Coordinator<'_> {
         self.layout.hubs.state(id, self.context.header.commit)
     }
 
-    /// `want` is what is needed afterwards. `side` is followed if that end of the pattern is known.
+    /// `required` is what is needed afterwards. `side` is followed if that end of the pattern is known.
     pub(super) fn match_triple<'s>(
         &'s mut self,
-        flow: Flow,
+        fragment: Fragment,
         triple: &'s Triple,
         side: Side,
-        want: &'s Want,
-    ) -> BoxFuture<'s, Result<Flow>> {
+        required: &'s RequiredProperties,
+    ) -> BoxFuture<'s, Result<Fragment>> {
         Box::pin(async move {
-            let before = want.and(&triple.vars().collect());
+            let before = required.and(&triple.vars().collect());
             if let Some(var) =
-                triple.vars().find(|&var| flow.vars.contains(var) && !flow.certain.contains(var))
+                triple.vars().find(|&var| fragment.vars.contains(var) && !fragment.certain.contains(var))
             {
-                let [bound, unbound] = self.split_by_bound(flow, var, &before).await?;
-                let bound = self.match_triple(bound, triple, side, want).await?;
-                let unbound = self.match_triple(unbound, triple, side, want).await?;
-                return self.reunite([bound, unbound], want).await;
+                let [bound, unbound] = self.split_by_bound(fragment, var, &before).await?;
+                let bound = self.match_triple(bound, triple, side, required).await?;
+                let unbound = self.match_triple(unbound, triple, side, required).await?;
+                return self.reunite([bound, unbound], required).await;
             }
-            let side = side_of(triple, side, &flow.certain);
-            let flow = self.approach(flow, triple, side, false, &before).await?;
-            self.match_here(flow, triple, side, want).await
+            let side = side_of(triple, side, &fragment.certain);
+            let fragment = self.approach(fragment, triple, side, false, &before).await?;
+            self.match_here(fragment, triple, side, required).await
         })
     }
 
     /// Moves the rows to the entries of one side. They may then be on several shards each, until matched.
     pub(super) async fn approach(
         &mut self,
-        flow: Flow,
+        fragment: Fragment,
         triple: &Triple,
         side: Side,
         count_hubs: bool,
-        want: &Want,
-    ) -> Result<Flow> {
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
         let end = if side == Side::Subject { triple.subject } else { triple.object };
-        match (self.place_of(end, &flow.certain), side) {
-            (Place::Const(id), Side::Object) if self.is_hub(id) => self.move_everywhere(flow, want).await,
-            (Place::Const(id), _) => self.move_to_shard(flow, self.context.router.home(id), want).await,
-            (Place::Bound(var), Side::Subject) => self.move_home(flow, var, count_hubs, want).await,
-            (Place::Bound(var), Side::Object) => self.move_to_objects(flow, var, want).await,
-            (Place::Free(_), _) => self.move_everywhere(flow, want).await,
+        match (self.place_of(end, &fragment.certain), side) {
+            (Place::Const(id), Side::Object) if self.is_hub(id) => {
+                self.move_everywhere(fragment, required).await
+            }
+            (Place::Const(id), _) => {
+                self.move_to_shard(fragment, self.context.router.home(id), required).await
+            }
+            (Place::Bound(var), Side::Subject) => self.move_home(fragment, var, count_hubs, required).await,
+            (Place::Bound(var), Side::Object) => self.move_to_objects(fragment, var, required).await,
+            (Place::Free(_), _) => self.move_everywhere(fragment, required).await,
         }
     }
 
     /// The rows have approached the pattern.
     pub(super) async fn match_here(
         &mut self,
-        flow: Flow,
+        fragment: Fragment,
         triple: &Triple,
         side: Side,
-        want: &Want,
-    ) -> Result<Flow> {
-        if flow.is_empty() {
-            return Ok(flow);
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        if fragment.is_empty() {
+            return Ok(fragment);
         }
-        let mut pattern = self.pattern(triple, side, &flow.certain);
+        let mut pattern = self.pattern(triple, side, &fragment.certain);
         // A scan of everything for its predicates reads them in order.
         if let (Order::Spo, [subject @ Place::Free(var), predicate, object]) = (pattern.order, pattern.places)
-            && !want.vars.contains(var)
+            && !required.vars.contains(var)
         {
             (pattern.order, pattern.places) = (Order::Pso, [predicate, subject, object]);
         }
         let is_spreading = |(id, _)| self.hub_state(id) == HubState::Spreading;
         if !(pattern.merged && side == Side::Object && self.layout.hubs.iter().any(is_spreading)) {
-            return Ok(self.apply(flow, triple, pattern, want));
+            return Ok(self.apply(fragment, triple, pattern, required));
         }
         // While a hub spreads, one triple's entries for two graphs may be on two shards, and would count twice.
         // They are together on the subject's shard, so only the one from the first graph passes there.
         let graph = self.fresh_var();
-        let between = want.and(&triple.vars().chain([graph]).collect());
+        let between = required.and(&triple.vars().chain([graph]).collect());
         pattern.graph = Some(Place::Free(graph));
-        let flow = self.apply(flow, triple, pattern, &between);
-        let flow = self.approach(flow, triple, Side::Subject, false, &between).await?;
-        let pattern =
-            Match { graph: Some(Place::Bound(graph)), ..self.pattern(triple, Side::Subject, &flow.certain) };
-        Ok(self.apply(flow, triple, pattern, want))
+        let fragment = self.apply(fragment, triple, pattern, &between);
+        let fragment = self.approach(fragment, triple, Side::Subject, false, &between).await?;
+        let pattern = Match {
+            graph: Some(Place::Bound(graph)),
+            ..self.pattern(triple, Side::Subject, &fragment.certain)
+        };
+        Ok(self.apply(fragment, triple, pattern, required))
     }
 
-    fn apply(&self, flow: Flow, triple: &Triple, pattern: Match, want: &Want) -> Flow {
+    fn apply(
+        &self,
+        fragment: Fragment,
+        triple: &Triple,
+        pattern: Match,
+        required: &RequiredProperties,
+    ) -> Fragment {
         let free: VarSet = pattern.free().map(|(_, var)| var).collect();
         let found_with_subject = pattern.order.side() == Side::Subject
             || matches!(triple.object, Slot::Const(object) if self.hub_state(self.constants[object]) == HubState::Spread);
-        let mut flow = flow.binds(&free, &free);
+        let mut fragment = fragment.binds(&free, &free);
         if let Some(var) = triple.subject.var().filter(|&var| found_with_subject && free.contains(var)) {
-            flow.location = Location::Home { var, hub_free: false };
+            fragment.location = Location::Home { var, hub_free: false };
         }
-        let dropped = flow.vars.difference(&want.vars).to_vec();
+        let dropped = fragment.vars.difference(&required.vars).to_vec();
         // Dropping only what this pattern binds is done by counting, and repeats no row.
-        let repeats = flow.may_repeat || !(flow.vars.difference(&want.vars) == free || dropped.is_empty());
-        let flow =
-            flow.then(Op::Match(Match { dropped, counted: want.counted, ..pattern })).narrowed(&want.vars);
-        Flow { may_repeat: repeats, ..flow }
+        let repeats =
+            fragment.may_repeat || !(fragment.vars.difference(&required.vars) == free || dropped.is_empty());
+        let fragment = fragment
+            .then(Op::Match(Match { dropped, counted: required.counted, ..pattern }))
+            .narrowed(&required.vars);
+        Fragment { may_repeat: repeats, ..fragment }
     }
 
     fn place_of(&self, slot: Slot, bound: &VarSet) -> Place {

@@ -69,10 +69,10 @@ impl Metered {
         settings.seed ^= context.engine.env.random.u64();
         // Each has a copy of the base IRI, and one task can have thousands.
         let (mut grant, base_bytes) = (context.grant(), settings.base_iri.as_ref().map_or(0, String::len));
-        grant.need(base_bytes, "evaluating expressions")?;
+        grant.reserve_required(base_bytes, "evaluating expressions")?;
         let mut row_grant = context.grant();
         let evaluator = Evaluator::new(expr, &settings)?
-            .reserving(move |bytes| row_grant.need(bytes, "evaluating an expression"));
+            .reserving(move |bytes| row_grant.reserve_required(bytes, "evaluating an expression"));
         Ok(Self { evaluator, grant, base_bytes })
     }
 
@@ -80,7 +80,7 @@ impl Metered {
     #[inline]
     pub async fn pay(&mut self, context: &Context) -> Result<()> {
         let Some(toll) = self.evaluator.take_toll() else { return Ok(()) };
-        self.grant.need(self.base_bytes + toll.held_bytes, "regular expressions")?;
+        self.grant.reserve_required(self.base_bytes + toll.held_bytes, "regular expressions")?;
         context.pace(toll.steps / STEPS_PER_ROW).await
     }
 }

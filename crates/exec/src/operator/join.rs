@@ -59,7 +59,7 @@ fn join_part<'a>(
 ) -> Rows<'a> {
     Box::pin(try_stream! {
         let mut grant = context.grant();
-        let fits = grant.would_like(2 * build.bytes + build.rows * INDEX_ROW_BYTES);
+        let fits = grant.try_reserve_spillable(2 * build.bytes + build.rows * INDEX_ROW_BYTES);
         if !fits && !join.keys.is_empty() && depth < SPLITS_MAX && build.rows > context.batch_rows(0) {
             let builds = Parts::new(context, &join.keys, depth).fill(read(context, build)).await?;
             let probes = Parts::new(context, &join.keys, depth).fill(input).await?;

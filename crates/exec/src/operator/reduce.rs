@@ -117,7 +117,7 @@ pub(super) fn reduce<'a>(
             }
             // Every row may make a new group, so a batch that could outgrow the grant goes in as several pieces.
             let mut piece_rows = batch.len.max(1);
-            while piece_rows > PIECE_ROWS_MIN && !grant.would_like(groups.bytes_with_part_of(&batch, piece_rows)) {
+            while piece_rows > PIECE_ROWS_MIN && !grant.try_reserve_spillable(groups.bytes_with_part_of(&batch, piece_rows)) {
                 piece_rows = piece_rows.div_ceil(2);
             }
             let mut done_rows = 0;
@@ -125,7 +125,7 @@ pub(super) fn reduce<'a>(
                 let rows = done_rows..done_rows + piece_rows.min(piece_rows_max).min(batch.len - done_rows);
                 done_rows = rows.end;
                 let batch = if rows.len() == batch.len { Cow::Borrowed(&batch) } else { Cow::Owned(batch.slice(rows)) };
-                let is_full = !grant.would_like(groups.bytes_with(&batch))
+                let is_full = !grant.try_reserve_spillable(groups.bytes_with(&batch))
                     || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
                 if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
                     let full = std::mem::replace(&mut groups, Groups::new(spec));
@@ -138,7 +138,7 @@ pub(super) fn reduce<'a>(
                     }
                 }
                 if is_full {
-                    grant.need(groups.bytes_with(&batch), "grouping")?;
+                    grant.reserve_required(groups.bytes_with(&batch), "grouping")?;
                 }
                 context.pace(batch.work_rows()).await?;
                 let (known, known_bytes) = (groups.table.len(), groups.heap_bytes);
@@ -311,7 +311,7 @@ impl<'a> Groups<'a> {
                 self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))?;
                 // A batch's size says nothing of how long its texts are, or how often each occurs.
                 if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
-                    grant.need(self.bytes_with(&Batch::default()), "grouping")?;
+                    grant.reserve_required(self.bytes_with(&Batch::default()), "grouping")?;
                     reserved_bytes = self.heap_bytes;
                 }
                 metered.pay(context).await?;

@@ -128,7 +128,7 @@ pub(super) fn unseen<'a>(
         let mut seen = context.state.seen.lock();
         let (table, grant) =
             seen.get_mut(&(set, context.shard)).expect("it is removed only after the search");
-        grant.need(table.bytes_with(batch.len), "remembering where a path has been")?;
+        grant.reserve_required(table.bytes_with(batch.len), "remembering where a path has been")?;
         let before = table.len();
         table.insert(&batch);
         Ok(table.keys(before..table.len()))

@@ -84,7 +84,7 @@ fn in_one_batch<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
         let (mut all, mut grant) = (Batch::default(), context.grant());
         while let Some(batch) = input.try_next().await? {
             // A vector may be half empty.
-            grant.need(2 * (all.size_bytes() + batch.size_bytes()), "a request to a SERVICE")?;
+            grant.reserve_required(2 * (all.size_bytes() + batch.size_bytes()), "a request to a SERVICE")?;
             all.append(batch);
         }
         if !all.is_empty() {
@@ -169,7 +169,7 @@ async fn request(
     numbers: &[u32],
 ) -> Result<Buffer> {
     let mut answer_grant = context.grant();
-    let reserve = &mut |bytes| answer_grant.need(bytes, "the answer of a SERVICE");
+    let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
     let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
     else {
         return Err(Error::Invalid("the variable after SERVICE must already be bound to an IRI".into()));
@@ -184,7 +184,7 @@ async fn request(
     let texts =
         numbers.iter().flat_map(|&row| keys.iter().filter_map(move |key| terms.get(key.var, row as usize)));
     let mut grant = context.grant();
-    grant.need(
+    grant.reserve_required(
         REQUEST_COPIES * texts.map(|term| term.encoded().len()).sum::<usize>(),
         "a request to a SERVICE",
     )?;

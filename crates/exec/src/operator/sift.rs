@@ -33,7 +33,7 @@ pub(super) async fn sift(context: &Context, pattern: &Match, batch: &Batch) -> R
     let rows = context.engine.tuned(batch.len as f64) as u64;
     if words * 8 > rows * BITMAP_BYTES_PER_ROW_MAX
         || context.snapshot().estimate(pattern.order, &[first, second])?.entries > rows * ENTRIES_PER_ROW_MAX
-        || !grant.would_like(words as usize * 8)
+        || !grant.try_reserve_spillable(words as usize * 8)
     {
         return Ok(None);
     }

@@ -81,7 +81,7 @@ pub(super) fn with_keys<'a>(
                     best = best.take(&order[..top.min(order.len())]);
                 }
                 // If long keys make these too large to keep, they go on to the final sort, which can spill.
-                if !grant.would_like(2 * best.size_bytes()) {
+                if !grant.try_reserve_spillable(2 * best.size_bytes()) {
                     yield std::mem::take(&mut best);
                 }
             }
@@ -126,15 +126,15 @@ impl Key {
                 if notes.bytes.len() > reserved_bytes + RUN_PIECE_BYTES {
                     reserved_bytes = notes.bytes.len();
                     let bytes = 2 * (held_bytes + reserved_bytes);
-                    if !grant.would_like(bytes) {
-                        grant.need(bytes, "sorting")?;
+                    if !grant.try_reserve_spillable(bytes) {
+                        grant.reserve_required(bytes, "sorting")?;
                         if reserved_bytes > PIECE_KEY_BYTES_MIN {
                             return Ok(notes);
                         }
                     }
                 }
             }
-            grant.need(2 * (held_bytes + notes.bytes.len()), "sorting")?;
+            grant.reserve_required(2 * (held_bytes + notes.bytes.len()), "sorting")?;
         }
         Ok(notes)
     }
@@ -169,7 +169,7 @@ pub(super) fn sort<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
             // A vector may be twice its length, and sorting takes 32 bytes a row.
             let bytes = 2 * (held.size_bytes() + batch.size_bytes()) + 32 * (held.len + batch.len);
             held.append(batch);
-            if !grant.would_like(bytes) {
+            if !grant.try_reserve_spillable(bytes) {
                 runs.add(in_order(context, std::mem::take(&mut held))).await?;
                 grant.release();
             }
@@ -235,7 +235,7 @@ fn merge(context: &Context, runs: Vec<Arc<Buffer>>) -> Rows<'_> {
                 }
                 held_bytes += piece.size_bytes();
                 reserved_bytes = reserved_bytes.max(2 * held_bytes);
-                grant.need(reserved_bytes, "merging sorted rows")?;
+                grant.reserve_required(reserved_bytes, "merging sorted rows")?;
             }
             heads.retain(|(_, piece, _)| !piece.is_empty());
             let Some(bar) = heads.iter().map(|(_, piece, _)| piece.note(piece.len - 1)).min().map(Vec::from) else { break };

@@ -34,7 +34,7 @@ impl Buffer {
 
     pub fn push(&mut self, batch: Batch) -> Result<()> {
         let size = batch.size_bytes();
-        if self.spill.is_some() || !self.grant.would_like(self.held_bytes + size) {
+        if self.spill.is_some() || !self.grant.try_reserve_spillable(self.held_bytes + size) {
             return self.push_to_disk(&batch);
         }
         (self.rows, self.bytes, self.held_bytes) =
@@ -73,7 +73,7 @@ impl Buffer {
     fn take_held(&mut self) -> Option<Batch> {
         let batch = self.held.pop_front()?;
         self.held_bytes -= batch.size_bytes();
-        self.grant.would_like(self.held_bytes);
+        self.grant.try_reserve_spillable(self.held_bytes);
         Some(batch)
     }
 }

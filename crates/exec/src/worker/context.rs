@@ -89,7 +89,7 @@ impl Context {
             batch_rows = batch_rows.div_ceil(16);
         }
         let mut grant = state.share.grant();
-        grant.need(row_bytes * batch_rows, "a task")?;
+        grant.reserve_required(row_bytes * batch_rows, "a task")?;
         Ok(Self {
             usage: Mutex::default(),
             router: Router::new(&header.routes),
@@ -133,7 +133,7 @@ impl Context {
     pub fn batch_rows(&self, wanted: usize) -> usize {
         let working = &mut *self.working.lock();
         let mut rows = wanted.min(self.engine.budget.limits.batch_rows);
-        while rows > working.batch_rows && !working.grant.would_like(rows * working.row_bytes) {
+        while rows > working.batch_rows && !working.grant.try_reserve_spillable(rows * working.row_bytes) {
             rows /= 2;
         }
         working.batch_rows = working.batch_rows.max(rows);

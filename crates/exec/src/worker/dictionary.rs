@@ -34,7 +34,7 @@ impl TemporaryTerms {
             return Ok(id);
         }
         self.bytes += term.encoded().len() + TEMPORARY_TERM_BYTES;
-        self.grant.need(self.bytes, "keeping the terms that the query computes")?;
+        self.grant.reserve_required(self.bytes, "keeping the terms that the query computes")?;
         let id = Id::temporary(term.kind(), term.bucket(), self.terms.len() as u64);
         self.terms.push(term.encoded().into());
         self.ids.insert(self.terms[self.terms.len() - 1].clone(), id);

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! fat       task ───────────────────(a head, at once)───────────────────────────► shard
-//! thin      task ─report─► head ──────────────────────────► deputy ─next task─► shard
+//! thin      task ─report─► head ──────────────────────────► shuffle relay ─next task─► shard
 //! very few  task ─report─► head ─report─► coordinator ────► head   ─next task─► shard
 //! ```
 //!
@@ -82,19 +82,19 @@ impl<'a> Exchange<'a> {
             return self.finish().await;
         }
 
-        // A deputy is of no use to rows that are all for itself, and must not be given more than it can hold.
+        // A shuffle relay is of no use to rows that are all for itself, and must not be given more than it can hold.
         let mut cells = vec![(false, 0); bytes.len()];
         for (shard, bytes) in receivers() {
-            let deputy = header.cells.deputy(shard);
-            let (is_for_others, cell_bytes) = &mut cells[usize::from(deputy)];
-            (*is_for_others, *cell_bytes) = (*is_for_others || shard != deputy, *cell_bytes + bytes);
+            let shuffle_relay = header.cells.shuffle_relay(shard);
+            let (is_for_others, cell_bytes) = &mut cells[usize::from(shuffle_relay)];
+            (*is_for_others, *cell_bytes) = (*is_for_others || shard != shuffle_relay, *cell_bytes + bytes);
         }
         let is_held = |shard| {
-            let (is_for_others, bytes) = cells[usize::from(header.cells.deputy(shard))];
-            is_for_others && bytes <= self.output.deputy_bytes_max
+            let (is_for_others, bytes) = cells[usize::from(header.cells.shuffle_relay(shard))];
+            is_for_others && bytes <= self.output.shuffle_relay_bytes_max
         };
         for (to, rows) in
-            addressed.cut(|shard| if is_held(shard) { header.cells.deputy(shard) } else { shard })
+            addressed.cut(|shard| if is_held(shard) { header.cells.shuffle_relay(shard) } else { shard })
         {
             self.post(if is_held(to) { self.output.held } else { self.output.relation }, to, rows).await?;
         }
@@ -102,7 +102,7 @@ impl<'a> Exchange<'a> {
     }
 
     async fn finish(mut self) -> Result<Report> {
-        let cells = self.outgoing.iter().map(|push| self.context.header.cells.deputy(push.to));
+        let cells = self.outgoing.iter().map(|push| self.context.header.cells.shuffle_relay(push.to));
         if cells.collect::<FxHashSet<_>>().len() < self.outgoing.len() {
             self.flush().await?;
         }

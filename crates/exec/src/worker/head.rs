@@ -30,7 +30,7 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Re
     let (mut grant, mut delivered_bytes) = (context.grant(), 0);
     for delivery in deliveries {
         delivered_bytes += deliver(&context, &layout.hubs, delivery, &mut tasks).await?;
-        grant.need(delivered_bytes, "handing rows to the shards nearby")?;
+        grant.reserve_required(delivered_bytes, "handing rows to the shards nearby")?;
     }
     let calls = tasks.into_iter().map(|task| {
         let (header, pipeline) = (context.header.clone(), pipelines[task.branch].clone());

@@ -91,7 +91,9 @@ fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
         Source::Relation(relation) => operator::read_source(context, context.take_input(relation)?),
         Source::Graphs(var) => {
             let mut grant = context.grant();
-            let graphs = context.snapshot().graphs(|bytes| grant.need(bytes, "listing the named graphs"))?;
+            let graphs = context
+                .snapshot()
+                .graphs(|bytes| grant.reserve_required(bytes, "listing the named graphs"))?;
             let batches = operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]));
             batches.inspect(move |_| _ = &grant).boxed()
         }

@@ -60,19 +60,19 @@ impl Context {
         let term_bytes = TERM_BYTES_EXPECTED.max(*self.last_term_bytes.lock() * 3 / 2);
         let expected_bytes = (rows * vars.len() * term_bytes).max(FETCH_BYTES_MIN);
         let mut max_bytes = self.engine.tuned(expected_bytes as f64).ceil() as usize;
-        while max_bytes > FETCH_BYTES_MIN && !grant.would_like(2 * max_bytes) {
+        while max_bytes > FETCH_BYTES_MIN && !grant.try_reserve_spillable(2 * max_bytes) {
             (rows, max_bytes) = (rows.div_ceil(2), max_bytes / 2);
         }
         loop {
             let range = start..start + rows;
             if let Some((list, columns)) = self.fetch(batch, &vars, range.clone(), max_bytes).await? {
-                grant.need(list.size_bytes(), "reading terms")?;
+                grant.reserve_required(list.size_bytes(), "reading terms")?;
                 *self.last_term_bytes.lock() = list.size_bytes() / (rows * vars.len());
                 return Ok(Terms { rows: range, list, columns, _grant: grant });
             }
             if rows == 1 {
                 return self.terms_one_by_one(batch, &vars, start, grant).await;
-            } else if grant.would_like(8 * max_bytes) {
+            } else if grant.try_reserve_spillable(8 * max_bytes) {
                 max_bytes *= 4;
             } else {
                 rows = rows.div_ceil(4);
@@ -92,7 +92,7 @@ impl Context {
         for &var in vars.iter().filter(|&&var| batch.get(var).is_some_and(|ids| has_text(ids[row]))) {
             let fetched = self.fetch(batch, &[var], row..row + 1, usize::MAX).await?;
             let (term, _) = fetched.ok_or_else(|| Error::Internal("a shard withheld a term".into()))?;
-            grant.need(list.size_bytes() + term.size_bytes(), "reading terms")?;
+            grant.reserve_required(list.size_bytes() + term.size_bytes(), "reading terms")?;
             columns.push((var, vec![list.len() as u32]));
             list.append(term);
         }

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, geteuid, getrlimit};
 
-/// A connection to and from each peer on each lane, if it comes to that.
+/// A connection to and from each peer on each traffic class, if it comes to that.
 const FILES_PER_PEER: u64 = 4;
 const FILES_BESIDES_PEERS: u64 = 256;
 /// Its main thread, the allocator's guard, and a few for the disk while it starts.

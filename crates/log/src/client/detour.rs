@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Error, NodeId, Result};
-use hexad_runtime::{Lane, Message, was_never_sent};
+use hexad_runtime::{Message, TrafficClass, was_never_sent};
 use serde::{Deserialize, Serialize};
 
 use super::Shared;
@@ -18,7 +18,7 @@ pub(super) struct Confirm;
 
 impl Message for Confirm {
     const NAME: &'static str = "log.confirm";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
     type Reply = News;
 }
@@ -31,7 +31,7 @@ struct Forward {
 
 impl Message for Forward {
     const NAME: &'static str = "log.forward";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     type Reply = AppendReply;
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result};
-use hexad_runtime::{Disk, Env, Lane, Message};
+use hexad_runtime::{Disk, Env, Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -42,7 +42,7 @@ enum LayoutReply {
 
 impl Message for AskLayout {
     const NAME: &'static str = "log.ask-layout";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
     type Reply = LayoutReply;
 }

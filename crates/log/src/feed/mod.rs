@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Commit, RaftTerms, ShardId};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::relay::Relays;
@@ -57,7 +57,7 @@ enum FetchReply {
 
 impl Message for Fetch {
     const NAME: &'static str = "log.fetch";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
     type Reply = FetchReply;
 }

@@ -1,6 +1,6 @@
 //! Relays: ordinary nodes that fetch for a group of neighbouring shards, and serve their replicas in one zone.
 //!
-//! The relay is the deputy of a [`hexad_model::Group`], so who relays follows from the layout alone. A relay
+//! Each relay serves one [`hexad_model::Group`], so who relays follows from the layout alone. A relay
 //! starts when it is first asked and ends when it no longer is, and it keeps only the last moments: a replica
 //! that is further behind goes to a voter.
 

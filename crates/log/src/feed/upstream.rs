@@ -161,7 +161,7 @@ impl Upstream {
             !self.is_relay && replicas > shared.config.direct_feeds_max && !voters.contains(&me);
         let groups = placement.zone_of(me).filter(|_| wants_relay).map(|zone| placement.groups(zone));
         let group = groups.into_iter().flatten().find(|group| group.buckets.covers(self.range));
-        let relay = group.and_then(|group| Some(Source { node: group.deputy?, group: Some(group.buckets) }));
+        let relay = group.and_then(|group| Some(Source { node: group.relay?, group: Some(group.buckets) }));
         let voters = voters.into_iter().map(|node| Source { node, group: None });
         self.ranking = (layout.version, relay.into_iter().chain(voters).collect());
     }

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Commit, Error, NodeId, Result};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -30,7 +30,7 @@ struct FetchKeys {
 
 impl Message for FetchKeys {
     const NAME: &'static str = "log.fetch-keys";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     type Reply = Arc<Generation>;
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hexad_model::{Commit, NodeId, ShardId};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Outcome, Record};
@@ -31,7 +31,7 @@ pub(crate) enum DiskHealth {
 
 impl Message for RaftSignal {
     const NAME: &'static str = "log.raft-signal";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
 
@@ -41,17 +41,17 @@ pub(crate) struct DiskProblem;
 
 impl Message for DiskProblem {
     const NAME: &'static str = "log.disk-problem";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
 
-/// Entries or a Raft snapshot, on a lane where they hold up no heartbeat.
+/// Entries or a Raft snapshot, on a traffic class where they hold up no heartbeat.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftData(pub Bytes);
 
 impl Message for RaftData {
     const NAME: &'static str = "log.raft-data";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     type Reply = ();
 }
 
@@ -84,7 +84,7 @@ pub(crate) struct ProbeReply {
 
 impl Message for Probe {
     const NAME: &'static str = "log.probe";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = Result<ProbeReply, Surveying>;
 }
 
@@ -118,7 +118,7 @@ pub(crate) enum AppendReply {
 
 impl Message for Append {
     const NAME: &'static str = "log.append";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     type Reply = AppendReply;
 }
 
@@ -128,7 +128,7 @@ pub(crate) struct ReportDurable(pub Vec<(ShardId, Commit)>);
 
 impl Message for ReportDurable {
     const NAME: &'static str = "log.report-durable";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
 
@@ -141,7 +141,7 @@ pub(crate) struct Pin {
 
 impl Message for Pin {
     const NAME: &'static str = "log.pin";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
 
@@ -151,7 +151,7 @@ pub(crate) struct Canvass;
 
 impl Message for Canvass {
     const NAME: &'static str = "log.canvass";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = Seen;
 }
 
@@ -177,7 +177,7 @@ pub(crate) struct Waiver(pub Vec<NodeId>);
 
 impl Message for Waiver {
     const NAME: &'static str = "log.waiver";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
 
@@ -209,6 +209,6 @@ pub(crate) struct SurveyReply {
 
 impl Message for Survey {
     const NAME: &'static str = "log.survey";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = SurveyReply;
 }

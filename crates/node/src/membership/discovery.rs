@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::{Commit, Epoch, Error, Layout, Member, NodeId, Result};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -30,7 +30,7 @@ pub(super) struct AskPresence;
 
 impl Message for AskPresence {
     const NAME: &'static str = "node.presence";
-    const LANE: Lane = Lane::Discovery;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Presence;
 }
 
@@ -58,7 +58,7 @@ pub(super) struct AskFounding;
 
 impl Message for AskFounding {
     const NAME: &'static str = "node.founding";
-    const LANE: Lane = Lane::Discovery;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Option<(Epoch, Founding)>;
 }
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use hexad_model::{Epoch, Error, NodeId, RandomId, Result};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -25,7 +25,7 @@ pub(super) struct Found;
 
 impl Message for Found {
     const NAME: &'static str = "node.found";
-    const LANE: Lane = Lane::Discovery;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Epoch;
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::{Commit, Epoch, Error, NodeId, RandomId, Result};
-use hexad_runtime::{Disk, Env, Lane, Message};
+use hexad_runtime::{Disk, Env, Message, TrafficClass};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -66,7 +66,7 @@ impl Resumption {
 /// Asks a node to record a resumption, in either phase.
 impl Message for Resumption {
     const NAME: &'static str = "node.resumption";
-    const LANE: Lane = Lane::Discovery;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = ();
 }
 
@@ -76,7 +76,7 @@ struct AskResumptions;
 
 impl Message for AskResumptions {
     const NAME: &'static str = "node.resumptions";
-    const LANE: Lane = Lane::Discovery;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Vec<Resumption>;
 }
 

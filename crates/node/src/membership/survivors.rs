@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::{Epoch, NodeId};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +22,7 @@ struct AskFolder;
 
 impl Message for AskFolder {
     const NAME: &'static str = "node.folder";
-    const LANE: Lane = Lane::Discovery;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Folder;
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use hexad_log::{Outcome, Record};
 use hexad_model::{NodeId, Placement};
-use hexad_runtime::{Lane, Message};
+use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +31,7 @@ struct Silences(BTreeMap<NodeId, Duration>);
 
 impl Message for Silences {
     const NAME: &'static str = "node.silences";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
 

@@ -61,7 +61,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
     }
 }
 
-/// With a full disk and no memory left for deltas, a replica falls behind rather than outgrow its budget.
+/// With a full disk and no memory left for memtables, a replica falls behind rather than outgrow its budget.
 async fn apply_patiently(
     shared: &Shared,
     replica: &Replica,
@@ -70,7 +70,7 @@ async fn apply_patiently(
 ) -> Applied {
     let memory = &shared.env.memory;
     // A store that finds no memory flushes, which must not happen on this thread.
-    let has_room = || memory.used(Pool::Delta) < memory.limit(Pool::Delta) / 4 * 3;
+    let has_room = || memory.used(Pool::Memtable) < memory.limit(Pool::Memtable) / 4 * 3;
     loop {
         let applied = if tick.events.is_empty() || is_small(&tick) && has_room() {
             apply(store, &tick)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
-use hexad_runtime::{Lane, Message, Pool};
+use hexad_runtime::{Message, Pool, TrafficClass};
 use hexad_store::Checkpoint;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -53,20 +53,20 @@ pub(super) struct GiveBack {
 
 impl Message for Borrow {
     const NAME: &'static str = "node.borrow";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     type Reply = Lent;
 }
 
 impl Message for ReadChunk {
     const NAME: &'static str = "node.read_chunk";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const CANCELLABLE: bool = true;
     type Reply = Bytes;
 }
 
 impl Message for GiveBack {
     const NAME: &'static str = "node.give_back";
-    const LANE: Lane = Lane::Bulk;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     type Reply = ();
 }
 

@@ -125,7 +125,7 @@ async fn serve(shared: &Shared, replica: &Replica, folder: Folder, store: &Arc<S
     };
     tokio::select! {
         biased;
-        () = replica.condemned() => 0,
+        () = replica.quarantined() => 0,
         at_least = stranded => at_least,
         never = upkeep::keep_up(shared, replica, store) => match never {},
         never = remove_set_aside(shared, replica, folder, store) => match never {},

@@ -139,7 +139,7 @@ impl Replicas {
     /// Takes a replica out of service and has it rebuilt, if `error` says that it is corrupt.
     pub fn report_corrupt(&self, shard: ShardId, error: &Error) {
         if let (Error::Corrupt(_), Some(replica)) = (error, self.0.replica(shard)) {
-            replica.condemn(error);
+            replica.quarantine(error);
         }
     }
 
@@ -186,7 +186,7 @@ impl Shared {
     fn quarantine(&self, replica: &Replica, error: &Error) {
         match error {
             Error::UnknownFormat(_) => self.env.halt(error.clone()),
-            _ => replica.condemn(error),
+            _ => replica.quarantine(error),
         }
     }
 

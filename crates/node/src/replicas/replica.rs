@@ -108,14 +108,14 @@ impl Replica {
     }
 
     /// Takes the store out of service at once.
-    pub fn condemn(&self, error: &Error) {
+    pub fn quarantine(&self, error: &Error) {
         let before = self.view.send_replace(View { problem: Some(error.to_string()), ..View::default() });
         if before.store.is_some() || before.problem.is_none() {
             tracing::error!(shard = %self.shard, %error, "this replica serves nothing until it has been rebuilt");
         }
     }
 
-    pub async fn condemned(&self) {
+    pub async fn quarantined(&self) {
         let _ = self.view.subscribe().wait_for(|view| view.store.is_none()).await;
     }
 

@@ -34,7 +34,7 @@ pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, f
         shared.env.tasks.blocking(move || store.derive(&folder.unfinished_path(), half, at, belongs)).await;
     match &derived {
         Ok(()) => tracing::info!(%whole, %half, commit = at, "derived a half"),
-        Err(error @ Error::Corrupt(_)) => source.condemn(error),
+        Err(error @ Error::Corrupt(_)) => source.quarantine(error),
         Err(_) => {}
     }
     derived

@@ -33,7 +33,7 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
     }
 }
 
-/// False if it failed, which loses nothing: the deltas stay in memory, and the log keeps their commits.
+/// False if it failed, which loses nothing: the memtables stay in memory, and the log keeps their commits.
 pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> bool {
     let flushed = if store.applied() == store.durable() {
         Ok(())
@@ -86,7 +86,7 @@ async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardSt
         replica.compaction_wanted.notified().await;
         match compact(shared, replica, store).await {
             Ok(()) => {}
-            Err(error @ Error::Corrupt(_)) => replica.condemn(&error),
+            Err(error @ Error::Corrupt(_)) => replica.quarantine(&error),
             Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
         }
     }

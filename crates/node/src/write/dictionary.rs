@@ -1,8 +1,8 @@
 //! Looking terms up on their shards: one message for each shard, to whichever replica answers first.
 //!
-//! A write has terms on a hundred shards of a large cluster. There it goes through the deputies of the
+//! A write has terms on a hundred shards of a large cluster. There it goes through the relays of the
 //! [groups](hexad_model::Group), each of which looks up its part as if the write were its own. So few messages
-//! cross between machines, connections do not grow with the square of the nodes, and a deputy's cache sees every
+//! cross between machines, connections do not grow with the square of the nodes, and a relay's cache sees every
 //! use that its zone makes of a term.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use hexad_log::Log;
 use hexad_model::{Bucket, Commit, Error, Id, NodeId, Placement, Result, Shard, ShardId, TermList};
-use hexad_runtime::{Env, Lane, Message};
+use hexad_runtime::{Env, Message, TrafficClass};
 use hexad_scheduler::Peers;
 use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use super::WriteRequest;
 use super::cache::TermCache;
 use crate::Replicas;
 
-/// With more shards than this, look-ups go through deputies.
+/// With more shards than this, look-ups go through relays.
 const DIRECT_SHARDS_MAX: usize = 48;
 /// About the longest that looking up one term takes, which is added to the time after which a look-up is late.
 const DELAY_PER_TERM: Duration = Duration::from_micros(50);
@@ -33,7 +33,7 @@ const ALL_CLEAR_LIFETIME: Duration = Duration::from_millis(500);
 /// Up to this many terms are looked up without a change of thread.
 const INLINE_TERMS_MAX: usize = 4;
 
-/// What is to be found out. Sent as it is, it asks a deputy to do so.
+/// What is to be found out. Sent as it is, it asks a relay to do so.
 #[derive(Clone, Serialize, Deserialize)]
 struct Question {
     terms: TermList,
@@ -44,7 +44,7 @@ struct Question {
 
 impl Message for Question {
     const NAME: &'static str = "node.look_up_in_group";
-    const LANE: Lane = Lane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     const CANCELLABLE: bool = true;
     type Reply = Found;
 }
@@ -59,7 +59,7 @@ struct LookUp {
 
 impl Message for LookUp {
     const NAME: &'static str = "node.look_up";
-    const LANE: Lane = Lane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     const CANCELLABLE: bool = true;
     type Reply = Found;
 }
@@ -103,10 +103,10 @@ impl Dictionary {
             cache: TermCache::new(&env.memory),
             all_clear: Mutex::default(),
         });
-        let deputy = dictionary.clone();
+        let relay = dictionary.clone();
         env.net.handle(move |_, question: Question| {
-            let deputy = deputy.clone();
-            async move { deputy.ask_shards(&deputy.log.layout().placement, &question).await }
+            let relay = relay.clone();
+            async move { relay.ask_shards(&relay.log.layout().placement, &question).await }
         });
         dictionary
     }
@@ -121,7 +121,7 @@ impl Dictionary {
                 let (terms, written) = (request.terms.terms().clone(), written_buckets(placement, request));
                 let question = Question { terms, at_least, written };
                 let found = if placement.shards().len() > DIRECT_SHARDS_MAX {
-                    self.ask_deputies(placement, &question).await
+                    self.ask_relays(placement, &question).await
                 } else {
                     self.ask_shards(placement, &question).await
                 };
@@ -171,7 +171,7 @@ impl Dictionary {
         Ok(self.gather(question, found, try_join_all(calls).await?))
     }
 
-    async fn ask_deputies(&self, placement: &Placement, question: &Question) -> Result<Found> {
+    async fn ask_relays(&self, placement: &Placement, question: &Question) -> Result<Found> {
         let groups = placement.groups(&self.zone);
         let (found, parts) = self
             .divide(question, groups.len(), |bucket| groups.partition_point(|it| it.buckets.end <= bucket));
@@ -180,18 +180,18 @@ impl Dictionary {
             .zip(parts)
             .filter(|(_, part)| !part.positions.is_empty() || !part.written.is_empty());
         let calls = due.map(|(group, part)| async move {
-            // Any node can stand in for a deputy: best one on the group's machine in another zone, at last this.
+            // Any node can stand in for a relay: best one on the group's machine in another zone, at last this.
             let middle =
                 &placement.shards()[placement.index_of(group.buckets.start.midpoint(group.buckets.end))];
             let mut nodes: Vec<NodeId> = self.peers.preferred_replicas(placement, middle, &self.zone);
-            if let Some(deputy) = group.deputy {
-                nodes.retain(|&node| placement.machine_of(node) != placement.machine_of(deputy));
-                nodes.insert(if self.peers.is_down(deputy) { nodes.len() } else { 0 }, deputy);
+            if let Some(relay) = group.relay {
+                nodes.retain(|&node| placement.machine_of(node) != placement.machine_of(relay));
+                nodes.insert(if self.peers.is_down(relay) { nodes.len() } else { 0 }, relay);
             }
             nodes.extend(Some(self.node).filter(|node| !nodes.contains(node)));
             let written = part.written.clone();
             let request = Question { terms: part.terms(question), at_least: question.at_least, written };
-            // The deputy may itself have to ask a second replica.
+            // The relay may itself have to ask a second replica.
             let reply = self.peers.first_answer(&nodes, request, part.work() + self.peers.timeout()).await;
             Ok::<_, Error>((
                 part,

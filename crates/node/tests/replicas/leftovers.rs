@@ -105,12 +105,12 @@ async fn move_away_behind_a_load(world: &World, is_trimmed: bool) {
         upload.finish().await.unwrap();
     }
 
-    // With no memory for deltas and no disk to flush them to, it stops at a write.
+    // With no memory for memtables and no disk to flush them to, it stops at a write.
     let memory = &laggard.env().memory;
     world.disk(4).fail_syncs(true);
     write(0).await;
     sleep(Duration::from_secs(1)).await;
-    let hoard: Vec<_> = std::iter::from_fn(|| memory.try_reserve(Pool::Delta, 1 << 10)).collect();
+    let hoard: Vec<_> = std::iter::from_fn(|| memory.try_reserve(Pool::Memtable, 1 << 10)).collect();
     write(1).await;
     sleep(Duration::from_secs(1)).await;
     let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(2)).await.unwrap();

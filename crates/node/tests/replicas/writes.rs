@@ -69,7 +69,7 @@ fn writes_go_round_a_paused_replica() {
 }
 
 #[test]
-fn look_ups_through_deputies_go_round_any_node_and_name_a_shard_that_is_lost() {
+fn look_ups_through_relays_go_round_any_node_and_name_a_shard_that_is_lost() {
     for_each_seed(async |world| {
         let cluster =
             TestCluster::start_with(world, TestConfig { shards: Some(49), ..TestConfig::new(9) }).await;

@@ -3,7 +3,7 @@
 use std::io::Cursor;
 
 use super::frame::{KINDS, encode, seal};
-use super::{Lane, Network, Stream, handshake, inbound};
+use super::{Network, Stream, TrafficClass, handshake, inbound};
 
 impl Network {
     /// Decodes `bytes` as a request or reply of a type that has a handler, or reads them as a connection.
@@ -16,7 +16,7 @@ impl Network {
         // A fuzzer would never guess a checksum, so it gets some frames with true ones before its own bytes.
         let stranger = Self::offline(self.0.node, &self.0.tasks);
         let mut stream = if choice % 2 == 0 {
-            handshake::hello(&stranger.0, self.0.node, Lane::Control)
+            handshake::hello(&stranger.0, self.0.node, TrafficClass::Control)
         } else {
             Vec::new()
         };

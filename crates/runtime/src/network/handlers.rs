@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::frame::{Frame, decode, encode};
-use super::{Lane, Message};
+use super::{Message, TrafficClass};
 use crate::Tasks;
 
 pub(super) fn message_type<M: Message>() -> u32 {
@@ -22,9 +22,9 @@ pub(super) fn message_type<M: Message>() -> u32 {
 
 /// A handler, as the reader of a socket sees it.
 pub(super) trait AnyHandler: Any + Send + Sync {
-    fn lane(&self) -> Lane;
+    fn traffic_class(&self) -> TrafficClass;
     fn is_cancellable(&self) -> bool;
-    /// Starts tasks on the threads of the message's lane.
+    /// Starts tasks on the threads of the message's traffic class.
     fn tasks(&self) -> &Tasks;
     fn decode_only(&self, payload: &[u8]);
     /// The future gives the encoded reply.
@@ -56,8 +56,8 @@ impl<M: Message> Handler<M> {
 }
 
 impl<M: Message> AnyHandler for Handler<M> {
-    fn lane(&self) -> Lane {
-        M::LANE
+    fn traffic_class(&self) -> TrafficClass {
+        M::TRAFFIC_CLASS
     }
 
     fn is_cancellable(&self) -> bool {
@@ -90,7 +90,7 @@ impl Handlers {
         Reply: Future<Output = Result<M::Reply>> + Send + 'static,
     {
         let function = Box::new(move |from, message| function(from, message).boxed());
-        let handler = Arc::new(Handler::<M> { function, tasks: tasks.in_pool(M::LANE.pool()) });
+        let handler = Arc::new(Handler::<M> { function, tasks: tasks.in_pool(M::TRAFFIC_CLASS.pool()) });
         let replaced = self.0.write().insert(message_type::<M>(), handler);
         let is_same_type = |old: Arc<dyn AnyHandler>| (&*old as &dyn Any).is::<Handler<M>>();
         assert!(replaced.is_none_or(is_same_type), "another type of message has the name {}", M::NAME);

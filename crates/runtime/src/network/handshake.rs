@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
-use super::{Lane, Shared};
+use super::{Shared, TrafficClass};
 
 /// Travels in the header, where every later format can find it.
 const FORMAT_VERSION: u32 = 2;
@@ -44,18 +44,18 @@ type Verdict = Result<(), Refusal>;
 #[derive(Clone, Copy)]
 pub(super) struct Peer {
     pub id: NodeId,
-    /// It may be of any epoch, so it may send only the messages of [`Lane::Discovery`].
+    /// It may be of any epoch, so it may send only the messages of [`TrafficClass::Discovery`].
     pub is_discovery: bool,
 }
 
 pub(super) async fn greet(
     network: &Shared,
     to: NodeId,
-    lane: Lane,
+    traffic_class: TrafficClass,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    write(writer, &hello(network, to, lane)).await?;
+    write(writer, &hello(network, to, traffic_class)).await?;
     let verdict: Verdict = decode(&read(reader).await?).map_err(io::Error::other)?;
     let Err(refusal) = verdict else { return Ok(()) };
     // Only a peer that this node chose to dial is believed. Otherwise a copy of the cluster that was recovered
@@ -92,7 +92,7 @@ pub(super) async fn outdated(resumptions: &mut watch::Receiver<u128>, is_discove
     Err(io::Error::other("the cluster has been resumed"))
 }
 
-pub(super) fn hello(network: &Shared, to: NodeId, lane: Lane) -> Vec<u8> {
+pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass) -> Vec<u8> {
     frame(&Hello {
         cluster: network.cluster.clone(),
         epoch: network.epoch.get().copied(),
@@ -100,7 +100,7 @@ pub(super) fn hello(network: &Shared, to: NodeId, lane: Lane) -> Vec<u8> {
         from: network.node,
         to,
         address: network.addresses.candidates(network.node).into_iter().next(),
-        is_discovery: lane == Lane::Discovery,
+        is_discovery: traffic_class == TrafficClass::Discovery,
     })
 }
 

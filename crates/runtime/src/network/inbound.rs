@@ -17,7 +17,7 @@ use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malforme
 use super::handshake::Peer;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
-use super::{Lane, Shared, Stream, handshake};
+use super::{Shared, Stream, TrafficClass, handshake};
 use crate::Task;
 
 pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -109,7 +109,7 @@ impl Inbound {
             return self.reply(call, Err(Error::Overloaded("too many requests from one peer".to_owned())));
         }
         let begun = self.network.handlers.get(self.network.node, request.message_type).and_then(|handler| {
-            if self.peer.is_discovery && handler.lane() != Lane::Discovery {
+            if self.peer.is_discovery && handler.traffic_class() != TrafficClass::Discovery {
                 return Err(Error::Invalid("this connection is for discovery only".to_owned()));
             }
             Ok((handler.begin_frame(self.peer.id, &request)?, handler))

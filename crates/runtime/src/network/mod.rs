@@ -1,6 +1,6 @@
 //! Typed messages between nodes.
 //!
-//! A node dials a peer when it first has something to say, once for each [`Lane`], so that a heartbeat never
+//! A node dials a peer when it first has something to say, once for each [`TrafficClass`], so that a heartbeat never
 //! waits behind a megabyte of rows. Requests go out on the connection that their sender dialled
 //! (`outbound`), and replies come back on it (`inbound`). Whatever is queued while a write is under way goes
 //! out in the next one (`outbox`), so a busy connection needs far fewer system calls than it has messages.
@@ -52,7 +52,7 @@ const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(1);
 pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Tells it from every other type of message.
     const NAME: &'static str;
-    const LANE: Lane;
+    const TRAFFIC_CLASS: TrafficClass;
     /// Whether its handler is aborted when the caller drops the call or loses its connection. Otherwise a
     /// handler always runs to its end.
     const CANCELLABLE: bool = false;
@@ -60,7 +60,7 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Small and urgent: votes, heartbeats, cancellations.
     Control,
     /// Records on their way into and out of the commit log.
@@ -68,15 +68,15 @@ pub enum Lane {
     Query,
     /// Large and patient: files and loads.
     Bulk,
-    /// Finding out which cluster a node belongs to. It is the only lane between nodes of different epochs.
+    /// Finding out which cluster a node belongs to. It is the only traffic class between nodes of different epochs.
     Discovery,
 }
 
-impl Lane {
+impl TrafficClass {
     /// In the order of the numbers that name them on the wire.
     const ALL: [Self; 5] = [Self::Control, Self::Log, Self::Query, Self::Bulk, Self::Discovery];
 
-    /// The threads that run this lane's connections and handlers.
+    /// The threads that run this traffic class's connections and handlers.
     fn pool(self) -> ThreadPool {
         match self {
             Self::Control | Self::Log | Self::Discovery => ThreadPool::Control,
@@ -112,7 +112,12 @@ pub(crate) struct Stream {
 
 /// The seam between the protocol and real or simulated sockets.
 pub(crate) trait Dialer: Send + Sync {
-    fn dial(&self, to: NodeId, address: Option<String>, lane: Lane) -> BoxFuture<'_, io::Result<Stream>>;
+    fn dial(
+        &self,
+        to: NodeId,
+        address: Option<String>,
+        traffic_class: TrafficClass,
+    ) -> BoxFuture<'_, io::Result<Stream>>;
 }
 
 #[derive(Clone)]
@@ -134,7 +139,7 @@ struct Shared {
     dialer: Box<dyn Dialer>,
     handlers: Handlers,
     addresses: AddressBook,
-    outbound: RwLock<FxHashMap<(NodeId, Lane), Arc<Outbound>>>,
+    outbound: RwLock<FxHashMap<(NodeId, TrafficClass), Arc<Outbound>>>,
     sent: Counter,
     received: Counter,
     leaving: Arc<Backlog>,
@@ -185,7 +190,12 @@ impl Network {
     pub(crate) fn offline(node: NodeId, tasks: &Tasks) -> Self {
         struct Offline;
         impl Dialer for Offline {
-            fn dial(&self, _: NodeId, _: Option<String>, _: Lane) -> BoxFuture<'_, io::Result<Stream>> {
+            fn dial(
+                &self,
+                _: NodeId,
+                _: Option<String>,
+                _: TrafficClass,
+            ) -> BoxFuture<'_, io::Result<Stream>> {
                 Box::pin(async { Err(io::ErrorKind::NetworkDown.into()) })
             }
         }
@@ -199,7 +209,7 @@ impl Network {
         if to == self.0.node {
             return self.0.handlers.call_locally(to, message).await;
         }
-        let mut connection = self.connection_with_room(to, M::LANE).await;
+        let mut connection = self.connection_with_room(to, M::TRAFFIC_CLASS).await;
         let mut request = encode(&message)?;
         drop(message);
         let request_bytes = request.len();
@@ -209,7 +219,7 @@ impl Network {
                 Err(unsent) => request = unsent,
             }
             tokio::task::yield_now().await;
-            connection = self.connection(to, M::LANE);
+            connection = self.connection(to, M::TRAFFIC_CLASS);
         };
         self.0.sent.count(request_bytes);
         decode::<Result<M::Reply>>(&call.reply().await?)?
@@ -230,7 +240,12 @@ impl Network {
             Ok(request) if !self.0.leaving.takes(request.len()) => {}
             Ok(request) => {
                 self.0.sent.count(request.len());
-                self.connection(to, M::LANE).send(frame::seal(request, Kind::Send, message_type::<M>(), 0));
+                self.connection(to, M::TRAFFIC_CLASS).send(frame::seal(
+                    request,
+                    Kind::Send,
+                    message_type::<M>(),
+                    0,
+                ));
             }
             Err(error) => tracing::error!(%error, message = M::NAME, "cannot send"),
         }
@@ -242,11 +257,11 @@ impl Network {
             self.0.handlers.send_locally(to, message);
             return Ok(());
         }
-        self.connection_with_room(to, M::LANE).await;
+        self.connection_with_room(to, M::TRAFFIC_CLASS).await;
         let request = encode(&message)?;
         self.0.sent.count(request.len());
         // The connection that had room may have closed since.
-        self.connection(to, M::LANE).push(frame::seal(request, Kind::Send, message_type::<M>(), 0));
+        self.connection(to, M::TRAFFIC_CLASS).push(frame::seal(request, Kind::Send, message_type::<M>(), 0));
         Ok(())
     }
 
@@ -286,13 +301,13 @@ impl Network {
         &self.0.cluster
     }
 
-    /// From now on only peers of this epoch are connected to, except on [`Lane::Discovery`]. Call it once, before
-    /// any other lane is used.
+    /// From now on only peers of this epoch are connected to, except on [`TrafficClass::Discovery`]. Call it once, before
+    /// any other traffic class is used.
     pub fn set_epoch(&self, epoch: Epoch) {
         assert_eq!(*self.0.epoch.get_or_init(|| epoch), epoch, "a process stays in one epoch");
     }
 
-    /// From now on only peers that give the same `digest` are connected to, except on [`Lane::Discovery`]. If it
+    /// From now on only peers that give the same `digest` are connected to, except on [`TrafficClass::Discovery`]. If it
     /// has changed, the other connections are closed. It stands for the times that the cluster has gone on without
     /// some nodes, which may hold commits whose numbers have been used again.
     pub fn set_resumptions(&self, digest: u128) {
@@ -320,9 +335,9 @@ impl Network {
     pub async fn has_duplicate_at(&self, address: &str) -> bool {
         let greeting = async {
             let Stream { reader, mut writer } =
-                self.0.dialer.dial(self.0.node, Some(address.into()), Lane::Discovery).await?;
+                self.0.dialer.dial(self.0.node, Some(address.into()), TrafficClass::Discovery).await?;
             let mut reader = FrameReader::new(reader, &self.0.arriving);
-            handshake::greet(&self.0, self.0.node, Lane::Control, &mut reader, &mut writer).await
+            handshake::greet(&self.0, self.0.node, TrafficClass::Control, &mut reader, &mut writer).await
         };
         // The address may be another name for this process, which therefore refuses its own greeting.
         self.0.seeks_duplicate.store(true, Relaxed);
@@ -345,10 +360,10 @@ impl Network {
     /// Serves a connection that a peer has dialled.
     pub(crate) fn accept(
         &self,
-        lane: Lane,
+        traffic_class: TrafficClass,
         stream: impl Future<Output = io::Result<Stream>> + Send + 'static,
     ) {
-        self.0.tasks.in_pool(lane.pool()).spawn(inbound::serve(self.0.clone(), stream)).detach();
+        self.0.tasks.in_pool(traffic_class.pool()).spawn(inbound::serve(self.0.clone(), stream)).detach();
     }
 
     /// Drops every handler, with all that it keeps alive. Callers get [`Error::Unreachable`] from now on.
@@ -356,24 +371,26 @@ impl Network {
         self.0.handlers.clear();
     }
 
-    async fn connection_with_room(&self, to: NodeId, lane: Lane) -> Arc<Outbound> {
-        let connection = self.connection(to, lane);
+    async fn connection_with_room(&self, to: NodeId, traffic_class: TrafficClass) -> Arc<Outbound> {
+        let connection = self.connection(to, traffic_class);
         connection.outbox.has_room().await;
-        if lane != Lane::Control {
+        if traffic_class != TrafficClass::Control {
             self.0.leaving.has_room_for(0).await;
         }
         connection
     }
 
-    fn connection(&self, to: NodeId, lane: Lane) -> Arc<Outbound> {
-        if let Some(connection) = self.0.outbound.read().get(&(to, lane)) {
+    fn connection(&self, to: NodeId, traffic_class: TrafficClass) -> Arc<Outbound> {
+        if let Some(connection) = self.0.outbound.read().get(&(to, traffic_class)) {
             return connection.clone();
         }
         let (connection, is_new) = {
             let mut connections = self.0.outbound.write();
             let before = connections.len();
-            let connection =
-                connections.entry((to, lane)).or_insert_with(|| Outbound::new(&self.0, to, lane)).clone();
+            let connection = connections
+                .entry((to, traffic_class))
+                .or_insert_with(|| Outbound::new(&self.0, to, traffic_class))
+                .clone();
             (connection, connections.len() > before)
         };
         if is_new {

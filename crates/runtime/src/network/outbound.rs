@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
 use super::outbox::Outbox;
-use super::{Lane, NEVER_SENT, Shared, Stream, handshake};
+use super::{NEVER_SENT, Shared, Stream, TrafficClass, handshake};
 
 /// Shorter than the kernel's first retry of a lost SYN and its back-off, so a healed cut is noticed soon.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -37,7 +37,7 @@ const QUEUED_BYTES_MAX: usize = 8 << 20;
 
 pub(super) struct Outbound {
     peer: NodeId,
-    lane: Lane,
+    traffic_class: TrafficClass,
     pub outbox: Outbox,
     calls: Mutex<Calls>,
     /// A request was queued.
@@ -67,10 +67,10 @@ enum Ending {
 }
 
 impl Outbound {
-    pub fn new(network: &Shared, peer: NodeId, lane: Lane) -> Arc<Self> {
+    pub fn new(network: &Shared, peer: NodeId, traffic_class: TrafficClass) -> Arc<Self> {
         Arc::new(Self {
             peer,
-            lane,
+            traffic_class,
             outbox: Outbox::new(&network.leaving),
             calls: Mutex::default(),
             used: Notify::new(),
@@ -81,7 +81,7 @@ impl Outbound {
     pub fn start(self: &Arc<Self>, network: &Arc<Shared>) {
         let reason = format!("{NEVER_SENT}: this node is stopping");
         let mut running = Running { connection: self.clone(), network: network.clone(), reason };
-        network.tasks.in_pool(self.lane.pool()).spawn(async move { running.run().await }).detach();
+        network.tasks.in_pool(self.traffic_class.pool()).spawn(async move { running.run().await }).detach();
     }
 
     /// Queues a request, or gives it back if the connection has just closed for being idle.
@@ -154,14 +154,17 @@ impl Outbound {
             sleep(TICK).await;
             silent_ticks = if self.heard.swap(false, Relaxed) { 0 } else { silent_ticks + 1 };
             let mut calls = self.calls.lock();
-            if self.lane == Lane::Query && calls.waiting.is_empty() && self.outbox.queued_bytes() == 0 {
+            if self.traffic_class == TrafficClass::Query
+                && calls.waiting.is_empty()
+                && self.outbox.queued_bytes() == 0
+            {
                 if !calls.is_doubted {
                     // A large cluster has many such connections, each used now and then. Pings would be most of
                     // its messages.
                     silent_ticks = 0;
                 } else if silent_ticks > 1 {
                     // After a cut, the next query would wait for the kernel's back-off, and yet get its pings
-                    // answered on another lane.
+                    // answered on another traffic class.
                     calls.ending = Some(Ending::Idle);
                     return Ok(());
                 }
@@ -192,11 +195,16 @@ impl Running {
         let (connection, network) = (&*self.connection, &*self.network);
         let mut resumptions = network.resumptions.subscribe();
         let connect_to = async |address: Option<String>| {
-            let dialling = network.dialer.dial(connection.peer, address.clone(), connection.lane);
+            let dialling = network.dialer.dial(connection.peer, address.clone(), connection.traffic_class);
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
             let mut reader = FrameReader::new(reader, &network.arriving);
-            let greeting =
-                handshake::greet(network, connection.peer, connection.lane, &mut reader, &mut writer);
+            let greeting = handshake::greet(
+                network,
+                connection.peer,
+                connection.traffic_class,
+                &mut reader,
+                &mut writer,
+            );
             timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
             if let Some(address) = address {
                 network.addresses.set(connection.peer, Source::LastConnection, &address);
@@ -222,13 +230,13 @@ impl Running {
         self.reason = "this node is stopping".to_owned();
         let outcome = tokio::select! {
             biased;
-            outcome = handshake::outdated(&mut resumptions, connection.lane == Lane::Discovery) => outcome,
+            outcome = handshake::outdated(&mut resumptions, connection.traffic_class == TrafficClass::Discovery) => outcome,
             outcome = connection.outbox.drain_into(&mut writer) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
             outcome = connection.watch() => outcome,
         };
         if let Err(error) = outcome {
-            tracing::debug!(peer = connection.peer, lane = ?connection.lane, %error, "lost a connection");
+            tracing::debug!(peer = connection.peer, traffic_class = ?connection.traffic_class, %error, "lost a connection");
             self.reason = format!("the connection broke: {error}");
         }
     }
@@ -237,7 +245,7 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         let connection = &self.connection;
-        self.network.outbound.write().remove(&(connection.peer, connection.lane));
+        self.network.outbound.write().remove(&(connection.peer, connection.traffic_class));
         let error = Error::Unreachable { node: connection.peer, reason: std::mem::take(&mut self.reason) };
         let waiting = {
             let mut calls = connection.calls.lock();
@@ -272,7 +280,7 @@ impl Drop for Call<'_> {
         }
         let mut calls = self.connection.calls.lock();
         let was_waiting = calls.waiting.remove(&self.number).is_some();
-        calls.is_doubted |= was_waiting && self.connection.lane == Lane::Query;
+        calls.is_doubted |= was_waiting && self.connection.traffic_class == TrafficClass::Query;
         drop(calls);
         if was_waiting && self.cancellable {
             self.connection.outbox.push(signal(Kind::Cancel, self.number));

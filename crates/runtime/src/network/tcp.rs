@@ -1,6 +1,6 @@
 //! Real sockets, with or without TLS.
 //!
-//! A connection begins with one byte that names its lane, so that the listener can hand the socket to that lane's
+//! A connection begins with one byte that names its traffic class, so that the listener can hand the socket to that traffic class's
 //! threads before anything else is read.
 
 use std::future::ready;
@@ -20,7 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::inbound::GREETING_TIMEOUT;
 use super::strangers::Strangers;
-use super::{Dialer, Lane, Network, Stream};
+use super::{Dialer, Network, Stream, TrafficClass};
 use crate::{EnvConfig, Tasks, ThreadPool};
 
 /// Every node of a large cluster may dial at the same moment.
@@ -65,7 +65,8 @@ impl Network {
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let handshake = timeout(GREETING_TIMEOUT, self.clone().hand_to_lane(socket, tls.clone()));
+                    let handshake =
+                        timeout(GREETING_TIMEOUT, self.clone().hand_to_traffic_class(socket, tls.clone()));
                     let handshake = control.spawn(async { _ = handshake.await });
                     // Without TLS there are no strangers: whoever reaches the port is trusted.
                     if tls.is_none() {
@@ -84,11 +85,12 @@ impl Network {
         }
     }
 
-    async fn hand_to_lane(self, mut socket: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
+    async fn hand_to_traffic_class(self, mut socket: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
         let number = socket.read_u8().await?;
-        let lane = *Lane::ALL.get(usize::from(number)).ok_or(io::ErrorKind::InvalidData)?;
-        let stream = self.0.tasks.in_pool(lane.pool()).spawn(accepted(socket.into_std()?, tls)).await;
-        self.accept(lane, ready(stream));
+        let traffic_class = *TrafficClass::ALL.get(usize::from(number)).ok_or(io::ErrorKind::InvalidData)?;
+        let stream =
+            self.0.tasks.in_pool(traffic_class.pool()).spawn(accepted(socket.into_std()?, tls)).await;
+        self.accept(traffic_class, ready(stream));
         Ok(())
     }
 }
@@ -99,7 +101,12 @@ struct Tcp {
 }
 
 impl Dialer for Tcp {
-    fn dial(&self, _: NodeId, address: Option<String>, lane: Lane) -> BoxFuture<'_, io::Result<Stream>> {
+    fn dial(
+        &self,
+        _: NodeId,
+        address: Option<String>,
+        traffic_class: TrafficClass,
+    ) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
             let peer = lookup_host(&address)
@@ -125,7 +132,7 @@ impl Dialer for Tcp {
             }
             let mut socket = socket.connect(peer).await?;
             socket.set_nodelay(true)?;
-            socket.write_u8(lane as u8).await?;
+            socket.write_u8(traffic_class as u8).await?;
             let Some(tls) = &self.tls else { return Ok(plain(socket)) };
             let name = tls.name.clone().map_or_else(|| host_name(&address), Ok)?;
             Ok(encrypted(TlsConnector::from(tls.client.clone()).connect(name, socket).await?.into()))

@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::World;
-use crate::network::{Dialer, Lane, Stream};
+use crate::network::{Dialer, Stream, TrafficClass};
 use crate::{Network, Random, Tasks};
 
 /// A writer waits once this much is on its way.
@@ -132,7 +132,12 @@ struct Port {
 }
 
 impl Dialer for Port {
-    fn dial(&self, to: NodeId, address: Option<String>, lane: Lane) -> BoxFuture<'_, io::Result<Stream>> {
+    fn dial(
+        &self,
+        to: NodeId,
+        address: Option<String>,
+        traffic_class: TrafficClass,
+    ) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let delay = self.switch.0.lock().delay();
             sleep(delay).await;
@@ -150,7 +155,8 @@ impl Dialer for Port {
             let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
             let (our_writer, their_reader) = self.switch.pipe(self.node, to);
             let (their_writer, our_reader) = self.switch.pipe(to, self.node);
-            listener.accept(lane, async { Ok(Stream { reader: their_reader, writer: their_writer }) });
+            listener
+                .accept(traffic_class, async { Ok(Stream { reader: their_reader, writer: their_writer }) });
             Ok(Stream { reader: our_reader, writer: our_writer })
         })
     }

@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use futures::future::join_all;
 use hexad_model::{Error, Member, NodeId};
 use hexad_node::{NodeStatus, PlacementOrder, Resumed};
-use hexad_runtime::{Lane, Message, Pool};
+use hexad_runtime::{Message, Pool, TrafficClass};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
@@ -39,7 +39,7 @@ struct Report {
 
 impl Message for AskReport {
     const NAME: &'static str = "server.report";
-    const LANE: Lane = Lane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Reply = Report;
 }
 
@@ -48,7 +48,7 @@ struct Cancel(u64);
 
 impl Message for Cancel {
     const NAME: &'static str = "server.cancel";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// Whether it was running.
     type Reply = bool;
 }

@@ -20,7 +20,7 @@ use crate::entry::key_of;
 
 /// A kind of block that a table can hold.
 pub(crate) trait Block: Sized + Send + Sync + 'static {
-    /// What the blocks of one chapter have in common.
+    /// What the blocks of one index page have in common.
     type Shared: Send + Sync + 'static;
 
     fn decode(bytes: Vec<u8>) -> Result<Self>;

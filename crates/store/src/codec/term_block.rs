@@ -2,7 +2,7 @@
 //!
 //! What all of a block's terms start with is stored once. The rest is compressed with FSST (Boncz, Neumann
 //! and Leis, 2020): each byte of output stands for up to eight bytes of text, from a table of 255 symbols
-//! that a chapter's blocks share.
+//! that an index page's blocks share.
 //!
 //! A long term has a block to itself, and so is all prefix. Nobody reads it by the way, or makes room for its
 //! codes to grow eightfold.
@@ -153,7 +153,7 @@ impl Text {
     }
 }
 
-/// Collects the terms of one chapter, since its symbols must be chosen before any block is written.
+/// Collects the terms of one index page, since its symbols must be chosen before any block is written.
 #[derive(Default)]
 pub(crate) struct TermEncoder {
     keys: Vec<u64>,
@@ -202,7 +202,7 @@ impl TermEncoder {
         self.ends.push(self.text.len());
     }
 
-    /// Hands each block to `write` with its last key and its number of terms. Returns the chapter's symbols.
+    /// Hands each block to `write` with its last key and its number of terms. Returns the index page's symbols.
     pub fn finish(self, mut write: impl FnMut(&[u8], u64, usize) -> Result<()>) -> Result<Vec<u8>> {
         let block_ends = self.block_starts.iter().skip(1).copied().chain([self.keys.len()]);
         let mut blocks = Vec::new();

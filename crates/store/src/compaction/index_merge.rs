@@ -1,4 +1,4 @@
-//! Merging the runs or deltas of one ordering.
+//! Merging the runs or memtables of one ordering.
 
 use std::sync::Arc;
 

@@ -21,9 +21,9 @@ use crate::file::Sink;
 use crate::run::{IndexRun, RunFile};
 use crate::store::{Layers, ShardStore};
 
-/// A merge holds a block and a chapter of each input.
+/// A merge holds a block and an index page of each input.
 const MERGE_WIDTH_MAX: usize = 16;
-/// Covers the inputs' blocks, a chapter of terms, the compressor's tables and the output buffer.
+/// Covers the inputs' blocks, an index page of terms, the compressor's tables and the output buffer.
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 /// A step takes some milliseconds.
 const STEP_ENTRIES: usize = 256 << 10;

@@ -5,19 +5,19 @@ use std::io::Write;
 use hexad_model::{Error, Id, Result, TermRef};
 
 use super::table::Rank;
-use super::table_writer::{CHAPTER_BLOCKS_MAX, EntryWriter, Output, TableWriter};
+use super::table_writer::{EntryWriter, INDEX_PAGE_BLOCKS_MAX, Output, TableWriter};
 use super::{Root, bucket_of_hash_key, hash_entry, hash_key, term_key};
 use crate::codec::TermEncoder;
 use crate::entry::{Entry, Key};
 
-const CHAPTER_TEXT_BYTES: usize = 1 << 20;
+const INDEX_PAGE_TEXT_BYTES: usize = 1 << 20;
 
-/// Streams a dictionary file to `sink`. Its memory is a chapter's text, and 24 bytes for each term of one
+/// Streams a dictionary file to `sink`. Its memory is an index page's text, and 24 bytes for each term of one
 /// bucket.
 pub struct DictionaryWriter<W> {
     output: Output<W>,
     terms: TableWriter,
-    chapter: TermEncoder,
+    index_page: TermEncoder,
     previous_key: Option<u64>,
     hashes: EntryWriter,
     bucket_hashes: Vec<Key>,
@@ -28,7 +28,7 @@ impl<W: Write> DictionaryWriter<W> {
         Self {
             output: Output::new(sink),
             terms: TableWriter::default(),
-            chapter: TermEncoder::default(),
+            index_page: TermEncoder::default(),
             previous_key: None,
             hashes: EntryWriter::default(),
             bucket_hashes: Vec::new(),
@@ -53,12 +53,12 @@ impl<W: Write> DictionaryWriter<W> {
         if self.previous_key.replace(key) >= Some(key) {
             return Err(Error::Internal("the ids of a dictionary are not sorted and distinct".into()));
         }
-        let is_full = self.chapter.block_count() == CHAPTER_BLOCKS_MAX
-            || self.chapter.text_bytes() >= CHAPTER_TEXT_BYTES;
-        if is_full && self.chapter.starts_block(key, term) {
-            self.end_chapter()?;
+        let is_full = self.index_page.block_count() == INDEX_PAGE_BLOCKS_MAX
+            || self.index_page.text_bytes() >= INDEX_PAGE_TEXT_BYTES;
+        if is_full && self.index_page.starts_block(key, term) {
+            self.end_index_page()?;
         }
-        self.chapter.push(key, term);
+        self.index_page.push(key, term);
         Ok(())
     }
 
@@ -75,19 +75,19 @@ impl<W: Write> DictionaryWriter<W> {
         Ok(())
     }
 
-    fn end_chapter(&mut self) -> Result<()> {
-        let symbols = std::mem::take(&mut self.chapter).finish(|bytes, last, terms| {
+    fn end_index_page(&mut self) -> Result<()> {
+        let symbols = std::mem::take(&mut self.index_page).finish(|bytes, last, terms| {
             let size = Rank { entries: terms as u64, pairs: 0 };
             self.terms.write_block(&mut self.output, bytes, [last, 0, 0], size)
         })?;
-        self.terms.end_chapter(&mut self.output, &symbols)
+        self.terms.end_index_page(&mut self.output, &symbols)
     }
 
     /// Writes the root and flushes. Syncing the sink is left to the caller.
     pub fn finish(mut self) -> Result<W> {
         self.end_bucket()?;
-        self.end_chapter()?;
+        self.end_index_page()?;
         let hashes = self.hashes.finish(&mut self.output)?;
-        self.output.finish(&Root::Dictionary { terms: self.terms.chapters, hashes })
+        self.output.finish(&Root::Dictionary { terms: self.terms.index_pages, hashes })
     }
 }

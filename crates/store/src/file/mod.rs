@@ -1,11 +1,11 @@
 //! Run files: immutable, sorted, and checksummed from the root down.
 //!
 //! ```text
-//! block block ... chapter   block block ... chapter   ...   root   footer
+//! block block ... index page   block block ... index page   ...   root   footer
 //! ```
 //!
-//! A *table* is a sorted sequence of blocks under a two-level directory. A chapter lists up to 128 blocks and
-//! the root lists the chapters, each by its last key, its place and its checksum. Only the root stays in
+//! A *table* is a sorted sequence of blocks under a two-level directory. An index page lists up to 128 blocks and
+//! the root lists the index pages, each by its last key, its place and its checksum. Only the root stays in
 //! memory, at about one byte for every 1,500 entries. Everything else is read through the cache, and checked
 //! against its parent's checksum on the way in; so damaged bytes, and good bytes in the wrong place, are both
 //! refused. An index file holds one table. A dictionary file holds two: terms by id, and ids by hash.
@@ -150,8 +150,8 @@ pub fn verify_file(disk: &Disk, path: impl AsRef<Path>, term_bytes_max: usize) -
         Root::Dictionary { terms, hashes } => vec![terms, hashes],
     };
     for directory in directories {
-        for chapter in 0..directory.len() {
-            directory.verify_chapter(&file, chapter, term_bytes_max)?;
+        for index_page in 0..directory.len() {
+            directory.verify_index_page(&file, index_page, term_bytes_max)?;
         }
     }
     Ok(())

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use hexad_model::Result;
 use smallvec::SmallVec;
 
-use super::table::{Chapter, Position, Table};
+use super::table::{IndexPage, Position, Table};
 use crate::cache::Page;
 use crate::codec::Block;
 use crate::entry::{Key, gallop, precedes, share_prefix};
@@ -24,13 +24,13 @@ pub(crate) const GROUP_BLOCKS: usize = 16;
 pub(crate) struct Visit<B: Block> {
     pub keys: Range<usize>,
     pub block: Arc<Page<B>>,
-    chapter: Arc<Page<Chapter<B>>>,
+    index_page: Arc<Page<IndexPage<B>>>,
 }
 
 impl<B: Block> Visit<B> {
     #[inline]
     pub fn shared(&self) -> &B::Shared {
-        &self.chapter.shared
+        &self.index_page.shared
     }
 }
 
@@ -66,39 +66,39 @@ impl<B: Block> Sweep<B> {
             } else {
                 self.position.seek(table, &key_of(&keys[start]))?;
             }
-            let Some((chapter, index)) = self.position.get() else {
+            let Some((index_page, index)) = self.position.get() else {
                 self.next_key = keys.len();
                 break;
             };
-            chapter.shelf.prefetch_slot(index);
-            let last = chapter.last(index);
+            index_page.slots.prefetch_slot(index);
+            let last = index_page.last(index);
             let end = start + 1 + gallop(&keys[start + 1..], |key| !precedes(last, &key_of(key)));
             self.is_continuing =
                 prefix_len.is_some_and(|len| share_prefix(&key_of(&keys[end - 1]), last, len));
             self.next_key = end - usize::from(self.is_continuing);
-            located.push((chapter.clone(), index, start..end));
-            if chapter.has_long_block {
+            located.push((index_page.clone(), index, start..end));
+            if index_page.has_long_block {
                 break;
             }
         }
-        located.iter().for_each(|(chapter, index, ..)| chapter.shelf.prefetch_page(*index));
+        located.iter().for_each(|(index_page, index, ..)| index_page.slots.prefetch_page(*index));
         let mut blocks: SmallVec<[_; GROUP_BLOCKS]> =
-            located.iter().map(|(chapter, index, _)| chapter.shelf.get(*index)).collect();
+            located.iter().map(|(index_page, index, _)| index_page.slots.get(*index)).collect();
         let mut end = 0;
         while let Some(start) = (end..blocks.len()).find(|place| blocks[*place].is_none()) {
-            let (chapter, first, _) = &located[start];
+            let (index_page, first, _) = &located[start];
             let joins_previous = |place: usize| {
                 blocks[place].is_none()
-                    && Arc::ptr_eq(&located[place].0, chapter)
-                    && chapter.are_adjacent(located[place - 1].1, located[place].1)
+                    && Arc::ptr_eq(&located[place].0, index_page)
+                    && index_page.are_adjacent(located[place - 1].1, located[place].1)
             };
             end = (start + 1..blocks.len()).find(|place| !joins_previous(*place)).unwrap_or(blocks.len());
-            table.try_read_blocks(chapter, *first, &mut blocks[start..end])?;
+            table.try_read_blocks(index_page, *first, &mut blocks[start..end])?;
         }
         visits.reserve(located.len());
-        for ((chapter, index, keys), block) in located.into_iter().zip(blocks) {
-            let block = block.map_or_else(|| table.block(&chapter, index), Ok)?;
-            visits.push(Visit { keys, block, chapter });
+        for ((index_page, index, keys), block) in located.into_iter().zip(blocks) {
+            let block = block.map_or_else(|| table.block(&index_page, index), Ok)?;
+            visits.push(Visit { keys, block, index_page });
         }
         Ok(!visits.is_empty())
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Extent, GROUP_BLOCKS, corrupt};
-use crate::cache::{Cache, Page, Shelf};
+use crate::cache::{Cache, CacheSlots, Page};
 use crate::codec::{Block, LONG_BYTES};
 use crate::entry::{Key, gallop, precedes};
 
@@ -21,7 +21,7 @@ pub(crate) struct Rank {
     pub pairs: u64,
 }
 
-/// A list of pages in key order: the chapters of a table, or the blocks of a chapter.
+/// A list of pages in key order: the index pages of a table, or the blocks of an index page.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Directory {
     /// Apart from the rest, so that a search touches nothing else.
@@ -58,13 +58,13 @@ impl Directory {
         self.pages.iter().map(|(extent, _)| extent.len as usize).max().unwrap_or(0)
     }
 
-    /// A chapter's blocks, and the bytes that they share.
-    fn read_chapter(&self, file: &File, index: usize) -> Result<(Self, Vec<u8>)> {
-        let chapter = postcard::from_bytes::<(Self, Vec<u8>)>(&self.pages[index].0.read(file)?).ok();
+    /// An index page's blocks, and the bytes that they share.
+    fn read_index_page(&self, file: &File, index: usize) -> Result<(Self, Vec<u8>)> {
+        let index_page = postcard::from_bytes::<(Self, Vec<u8>)>(&self.pages[index].0.read(file)?).ok();
         let is_sound = |(blocks, _): &(Self, _)| {
             blocks.pages.len() == blocks.len() && blocks.last() == Some(self.lasts[index])
         };
-        chapter.filter(is_sound).ok_or_else(|| corrupt(file.path(), "a chapter is malformed"))
+        index_page.filter(is_sound).ok_or_else(|| corrupt(file.path(), "an index_page is malformed"))
     }
 
     /// Starts fetching its pages from `start` on, for a reader that will go through them.
@@ -74,9 +74,9 @@ impl Directory {
         }
     }
 
-    /// Checks a chapter and its blocks on disk. Returns the bytes read.
-    pub fn verify_chapter(&self, file: &File, index: usize, term_bytes_max: usize) -> Result<u64> {
-        let (blocks, _) = self.read_chapter(file, index)?;
+    /// Checks an index page and its blocks on disk. Returns the bytes read.
+    pub fn verify_index_page(&self, file: &File, index: usize, term_bytes_max: usize) -> Result<u64> {
+        let (blocks, _) = self.read_index_page(file, index)?;
         let bytes = blocks.longest_page_bytes();
         if bytes > term_bytes_max {
             return Err(Error::Invalid(format!(
@@ -90,14 +90,14 @@ impl Directory {
 }
 
 #[repr(C)]
-pub(super) struct Chapter<B: Block> {
+pub(super) struct IndexPage<B: Block> {
     blocks: Directory,
-    pub shelf: Arc<Shelf<B>>,
+    pub slots: Arc<CacheSlots<B>>,
     pub has_long_block: bool,
     pub shared: B::Shared,
 }
 
-impl<B: Block> Chapter<B> {
+impl<B: Block> IndexPage<B> {
     #[inline]
     pub fn last(&self, block: usize) -> &Key {
         &self.blocks.lasts[block]
@@ -115,146 +115,154 @@ impl<B: Block> Chapter<B> {
 
 pub(crate) struct Table<B: Block> {
     file: Arc<File>,
-    chapters: Directory,
-    shelf: Arc<Shelf<Chapter<B>>>,
+    index_pages: Directory,
+    slots: Arc<CacheSlots<IndexPage<B>>>,
     cache: Cache,
     _charge: Reservation,
 }
 
 impl<B: Block> Table<B> {
-    pub fn new(file: Arc<File>, chapters: Directory, cache: &Cache) -> Self {
-        let charge = cache.charge(chapters.size_bytes() + chapters.len() * Shelf::<B>::SLOT_BYTES);
-        Self { file, shelf: Shelf::new(chapters.len()), chapters, cache: cache.clone(), _charge: charge }
+    pub fn new(file: Arc<File>, index_pages: Directory, cache: &Cache) -> Self {
+        let charge = cache.charge(index_pages.size_bytes() + index_pages.len() * CacheSlots::<B>::SLOT_BYTES);
+        Self {
+            file,
+            slots: CacheSlots::new(index_pages.len()),
+            index_pages,
+            cache: cache.clone(),
+            _charge: charge,
+        }
     }
 
-    pub fn chapters(&self) -> &Directory {
-        &self.chapters
+    pub fn index_pages(&self) -> &Directory {
+        &self.index_pages
     }
 
     pub fn end(&self) -> Rank {
-        self.chapters.end
+        self.index_pages.end
     }
 
     #[inline]
-    fn chapter(&self, index: usize, uses_cache: bool) -> Result<Arc<Page<Chapter<B>>>> {
-        if let Some(chapter) = uses_cache.then(|| self.shelf.get(index)).flatten() {
-            return Ok(chapter);
+    fn index_page(&self, index: usize, uses_cache: bool) -> Result<Arc<Page<IndexPage<B>>>> {
+        if let Some(index_page) = uses_cache.then(|| self.slots.get(index)).flatten() {
+            return Ok(index_page);
         }
-        let (blocks, shared) = self.chapters.read_chapter(&self.file, index)?;
-        let heap_bytes = blocks.size_bytes() + blocks.len() * Shelf::<B>::SLOT_BYTES;
-        let (shelf, has_long_block) = (Shelf::new(blocks.len()), blocks.longest_page_bytes() > LONG_BYTES);
-        let chapter = Chapter { blocks, shelf, has_long_block, shared: B::decode_shared(&shared)? };
+        let (blocks, shared) = self.index_pages.read_index_page(&self.file, index)?;
+        let heap_bytes = blocks.size_bytes() + blocks.len() * CacheSlots::<B>::SLOT_BYTES;
+        let (slots, has_long_block) =
+            (CacheSlots::new(blocks.len()), blocks.longest_page_bytes() > LONG_BYTES);
+        let index_page = IndexPage { blocks, slots, has_long_block, shared: B::decode_shared(&shared)? };
         Ok(if uses_cache {
-            self.cache.keep(&self.shelf, index, chapter, heap_bytes)
+            self.cache.keep(&self.slots, index, index_page, heap_bytes)
         } else {
-            Page::uncached(chapter)
+            Page::uncached(index_page)
         })
     }
 
     #[inline]
-    pub(super) fn block(&self, chapter: &Chapter<B>, index: usize) -> Result<Arc<Page<B>>> {
-        let read = || self.offer(chapter, index, chapter.extent(index).read(&self.file)?);
-        chapter.shelf.get(index).map_or_else(read, Ok)
+    pub(super) fn block(&self, index_page: &IndexPage<B>, index: usize) -> Result<Arc<Page<B>>> {
+        let read = || self.offer(index_page, index, index_page.extent(index).read(&self.file)?);
+        index_page.slots.get(index).map_or_else(read, Ok)
     }
 
     /// Reads adjacent blocks from `first` on in one system call, if the operating system has them at hand.
     /// Otherwise it starts fetching them, and `blocks` stay empty.
     pub(super) fn try_read_blocks(
         &self,
-        chapter: &Chapter<B>,
+        index_page: &IndexPage<B>,
         first: usize,
         blocks: &mut [Option<Arc<Page<B>>>],
     ) -> Result<()> {
         let indexes = first..first + blocks.len();
         let mut buffers: SmallVec<[_; GROUP_BLOCKS]> =
-            indexes.clone().map(|index| vec![0; chapter.extent(index).len as usize]).collect();
+            indexes.clone().map(|index| vec![0; index_page.extent(index).len as usize]).collect();
         let mut slices: SmallVec<[_; GROUP_BLOCKS]> =
             buffers.iter_mut().map(|bytes| IoSliceMut::new(bytes)).collect();
-        if !self.file.try_read_at(chapter.extent(first).offset, &mut slices) {
+        if !self.file.try_read_at(index_page.extent(first).offset, &mut slices) {
             // A whole group of neighbours is a long scan, which must not wait for the device at every group.
             if blocks.len() == GROUP_BLOCKS {
-                chapter.blocks.read_ahead(&self.file, indexes.end);
+                index_page.blocks.read_ahead(&self.file, indexes.end);
             }
             return Ok(());
         }
         drop(slices);
         for ((block, index), bytes) in blocks.iter_mut().zip(indexes).zip(buffers) {
-            *block = Some(self.offer(chapter, index, chapter.extent(index).check(&self.file, bytes)?)?);
+            *block =
+                Some(self.offer(index_page, index, index_page.extent(index).check(&self.file, bytes)?)?);
         }
         Ok(())
     }
 
-    fn offer(&self, chapter: &Chapter<B>, index: usize, bytes: Vec<u8>) -> Result<Arc<Page<B>>> {
+    fn offer(&self, index_page: &IndexPage<B>, index: usize, bytes: Vec<u8>) -> Result<Arc<Page<B>>> {
         let heap_bytes = bytes.len();
-        Ok(self.cache.offer(&chapter.shelf, index, B::decode(bytes)?, heap_bytes))
+        Ok(self.cache.offer(&index_page.slots, index, B::decode(bytes)?, heap_bytes))
     }
 
     /// The first block that ends at or after `key`, and the rank of its first entry.
     pub fn block_at(&self, key: &Key) -> Result<Option<(Arc<Page<B>>, Rank)>> {
         let mut position = Position::new(true);
         position.seek(self, key)?;
-        let Some((chapter, index)) = position.get() else { return Ok(None) };
-        Ok(Some((self.block(chapter, index)?, chapter.blocks.pages[index].1)))
+        let Some((index_page, index)) = position.get() else { return Ok(None) };
+        Ok(Some((self.block(index_page, index)?, index_page.blocks.pages[index].1)))
     }
 }
 
 /// Moves forward through the directory of one table, which every call must name. It reads no block.
 pub(super) struct Position<B: Block> {
     uses_cache: bool,
-    chapter_index: usize,
+    index_page_index: usize,
     block_index: usize,
-    chapter: Option<Arc<Page<Chapter<B>>>>,
+    index_page: Option<Arc<Page<IndexPage<B>>>>,
 }
 
 impl<B: Block> Position<B> {
     pub fn new(uses_cache: bool) -> Self {
-        Self { uses_cache, chapter_index: 0, block_index: 0, chapter: None }
+        Self { uses_cache, index_page_index: 0, block_index: 0, index_page: None }
     }
 
     /// `None` before the first move and after the last block.
     #[inline]
-    pub fn get(&self) -> Option<(&Arc<Page<Chapter<B>>>, usize)> {
-        Some((self.chapter.as_ref()?, self.block_index))
+    pub fn get(&self) -> Option<(&Arc<Page<IndexPage<B>>>, usize)> {
+        Some((self.index_page.as_ref()?, self.block_index))
     }
 
     /// Moves to the first block that ends at or after `key`, unless it is further already.
     #[inline]
     pub fn seek(&mut self, table: &Table<B>, key: &Key) -> Result<()> {
         let is_before = |last: &Key| precedes(last, key);
-        let chapters = &table.chapters.lasts[self.chapter_index..];
-        match &self.chapter {
-            Some(chapter) if !is_before(&chapters[0]) => {
-                self.block_index += gallop(&chapter.blocks.lasts[self.block_index..], is_before);
+        let index_pages = &table.index_pages.lasts[self.index_page_index..];
+        match &self.index_page {
+            Some(index_page) if !is_before(&index_pages[0]) => {
+                self.block_index += gallop(&index_page.blocks.lasts[self.block_index..], is_before);
                 return Ok(());
             }
-            Some(_) => self.open(table, self.chapter_index + gallop(chapters, is_before))?,
-            None => self.open(table, self.chapter_index + chapters.partition_point(is_before))?,
+            Some(_) => self.open(table, self.index_page_index + gallop(index_pages, is_before))?,
+            None => self.open(table, self.index_page_index + index_pages.partition_point(is_before))?,
         }
-        if let Some(chapter) = &self.chapter {
-            let lasts = &table.chapters.lasts;
+        if let Some(index_page) = &self.index_page {
+            let lasts = &table.index_pages.lasts;
             let low = self
-                .chapter_index
+                .index_page_index
                 .checked_sub(1)
-                .map_or(&chapter.blocks.lasts[0], |previous| &lasts[previous]);
-            self.block_index = interpolate(&chapter.blocks.lasts, low, &lasts[self.chapter_index], key);
+                .map_or(&index_page.blocks.lasts[0], |previous| &lasts[previous]);
+            self.block_index = interpolate(&index_page.blocks.lasts, low, &lasts[self.index_page_index], key);
         }
         Ok(())
     }
 
     /// Moves to the first block, or to the next one.
     pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
-        match &self.chapter {
-            None => self.open(table, self.chapter_index)?,
-            Some(chapter) if self.block_index + 1 < chapter.blocks.len() => self.block_index += 1,
-            Some(_) => self.open(table, self.chapter_index + 1)?,
+        match &self.index_page {
+            None => self.open(table, self.index_page_index)?,
+            Some(index_page) if self.block_index + 1 < index_page.blocks.len() => self.block_index += 1,
+            Some(_) => self.open(table, self.index_page_index + 1)?,
         }
         Ok(())
     }
 
     fn open(&mut self, table: &Table<B>, index: usize) -> Result<()> {
-        (self.chapter_index, self.block_index, self.chapter) = (index, 0, None);
-        if index < table.chapters.len() {
-            self.chapter = Some(table.chapter(index, self.uses_cache)?);
+        (self.index_page_index, self.block_index, self.index_page) = (index, 0, None);
+        if index < table.index_pages.len() {
+            self.index_page = Some(table.index_page(index, self.uses_cache)?);
         }
         Ok(())
     }
@@ -296,27 +304,27 @@ impl<B: Block> Stream<B> {
     pub fn advance(&mut self, table: &Table<B>) -> Result<bool> {
         self.block = None;
         self.position.advance(table)?;
-        if let Some((chapter, 0)) = self.position.get() {
-            chapter.blocks.read_ahead(&table.file, 0);
+        if let Some((index_page, 0)) = self.position.get() {
+            index_page.blocks.read_ahead(&table.file, 0);
         }
         Ok(self.position.get().is_some())
     }
 
     /// The key of the block's only entry, if it has only one.
     pub fn lone_key(&self) -> Option<&Key> {
-        let (chapter, index) = self.position.get()?;
-        let Directory { pages, end, .. } = &chapter.blocks;
+        let (index_page, index) = self.position.get()?;
+        let Directory { pages, end, .. } = &index_page.blocks;
         let end = pages.get(index + 1).map_or(end, |(_, start)| start);
-        (end.entries - pages[index].1.entries == 1).then(|| chapter.last(index))
+        (end.entries - pages[index].1.entries == 1).then(|| index_page.last(index))
     }
 
     /// Reads the block, unless it has already. `None` before the first move and after the last block.
     #[inline]
     pub fn block(&mut self, table: &Table<B>) -> Result<Option<(&B, &B::Shared)>> {
-        let Some((chapter, index)) = self.position.get() else { return Ok(None) };
+        let Some((index_page, index)) = self.position.get() else { return Ok(None) };
         if self.block.is_none() {
-            self.block = Some(B::decode(chapter.extent(index).read(&table.file)?)?);
+            self.block = Some(B::decode(index_page.extent(index).read(&table.file)?)?);
         }
-        Ok(self.block.as_ref().map(|block| (block, &chapter.shared)))
+        Ok(self.block.as_ref().map(|block| (block, &index_page.shared)))
     }
 }

@@ -10,7 +10,7 @@ use super::{Directory, Extent, Root, seal};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexEncoder};
 use crate::entry::{Entry, Key};
 
-pub(super) const CHAPTER_BLOCKS_MAX: usize = 128;
+pub(super) const INDEX_PAGE_BLOCKS_MAX: usize = 128;
 
 /// The file that one or two tables are written to. Their pages may interleave.
 pub(super) struct Output<W> {
@@ -39,7 +39,7 @@ impl<W: Write> Output<W> {
 
 #[derive(Default)]
 pub(super) struct TableWriter {
-    pub chapters: Directory,
+    pub index_pages: Directory,
     blocks: Directory,
 }
 
@@ -57,10 +57,10 @@ impl TableWriter {
         Ok(())
     }
 
-    pub fn end_chapter(&mut self, output: &mut Output<impl Write>, shared: &[u8]) -> Result<()> {
+    pub fn end_index_page(&mut self, output: &mut Output<impl Write>, shared: &[u8]) -> Result<()> {
         let Some(last) = self.blocks.last() else { return Ok(()) };
         let bytes = postcard::to_stdvec(&(&self.blocks, shared)).expect("plain data serialises");
-        self.chapters.push(last, output.write_page(&bytes)?, self.blocks.end);
+        self.index_pages.push(last, output.write_page(&bytes)?, self.blocks.end);
         self.blocks = Directory::starting_at(self.blocks.end);
         Ok(())
     }
@@ -88,8 +88,8 @@ impl EntryWriter {
         let size = Rank { entries: self.pending.len() as u64, pairs: pairs as u64 };
         self.table.write_block(output, &self.bytes, last.key(), size)?;
         self.pending.clear();
-        if self.table.blocks.len() == CHAPTER_BLOCKS_MAX {
-            self.table.end_chapter(output, &[])
+        if self.table.blocks.len() == INDEX_PAGE_BLOCKS_MAX {
+            self.table.end_index_page(output, &[])
         } else {
             Ok(())
         }
@@ -97,7 +97,7 @@ impl EntryWriter {
 
     pub fn finish(mut self, output: &mut Output<impl Write>) -> Result<Directory> {
         self.end_block(output)?;
-        self.table.end_chapter(output, &[])?;
-        Ok(self.table.chapters)
+        self.table.end_index_page(output, &[])?;
+        Ok(self.table.index_pages)
     }
 }

@@ -1,4 +1,4 @@
-//! The join of a scan's keys with one run or delta.
+//! The join of a scan's keys with one run or memtable.
 
 use hexad_model::{Commit, Id, Order, Result};
 
@@ -46,7 +46,7 @@ impl Join<'_> {
 
 enum Source {
     Run { index: usize, seeker: Seeker },
-    Delta { index: usize, position: usize },
+    Memtable { index: usize, position: usize },
 }
 
 pub(super) struct Layer {
@@ -57,7 +57,7 @@ pub(super) struct Layer {
 
 #[derive(Default)]
 struct Batch {
-    /// The position of the key being matched in a delta. Past the last key, the layer is done.
+    /// The position of the key being matched in a memtable. Past the last key, the layer is done.
     key: usize,
     rows: Vec<Row>,
     has_tombstones: bool,
@@ -70,15 +70,15 @@ impl Layer {
     /// Oldest first.
     pub fn all(view: &View, order: Order) -> Vec<Self> {
         let runs = view.runs().index(order);
-        let mut layers = Vec::with_capacity(runs.len() + view.delta_count());
+        let mut layers = Vec::with_capacity(runs.len() + view.memtable_count());
         let mut add = |source| layers.push(Self { source, batch: Batch::default(), taken: 0 });
         for index in (0..runs.len()).filter(|index| runs[*index].summary.first_commit <= view.at) {
             add(Source::Run { index, seeker: Seeker::new() });
         }
-        for index in 0..view.delta_count() {
-            let (delta, at) = view.delta(index);
-            if delta.first_commit <= at && !delta.indexes[order as usize].is_empty() {
-                add(Source::Delta { index, position: 0 });
+        for index in 0..view.memtable_count() {
+            let (memtable, at) = view.memtable(index);
+            if memtable.first_commit <= at && !memtable.indexes[order as usize].is_empty() {
+                add(Source::Memtable { index, position: 0 });
             }
         }
         layers
@@ -156,9 +156,15 @@ impl Layer {
             Source::Run { index, seeker } => {
                 self.batch.join_run(join, &join.view.runs().index(join.order)[*index], seeker, min_rows)
             }
-            Source::Delta { index, position } => {
-                let (delta, at) = join.view.delta(*index);
-                self.batch.join_delta(join, &delta.indexes[join.order as usize], at, position, min_rows);
+            Source::Memtable { index, position } => {
+                let (memtable, at) = join.view.memtable(*index);
+                self.batch.join_memtable(
+                    join,
+                    &memtable.indexes[join.order as usize],
+                    at,
+                    position,
+                    min_rows,
+                );
                 Ok(())
             }
         }
@@ -213,7 +219,7 @@ impl Batch {
         Ok(())
     }
 
-    fn join_delta(
+    fn join_memtable(
         &mut self,
         join: &Join<'_>,
         entries: &[Entry],

@@ -1,6 +1,6 @@
 //! The merge join of a sorted list of keys with one ordering.
 //!
-//! A snapshot is a stack of layers: runs, deltas and overlays. Each layer is joined with the keys on its own,
+//! A snapshot is a stack of layers: runs, memtables and overlays. Each layer is joined with the keys on its own,
 //! a batch at a time, and each side of that join gallops to the other's next value. So a young layer with
 //! nothing for these keys costs a few seeks in all, not one for each key. Only the *matches* are merged, two
 //! layers at a time from the youngest up, so that the many rows of the oldest are compared only once.

@@ -114,7 +114,7 @@ fn a_full_disk_refuses_commits_serves_reads_and_recovers() {
             world.disk(1).set_capacity(Some(world.disk(1).used_bytes() + room_bytes));
             let refused =
                 (1..100).find(|commit| store.apply(*commit, &numbered_commit(*commit, 200)).is_err());
-            let refused = refused.expect("the deltas outgrow their memory");
+            let refused = refused.expect("the memtables outgrow their memory");
             assert_eq!(store.applied(), refused - 1);
             assert_holds(&store, refused - 1, 200);
 

@@ -1,4 +1,4 @@
-//! What only shows in a store of some size: many chapters, bounded memory, few runs, real threads.
+//! What only shows in a store of some size: many index pages, bounded memory, few runs, real threads.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -34,7 +34,7 @@ fn a_store_far_larger_than_its_memory_keeps_few_runs() {
             store.set_horizon(commit.saturating_sub(50));
             (0..10).for_each(|_| _ = store.compact_step().unwrap());
             assert!(store.stats().runs <= 12, "{:?}", store.stats());
-            assert!(env.memory.used(Pool::Delta) <= env.memory.limit(Pool::Delta));
+            assert!(env.memory.used(Pool::Memtable) <= env.memory.limit(Pool::Memtable));
             quads.apply(&changes);
             terms.extend(changes.terms.iter().map(|term| term.to_owned()).zip(changes.term_ids));
         }
@@ -123,9 +123,9 @@ fn remembered_clears_count_against_the_memory_budget_until_they_are_compacted() 
         let clears = changes.term_ids.iter().copied().map(GraphTarget::One).collect();
         store.apply(2, &ShardChanges { clears, ..ShardChanges::default() }).unwrap();
         store.flush().unwrap();
-        assert!(env.memory.used(Pool::Delta) >= 10_000 * size_of::<Id>());
+        assert!(env.memory.used(Pool::Memtable) >= 10_000 * size_of::<Id>());
         settle(&store);
-        assert_eq!(env.memory.used(Pool::Delta), 0);
+        assert_eq!(env.memory.used(Pool::Memtable), 0);
     });
 }
 
@@ -168,7 +168,7 @@ fn estimates_and_heavy_objects_come_from_counts() {
         let mut changes = numbered_commit(0, 30_000);
         changes.inserts.iter_mut().take(2 * 6000).for_each(|(_, quad)| quad.object = Id(77));
         store.apply(1, &changes).unwrap();
-        for _ in ["in a delta", "in a run"] {
+        for _ in ["in a memtable", "in a run"] {
             assert_eq!(store.heavy_objects(100), [(Id(77), 6000)]);
             let snapshot = store.snapshot(1).unwrap();
             let estimate = |order, prefix: &[Id]| snapshot.estimate(order, prefix).unwrap();

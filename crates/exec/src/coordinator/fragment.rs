@@ -15,10 +15,10 @@ use crate::rows::Batch;
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
 const PIPELINE_OPS_MAX: usize = 24;
 
-/// Rows, as the work that would produce them. A copy does that work again, so a flow is copied only when
+/// Rows, as the work that would produce them. A copy does that work again, so a fragment is copied only when
 /// it has none left to do: see `Coordinator::share`.
 #[derive(Clone)]
-pub(super) struct Flow {
+pub(super) struct Fragment {
     /// The rows are those of all branches together. With no branch, there are surely none.
     pub branches: Vec<Branch>,
     pub vars: VarSet,
@@ -54,10 +54,10 @@ pub(super) struct Relation {
     /// Every shard that has rows, with the batches that were sent to the shard itself.
     pub parts: BTreeMap<ShardIndex, Vec<Due>>,
     pub route: Route,
-    /// The batches that wait at each deputy, as the relation `held_id`.
+    /// The batches that wait at each shuffle relay, as the relation `held_id`.
     pub held: BTreeMap<ShardIndex, Vec<Due>>,
     pub held_id: RelationId,
-    /// The few rows that came here, by the deputy of their cell.
+    /// The few rows that came here, by the shuffle relay of their cell.
     pub returned: BTreeMap<ShardIndex, Batch>,
     pub _grant: Grant,
 }
@@ -80,7 +80,7 @@ pub(super) enum Location {
 
 /// What the rest of the query needs from some rows.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Want {
+pub(super) struct RequiredProperties {
     pub vars: VarSet,
     /// Whether it matters how often a row occurs.
     pub counted: bool,
@@ -90,7 +90,7 @@ pub(super) struct Want {
     pub outer: VarSet,
 }
 
-impl Want {
+impl RequiredProperties {
     pub fn and(&self, vars: &VarSet) -> Self {
         Self { vars: self.vars.union(vars), ..self.clone() }
     }
@@ -101,7 +101,7 @@ impl Want {
     }
 }
 
-impl Flow {
+impl Fragment {
     pub fn new(start: Start, vars: VarSet, location: Location, rows: f64) -> Self {
         let branch = Branch { start, ops: Vec::new(), builds: Vec::new(), width: vars.iter().count() };
         Self { branches: vec![branch], certain: vars.clone(), vars, location, rows, may_repeat: false }
@@ -140,7 +140,7 @@ impl Flow {
         self.branches.iter().any(|branch| !branch.ops.is_empty())
     }
 
-    pub fn union(flows: impl IntoIterator<Item = Self>) -> Self {
+    pub fn union(fragments: impl IntoIterator<Item = Self>) -> Self {
         let join = |mut a: Self, b: Self| {
             a.branches.extend(b.branches);
             Self {
@@ -152,10 +152,10 @@ impl Flow {
                 may_repeat: true,
             }
         };
-        flows.into_iter().filter(|flow| !flow.is_empty()).reduce(join).unwrap_or_else(Self::empty)
+        fragments.into_iter().filter(|fragment| !fragment.is_empty()).reduce(join).unwrap_or_else(Self::empty)
     }
 
-    /// Adds an operator. Call it after [`Flow::binds`], so that the operator's output is counted in the width.
+    /// Adds an operator. Call it after [`Fragment::binds`], so that the operator's output is counted in the width.
     pub fn then(mut self, op: Op) -> Self {
         // A reduction gives a column for each key, even one that no row binds.
         if let Op::Reduce(reduce) = &op {
@@ -203,12 +203,12 @@ impl Flow {
         self
     }
 
-    pub fn project(self, want: &Want) -> Self {
-        if self.vars.is_subset(&want.vars) {
+    pub fn project(self, required: &RequiredProperties) -> Self {
+        if self.vars.is_subset(&required.vars) {
             return self;
         }
-        let vars = self.vars.intersection(&want.vars).to_vec();
-        self.then(Op::Project { vars, counted: want.counted }).narrowed(&want.vars)
+        let vars = self.vars.intersection(&required.vars).to_vec();
+        self.then(Op::Project { vars, counted: required.counted }).narrowed(&required.vars)
     }
 
     /// Binds `var` or, where it is bound, keeps the rows that agree.
@@ -218,17 +218,20 @@ impl Flow {
         self.binds(&VarSet::of(var), &certain).then(Op::Assign { var, value })
     }
 
-    /// As [`Flow::assign`], and `from` goes.
+    /// As [`Fragment::assign`], and `from` goes.
     pub fn rename(self, from: Var, to: Var) -> Self {
         let (location, may_repeat) = (self.location.clone(), self.may_repeat);
-        let mut flow = self.assign(to, Operand::Var(from));
+        let mut fragment = self.assign(to, Operand::Var(from));
         if let Location::Home { var, hub_free } = location
             && var == from
         {
-            flow.location = Location::Home { var: to, hub_free };
+            fragment.location = Location::Home { var: to, hub_free };
         }
-        let vars = flow.vars.difference(&VarSet::of(from));
-        Self { may_repeat, ..flow.project(&Want { vars, counted: true, ..Want::default() }) }
+        let vars = fragment.vars.difference(&VarSet::of(from));
+        Self {
+            may_repeat,
+            ..fragment.project(&RequiredProperties { vars, counted: true, ..RequiredProperties::default() })
+        }
     }
 
     /// Merges equal rows within each task, if there are likely to be any.
@@ -241,13 +244,13 @@ impl Flow {
         self.then(Op::Reduce(Reduce { keys, fold, complete: false, finishes: false }))
     }
 
-    /// Makes the rows as few and as narrow as `want` allows, before they are stored or shipped.
-    pub fn trim(self, want: &Want) -> Self {
-        let flow = match want.cap {
+    /// Makes the rows as few and as narrow as `required` allows, before they are stored or shipped.
+    pub fn trim(self, required: &RequiredProperties) -> Self {
+        let fragment = match required.cap {
             Some(cap) if self.has_work() => self.then(Op::Truncate(cap)),
             _ => self,
         };
-        flow.project(want).combine(want.counted)
+        fragment.project(required).combine(required.counted)
     }
 
     /// Whether rows that agree on `keys` are sure to be on one shard.

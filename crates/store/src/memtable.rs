@@ -1,6 +1,6 @@
 //! Recent commits, in memory, as plain sorted arrays.
 //!
-//! A delta never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
+//! A memtable never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
 //! are merged, which keeps their number logarithmic.
 
 use hexad_model::{Commit, Id, ShardChanges, Side, TermList, TermRef};
@@ -9,15 +9,15 @@ use hexad_runtime::{Memory, Pool, Reservation};
 use crate::entry::Entry;
 use crate::file::{hash_key, term_key};
 
-pub(crate) struct Delta {
+pub(crate) struct Memtable {
     pub first_commit: Commit,
     pub indexes: [Vec<Entry>; 6],
-    pub terms: DeltaTerms,
+    pub terms: MemtableTerms,
     charge: Reservation,
 }
 
 #[derive(Default)]
-pub(crate) struct DeltaTerms {
+pub(crate) struct MemtableTerms {
     /// In the order of their arrival, which is the order of `ids`.
     terms: TermList,
     ids: Vec<Id>,
@@ -26,8 +26,8 @@ pub(crate) struct DeltaTerms {
     by_hash: Vec<(u64, u32)>,
 }
 
-impl Delta {
-    /// About what [`Delta::new`] will take.
+impl Memtable {
+    /// About what [`Memtable::new`] will take.
     pub fn bytes_for(changes: &ShardChanges) -> usize {
         (changes.deletes.len() + changes.inserts.len()) * 3 * size_of::<Entry>()
             + changes.terms.size_bytes()
@@ -35,7 +35,7 @@ impl Delta {
             + size_of::<Self>()
     }
 
-    /// `charge` covers [`Delta::bytes_for`].
+    /// `charge` covers [`Memtable::bytes_for`].
     pub fn new(commit: Commit, changes: &ShardChanges, charge: Reservation) -> Self {
         let mut indexes: [Vec<Entry>; 6] = Default::default();
         for side in Side::BOTH {
@@ -58,7 +58,7 @@ impl Delta {
         Self {
             first_commit: commit,
             indexes,
-            terms: DeltaTerms::new(&changes.term_ids, &changes.terms),
+            terms: MemtableTerms::new(&changes.term_ids, &changes.terms),
             charge,
         }
     }
@@ -69,14 +69,14 @@ impl Delta {
 
     /// `None` if there is no memory for the copy.
     pub fn merge(older: &Self, newer: &Self, memory: &Memory) -> Option<Self> {
-        let charge =
-            memory.try_reserve(Pool::Delta, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
+        let charge = memory
+            .try_reserve(Pool::Memtable, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
         Some(Self {
             first_commit: older.first_commit,
             indexes: std::array::from_fn(|order| {
                 merge(&older.indexes[order], &newer.indexes[order], Entry::precedes)
             }),
-            terms: DeltaTerms::merge(&older.terms, &newer.terms),
+            terms: MemtableTerms::merge(&older.terms, &newer.terms),
             charge,
         })
     }
@@ -98,7 +98,7 @@ fn merge<T: Copy>(mut older: &[T], newer: &[T], is_before: impl Fn(&T, &T) -> bo
     merged
 }
 
-impl DeltaTerms {
+impl MemtableTerms {
     fn new(ids: &[Id], terms: &TermList) -> Self {
         let mut by_id: Vec<_> = ids.iter().map(|id| term_key(*id)).zip(0..).collect();
         let mut by_hash: Vec<_> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
