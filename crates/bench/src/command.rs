@@ -12,7 +12,7 @@ use crate::graph::Graph;
 use crate::scenario::Scenario;
 use crate::session::Session;
 use crate::traffic::{ClientArgs, Pace};
-use crate::workload::{Class, sample_query};
+use crate::workload::Mix;
 
 /// The timetable is made in advance, and every query's outcome is kept: about 1 kB each.
 const QUERIES_MAX: f64 = 20_000_000.0;
@@ -28,6 +28,16 @@ pub enum Mode {
     Search,
     /// Only writes, as fast as --writers clients can send them.
     PeakWrites,
+}
+
+/// Which queries a run sends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum MixName {
+    /// Eleven fixed classes of query.
+    Main,
+    /// 100 templates that --mix-seed draws from a grammar, in the classes short, medium and long.
+    Varied,
 }
 
 /// Sends the benchmark's queries and writes to a store that holds `hexad generate`'s graph, and checks the
@@ -46,6 +56,12 @@ pub struct BenchArgs {
     /// What to measure.
     #[arg(long, value_enum, default_value_t = Mode::Open)]
     pub mode: Mode,
+    /// Which queries to send.
+    #[arg(long, value_enum, default_value_t = MixName::Main)]
+    pub mix: MixName,
+    /// Decides the templates of the varied mix [default: 1]
+    #[arg(long, value_name = "SEED")]
+    pub mix_seed: Option<u64>,
     /// Provokes one failure of scale, in place of the mode. A missed target makes the exit status 1.
     #[arg(long, value_enum, conflicts_with = "mode")]
     pub scenario: Option<Scenario>,
@@ -73,16 +89,16 @@ pub struct BenchArgs {
     /// Begins the warm-up at this time, in seconds since 1970, so that a fault can be timed to the run.
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub start_at: Option<Duration>,
-    /// Queries of each class, in serial mode.
+    /// Queries of each class or template, in serial mode.
     #[arg(long, value_name = "N", default_value_t = 100)]
     pub rounds: usize,
-    /// Runs only these classes, in proportion to their shares.
-    #[arg(long, value_name = "CLASS", value_enum, value_delimiter = ',')]
-    pub only: Vec<Class>,
+    /// Runs only these classes or templates, in proportion to their shares. --print-queries shows their names.
+    #[arg(long, value_name = "CLASS", value_delimiter = ',')]
+    pub only: Vec<String>,
     /// Decides arrivals, constants and writes [default: the graph's seed]
     #[arg(long, value_name = "SEED")]
     pub traffic_seed: Option<u64>,
-    /// Checks this many answers of each class [default: all up to 10M triples, and 30 above]
+    /// Checks this many answers of each class or template [default: all up to 10M triples, and 30 above]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(20..))]
     pub check: Option<u16>,
     /// Accepts a number of the right value with another spelling or datatype, as some stores return.
@@ -97,7 +113,7 @@ pub struct BenchArgs {
     /// Writes the report to PREFIX.json and its plot to PREFIX.svg.
     #[arg(long, value_name = "PREFIX", default_value = "hexad-bench")]
     pub out: PathBuf,
-    /// Prints one query of each class, and sends nothing.
+    /// Prints one query of each class or template, and sends nothing.
     #[arg(long)]
     pub print_queries: bool,
     #[command(flatten)]
@@ -108,9 +124,10 @@ impl BenchArgs {
     /// Starts an async runtime of its own, so it must be called outside of one.
     pub fn run(self) -> Result<()> {
         let graph = Graph::new(self.triples, self.seed)?;
+        let mix = self.queries()?;
         if self.print_queries {
-            for class in self.classes() {
-                writeln!(std::io::stdout(), "# {class}\n{}", sample_query(&graph, class))?;
+            for entry in mix.entries() {
+                writeln!(std::io::stdout(), "# {}\n{}", entry.shape(), entry.sample(&graph))?;
             }
             return Ok(());
         }
@@ -144,8 +161,14 @@ impl BenchArgs {
         Ok(())
     }
 
-    pub(crate) fn classes(&self) -> Vec<Class> {
-        Class::ALL.into_iter().filter(|class| self.only.is_empty() || self.only.contains(class)).collect()
+    /// The seed of the templates, if the mix has any.
+    pub(crate) fn template_seed(&self) -> Option<u64> {
+        (self.mix == MixName::Varied).then(|| self.mix_seed.unwrap_or(1))
+    }
+
+    pub(crate) fn queries(&self) -> Result<Mix> {
+        ensure!(self.mix == MixName::Varied || self.mix_seed.is_none(), "--mix-seed needs --mix varied");
+        self.template_seed().map_or_else(Mix::main, Mix::varied).only(&self.only)
     }
 
     pub(crate) fn pace(&self) -> Option<Pace> {

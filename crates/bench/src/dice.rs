@@ -52,6 +52,13 @@ impl Dice {
         choices[self.below(choices.len() as u64) as usize]
     }
 
+    /// Puts `items` in a uniformly random order.
+    pub fn shuffle<T>(&mut self, items: &mut [T]) {
+        for last in (1..items.len()).rev() {
+            items.swap(last, self.below(last as u64 + 1) as usize);
+        }
+    }
+
     /// One of `choices`, whose weights are percentages that add up to 100.
     pub fn weighted<T: Copy>(&mut self, choices: &[(u64, T)]) -> T {
         let mut roll = self.below(100);

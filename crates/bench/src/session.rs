@@ -17,8 +17,8 @@ use crate::workload::{Moment, Query, Record, Transaction, WRITTEN_KINDS};
 
 /// Every answer is checked up to this size.
 const CHECK_ALL_TRIPLES: u64 = 10_000_000;
-/// Above it, this many of each class: enough that 20 remain if some fail.
-const CHECKS_PER_CLASS: usize = 30;
+/// Above it, this many of each class or template: enough that 20 remain if some fail.
+const CHECKS_PER_SHAPE: usize = 30;
 const AUDITED_WRITES: usize = 100;
 
 pub const P99_LIMIT: Duration = Duration::from_secs(1);
@@ -50,7 +50,7 @@ impl Session {
         let readers = Readers {
             graph: graph.clone(),
             client: client.clone(),
-            classes: args.classes().into(),
+            mix: Arc::new(args.queries()?),
             numbers: if args.numbers_by_value { Numbers::ByValue } else { Numbers::Exact },
         };
         let session = Session { args, graph, client, readers, writers, dice, names_commits };
@@ -121,7 +121,7 @@ impl Session {
     async fn cool_down(&self) {
         let lookups = vec![Query::Lookup { entity: Entity::new(Kind::Gene, 0) }; 20];
         for _ in 0..COOL_DOWN_PROBES {
-            let is_prompt = |asked: &Asked| asked.answer.is_ok() && asked.wait_ms < asked.class.limit_ms();
+            let is_prompt = |asked: &Asked| asked.answer.is_ok() && asked.wait_ms < asked.shape.limit_ms();
             if self.readers.one_at_a_time(lookups.clone()).await.iter().all(is_prompt) {
                 return;
             }
@@ -139,10 +139,10 @@ impl Session {
         // An answer that names no commit cannot be checked while writes go on: it is asked again afterwards.
         let check_afterwards = pace.is_some() && !self.names_commits;
         let sampling = match self.args.check {
-            _ if check_afterwards => Sampling::PerClass(0),
-            Some(count) => Sampling::PerClass(count.into()),
+            _ if check_afterwards => Sampling::PerShape(0),
+            Some(count) => Sampling::PerShape(count.into()),
             None if self.graph.triples() <= CHECK_ALL_TRIPLES => Sampling::All,
-            None => Sampling::PerClass(CHECKS_PER_CLASS),
+            None => Sampling::PerShape(CHECKS_PER_SHAPE),
         };
         let window = Window::from_now(self.args.warm_up(), self.args.duration());
         let (running, stop) = watch::channel(());
@@ -174,14 +174,17 @@ impl Session {
         self.check(&mut verdict, &asked)?;
         if check_afterwards || rate.is_none() {
             self.cool_down().await;
-            let queries = self.readers.rounds(CHECKS_PER_CLASS, &self.dice.fork(step));
+            let queries = self.readers.rounds(CHECKS_PER_SHAPE, &self.dice.fork(step));
             self.check(&mut verdict, &self.readers.one_at_a_time(queries).await)?;
         }
         if pace.is_some() {
             self.audit(&mut verdict).await?;
         }
         self.explain(&mut verdict).await?;
-        Ok(Run::new(Measured { rate, pace, seconds, asked, written, nodes, failovers, verdict }))
+        Ok(Run::new(
+            Measured { rate, pace, seconds, asked, written, nodes, failovers, verdict },
+            &self.readers.mix,
+        ))
     }
 
     async fn serial(&self) -> Result<Run> {
@@ -198,7 +201,10 @@ impl Session {
         self.check(&mut verdict, &asked)?;
         self.explain(&mut verdict).await?;
         let (written, nodes, failovers) = (Vec::new(), Vec::new(), self.client.take_failovers());
-        Ok(Run::new(Measured { rate: None, pace: None, seconds, asked, written, nodes, failovers, verdict }))
+        Ok(Run::new(
+            Measured { rate: None, pace: None, seconds, asked, written, nodes, failovers, verdict },
+            &self.readers.mix,
+        ))
     }
 
     fn check(&self, verdict: &mut Verdict, asked: &[Asked]) -> Result<()> {
@@ -235,7 +241,7 @@ impl Session {
     async fn explain(&self, verdict: &mut Verdict) -> Result<()> {
         for query in std::mem::take(&mut verdict.suspects) {
             let Ok(reply) = self.client.query(query.text(&self.graph), true).await else { continue };
-            let oracle = Oracle::new(&self.graph, &self.writers.record(), &[&query])?;
+            let mut oracle = Oracle::new(&self.graph, &self.writers.record(), &[&query])?;
             let found = match oracle.differences(
                 &query,
                 Moment::LATEST,
@@ -246,7 +252,7 @@ impl Session {
                 Ok(rows) => format!("these rows too many (+) or too few (-):\n{}", rows.join("\n")),
                 Err(why) => format!("{why:#}"),
             };
-            verdict.faults.push(format!("asked again, {} gives {found}", query.class()));
+            verdict.faults.push(format!("asked again, {} gives {found}", query.shape()));
         }
         Ok(())
     }

@@ -5,21 +5,21 @@
 //! commit they name. Together: each answer is one committed snapshot, with every acknowledged write in it.
 
 use anyhow::Result;
-use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::graph::Graph;
 use crate::oracle::Oracle;
 use crate::traffic::{Answer, Asked, Reading, Written};
-use crate::workload::{Moment, Query, Record};
+use crate::workload::{Moment, Query, Record, Shape};
 
 const FAULTS_KEPT: usize = 5;
 
 #[derive(Debug, Default, Serialize)]
 pub struct Verdict {
-    /// How many answers the oracle checked, in the order of `Class::ALL`.
+    /// How many answers the oracle checked, for each shape.
     #[serde(skip)]
-    pub checked_by_class: [usize; 11],
+    pub checked_by_shape: FxHashMap<Shape, usize>,
     pub checked: usize,
     pub wrong: usize,
     /// The first few, in words.
@@ -54,14 +54,14 @@ impl Verdict {
         names_commits: bool,
     ) -> Result<()> {
         let mut readings: Vec<(&Reading, Moment)> = Vec::new();
-        for (class, answer) in
-            asked.iter().filter_map(|asked| Some((asked.class, asked.answer.as_ref().ok()?)))
+        for (shape, answer) in
+            asked.iter().filter_map(|asked| Some((asked.shape, asked.answer.as_ref().ok()?)))
         {
             let Answer { commit, floor, ref reading, .. } = *answer;
             match commit {
-                None if names_commits => self.fault(format!("an answer to {class} names no commit")),
+                None if names_commits => self.fault(format!("an answer to {shape} names no commit")),
                 Some(commit) if commit < floor => self.fault(format!(
-                    "an answer to {class} is from commit {commit}, but commit {floor} had been seen \
+                    "an answer to {shape} is from commit {commit}, but commit {floor} had been seen \
                      before it was asked"
                 )),
                 _ => {
@@ -71,12 +71,12 @@ impl Verdict {
             }
         }
         let queries: Vec<_> = readings.iter().map(|(reading, _)| &reading.query).collect();
-        let oracle = Oracle::new(graph, record, &queries)?;
-        let expected: Vec<_> =
-            readings.par_iter().map(|(reading, at)| oracle.expected(&reading.query, *at)).collect();
+        let mut oracle = Oracle::new(graph, record, &queries)?;
+        let asked: Vec<_> = readings.iter().map(|(reading, at)| (&reading.query, *at)).collect();
+        let expected = oracle.expected_each(&asked);
         for ((Reading { query, digest }, at), expected) in readings.into_iter().zip(expected) {
             self.checked += 1;
-            self.checked_by_class[query.class() as usize] += 1;
+            *self.checked_by_shape.entry(query.shape()).or_default() += 1;
             let found = match digest {
                 Ok(digest) if *digest == expected => continue,
                 Ok(digest) if digest.rows == expected.rows => "as many, but not the same".to_owned(),
@@ -84,9 +84,9 @@ impl Verdict {
                 Err(why) => format!("none that can be read ({why})"),
             };
             let when = if names_commits { format!(" at commit {}", at.commit) } else { String::new() };
-            let (class, rows) = (query.class(), expected.rows);
+            let (shape, rows) = (query.shape(), expected.rows);
             self.fault(format!(
-                "{class}{when} should have {rows} rows, and has {found}:\n{}",
+                "{shape}{when} should have {rows} rows, and has {found}:\n{}",
                 query.text(graph)
             ));
             if self.suspects.len() < FAULTS_KEPT {

@@ -5,14 +5,14 @@ mod reference;
 use hexad_bench::dice::Dice;
 use hexad_bench::graph::{Entity, Kind, Link, Status};
 use hexad_bench::oracle::{Digest, Numbers, Oracle};
-use hexad_bench::workload::{Curator, Edge, Moment, Query, Record, Transaction};
+use hexad_bench::workload::{Curator, Edge, Moment, Query, Record, Shape, Transaction};
 use hexad_bench::{Class, Graph};
 use rayon::prelude::*;
 use reference::Reference;
 use serde_json::{Value, json};
 
 fn digest(json: &[u8], query: &Query) -> Digest {
-    Digest::of_json(json, query.class(), Numbers::Exact).unwrap()
+    Digest::of_json(json, &query.layout(), Numbers::Exact).unwrap()
 }
 
 /// Random queries, and those that reach what random ones seldom do: limits, the root, written entities.
@@ -63,22 +63,20 @@ fn it_agrees_with_spareval_before_between_and_after_writes() {
             }
         }
     }
-    let oracle = Oracle::new(&graph, &record, &queries.iter().collect::<Vec<_>>()).unwrap();
+    let mut oracle = Oracle::new(&graph, &record, &queries.iter().collect::<Vec<_>>()).unwrap();
     for &(query, at, answer) in &answers {
         assert_eq!(oracle.expected(query, at), answer, "at {at:?}: {}", query.text(&graph));
     }
     for class in Class::ALL {
-        let of_class = || answers.iter().filter(move |(query, ..)| query.class() == class);
+        let of_class = || answers.iter().filter(move |(query, ..)| query.shape() == Shape::Main(class));
         assert!(of_class().any(|(.., answer)| answer.rows > 0), "{class} is always empty");
         let is_changed =
             of_class().any(|&(query, _, answer)| oracle.expected(query, Moment::LATEST) != answer);
         assert_eq!(is_changed, class != Class::Triangles, "whether writes change {class}");
     }
-    assert!(
-        answers
-            .iter()
-            .any(|(query, _, answer)| query.class() == Class::PapersOnCompound && answer.rows == 100)
-    );
+    assert!(answers.iter().any(
+        |(query, _, answer)| query.shape() == Shape::Main(Class::PapersOnCompound) && answer.rows == 100
+    ));
 }
 
 #[test]
@@ -124,8 +122,8 @@ fn any_change_to_an_answer_changes_its_digest() {
     let read = |class: Class, numbers, rows: &[Value]| {
         let renamed = json!({"head": {"vars": ["c", "n"]}, "results": {"bindings": rows}})
             .to_string()
-            .replace("\"n\"", &format!("\"{}\"", class.columns()[1]));
-        Digest::of_json(renamed.as_bytes(), class, numbers).ok()
+            .replace("\"n\"", &format!("\"{}\"", class.layout().columns[1]));
+        Digest::of_json(renamed.as_bytes(), &class.layout(), numbers).ok()
     };
     let with = |path: &str, value: Value| {
         let mut changed = row("a", "1");
@@ -150,13 +148,13 @@ fn any_change_to_an_answer_changes_its_digest() {
         for rows in wrong {
             assert_ne!(read(class, Numbers::Exact, &rows), right, "{rows:?}");
         }
-        assert_eq!(read(class, Numbers::Exact, &[b(), a(), a(), b()]) == right, !class.is_ordered());
+        assert_eq!(read(class, Numbers::Exact, &[b(), a(), a(), b()]) == right, !class.layout().is_ordered);
         assert_eq!(read(class, Numbers::ByValue, &[int.clone(), a(), b(), b()]), right);
     }
     assert!(
         Digest::of_json(
             br#"{"head":{"vars":["c","t"]},"results":{"bindings":["#,
-            Class::AllPaths,
+            &Class::AllPaths.layout(),
             Numbers::Exact
         )
         .is_err()
@@ -173,9 +171,10 @@ fn it_answers_a_sample_of_two_billion_triples() {
         Class::ALL.repeat(30).into_iter().map(|class| Query::draw(&graph, class, &mut dice)).collect();
     let began = std::time::Instant::now();
     let record = Record::open(None, &graph).unwrap();
-    let oracle = Oracle::new(&graph, &record, &queries.iter().collect::<Vec<_>>()).unwrap();
+    let mut oracle = Oracle::new(&graph, &record, &queries.iter().collect::<Vec<_>>()).unwrap();
     println!("gathered after {:.1?}", began.elapsed());
-    let rows: Vec<_> = queries.par_iter().map(|query| oracle.expected(query, Moment::LATEST).rows).collect();
+    let asked: Vec<_> = queries.iter().map(|query| (query, Moment::LATEST)).collect();
+    let rows: Vec<_> = oracle.expected_each(&asked).iter().map(|digest| digest.rows).collect();
     println!("answered after {:.1?}", began.elapsed());
     let paths: u64 = rows.iter().skip(Class::AllPaths as usize).step_by(Class::ALL.len()).sum();
     assert!((60_000..160_000).contains(&(paths / 30)), "{paths} paths from 30 genes");

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use attributes::{LATEST_YEAR, Status, YEARS};
 pub use links::{Link, Targets};
 pub use ntriples::{Part, push_triple};
-pub use triples::{LG, Predicate, RDFS, Value, XSD};
+pub use triples::{CLASSES_PER_KIND, LG, Predicate, RDFS, Value, XSD};
 
 use crate::dice::Dice;
 use crate::shuffle::Shuffle;
@@ -34,7 +34,7 @@ const TRIPLES_PER_1000_ENTITIES: u64 = 21_080;
 /// Each kind has names for at least this many entities beyond those generated.
 const SPARE_NAMES: u64 = 1 << 26;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     Gene,
     Protein,
@@ -54,13 +54,18 @@ impl Kind {
         [4, 10, 20, 50, 15, 1][self as usize]
     }
 
+    /// The predicate of its human-readable name.
+    pub fn label(self) -> Predicate {
+        if self == Kind::Paper { Predicate::Title } else { Predicate::Label }
+    }
+
     /// The local name of its class.
     pub fn name(self) -> &'static str {
         ["Gene", "Protein", "Compound", "Paper", "Trial", "Disease"][self as usize]
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Entity {
     pub kind: Kind,
     pub number: u32,

@@ -10,14 +10,17 @@ pub const LG: &str = "http://example.org/lifegraph/";
 pub const RDFS: &str = "http://www.w3.org/2000/01/rdf-schema#";
 pub const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 
-const CLASSES_PER_KIND: u64 = 255;
+/// Besides its own class and `lg:Entity`, an entity has a few of this many.
+pub const CLASSES_PER_KIND: u64 = 255;
 
 macro_rules! predicates {
     ($($other:ident = $iri:literal),* ; $($ours:ident = $name:literal),*) => {
-        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
         pub enum Predicate { $($other,)* $($ours),* }
 
         impl Predicate {
+            pub const ALL: &[Predicate] = &[$(Predicate::$other,)* $(Predicate::$ours),*];
+
             pub fn iri(self) -> &'static str {
                 match self {
                     $(Predicate::$other => $iri,)*
@@ -38,6 +41,18 @@ predicates! {
     Mentions = "mentions", Phase = "phase", Published = "published", ReportsOn = "reportsOn",
     Started = "started", Status = "status", Synonym = "synonym", Targets = "targets", Title = "title",
     Year = "year"
+}
+
+impl Predicate {
+    /// Its IRI without the namespace.
+    pub fn local_name(self) -> &'static str {
+        self.iri().rsplit(['/', '#']).next().unwrap_or_default()
+    }
+
+    /// The link that it stands for, unless it is an attribute.
+    pub fn link(self) -> Option<Link> {
+        Link::ALL.into_iter().find(|link| link.predicate() == self)
+    }
 }
 
 /// An RDF term. The benchmark has no blank nodes.
@@ -107,14 +122,46 @@ impl Graph {
         }
     }
 
+    /// Calls `visit` with each of the entity's values for a predicate that is not a link, as generated.
+    /// It generates only the part of the entity that the predicate is in.
+    pub fn attribute(&self, entity: Entity, wanted: Predicate, mut visit: impl FnMut(Value)) {
+        let visit = |predicate, value: Value| {
+            if predicate == wanted {
+                visit(value);
+            }
+        };
+        let out = &mut Speller { text: String::with_capacity(256), visit };
+        match wanted {
+            Predicate::Type => {
+                self.describe_classes(entity, out);
+                // `lg:Withdrawn` is among a compound's details.
+                if entity.kind == Kind::Compound {
+                    self.describe_details(entity, out);
+                }
+            }
+            Predicate::Accession => out.text(wanted, |text| self.push_accession(entity, text)),
+            Predicate::Label | Predicate::Title if wanted != entity.kind.label() => {}
+            Predicate::Label | Predicate::Title => out.text(wanted, |text| self.push_label(entity, text)),
+            Predicate::Synonym => self.describe_synonyms(entity, out),
+            _ => self.describe_details(entity, out),
+        }
+    }
+
     fn describe_attributes(&self, entity: Entity, out: &mut Speller<impl FnMut(Predicate, Value)>) {
         self.describe_classes(entity, out);
         out.text(Predicate::Accession, |text| self.push_accession(entity, text));
-        let label = if entity.kind == Kind::Paper { Predicate::Title } else { Predicate::Label };
-        out.text(label, |text| self.push_label(entity, text));
+        out.text(entity.kind.label(), |text| self.push_label(entity, text));
+        self.describe_synonyms(entity, out);
+        self.describe_details(entity, out);
+    }
+
+    fn describe_synonyms(&self, entity: Entity, out: &mut Speller<impl FnMut(Predicate, Value)>) {
         self.synonyms(entity, &mut out.text, |text, language| {
             (out.visit)(Predicate::Synonym, Value::Tagged(text, language))
         });
+    }
+
+    fn describe_details(&self, entity: Entity, out: &mut Speller<impl FnMut(Predicate, Value)>) {
         let dice = &mut self.dice(entity, Field::Details);
         match entity.kind {
             Kind::Gene => out.integer(Predicate::Chromosome, dice.between(1, 22)),

@@ -1,4 +1,4 @@
-//! Each class of query, as loops.
+//! Each class of the main mix, as loops.
 //!
 //! Type patterns need no test: a link's subject and object always have their kind's class, and classes
 //! are never deleted.
@@ -6,11 +6,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Oracle, Row};
+use super::backward::Wanted;
+use super::{Oracle, Row, templates};
 use crate::graph::{Entity, Kind, LATEST_YEAR, LG, Link, Predicate, Status, Value, YEARS};
 use crate::workload::{Edge, Moment, Query};
 
-type Emit<'a> = &'a mut dyn FnMut(&Row);
+pub(super) type Emit<'a> = &'a mut dyn FnMut(&Row);
 
 /// One number for a year of a journal.
 pub fn volume(year: u32, journal: u32) -> u32 {
@@ -34,13 +35,14 @@ fn decimal(digits: &str) -> Option<Value<'_>> {
 }
 
 /// The graph as it was at one moment.
-struct Snapshot<'a> {
-    oracle: &'a Oracle<'a>,
-    at: Moment,
+pub(super) struct Snapshot<'a> {
+    pub oracle: &'a Oracle<'a>,
+    pub at: Moment,
 }
 
 impl Oracle<'_> {
-    pub(super) fn answer(&self, query: &Query, at: Moment, emit: Emit) {
+    /// Fails, with no rows, for a query of the varied mix that needs more backward edges.
+    pub(super) fn answer(&self, query: &Query, at: Moment, emit: Emit) -> Result<(), Wanted> {
         let graph = Snapshot { oracle: self, at };
         match *query {
             Query::CompoundStar { compound } => graph.compound_star(compound, emit),
@@ -54,12 +56,14 @@ impl Oracle<'_> {
             Query::Triangles { protein } => graph.triangles(protein, emit),
             Query::DiseaseSubtree { disease } => graph.disease_subtree(disease, emit),
             Query::HubStar { year, journal } => graph.hub_star(year, journal, emit),
+            Query::Varied(ref query) => return templates::answer(&graph, query, emit),
         }
+        Ok(())
     }
 }
 
 impl Snapshot<'_> {
-    fn objects(&self, link: Link, subject: u32) -> impl Iterator<Item = u32> {
+    pub(super) fn objects(&self, link: Link, subject: u32) -> impl Iterator<Item = u32> {
         let is_there =
             move |&object: &u32| self.oracle.history.has_edge(Edge(link, subject, object), self.at);
         self.oracle.graph.links(link, subject).into_iter().filter(is_there)
@@ -85,7 +89,7 @@ impl Snapshot<'_> {
         self.oracle.graph.progress(trial).0
     }
 
-    fn status(&self, trial: u32) -> Status {
+    pub(super) fn status(&self, trial: u32) -> Status {
         self.oracle.history.status(trial, self.at).unwrap_or_else(|| self.oracle.graph.progress(trial).1)
     }
 

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Numbers, Row, results};
 use crate::graph::Value;
-use crate::workload::Class;
+use crate::workload::Layout;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Digest {
@@ -18,9 +18,9 @@ pub struct Digest {
 
 impl Digest {
     /// Of a document in the SPARQL JSON results format.
-    pub fn of_json(json: &[u8], class: Class, numbers: Numbers) -> Result<Digest> {
-        let mut digester = Digester::new(class);
-        results::read_rows(json, class.columns(), numbers, &mut |row| digester.add(row))?;
+    pub fn of_json(json: &[u8], layout: &Layout, numbers: Numbers) -> Result<Digest> {
+        let mut digester = Digester::new(layout);
+        results::read_rows(json, &layout.columns, numbers, &mut |row| digester.add(row))?;
         Ok(digester.finish())
     }
 }
@@ -32,8 +32,8 @@ pub struct Digester {
 }
 
 impl Digester {
-    pub fn new(class: Class) -> Digester {
-        Digester { is_ordered: class.is_ordered(), digest: Digest::default(), bytes: Vec::new() }
+    pub fn new(layout: &Layout) -> Digester {
+        Digester { is_ordered: layout.is_ordered, digest: Digest::default(), bytes: Vec::new() }
     }
 
     pub fn add(&mut self, row: &Row) {

@@ -36,9 +36,14 @@ impl Inbound {
         Inbound { wanted, pairs }
     }
 
+    /// Whether the edges into `object` were gathered.
+    pub fn covers(&self, object: u32) -> bool {
+        has_bit(&self.wanted, object)
+    }
+
     /// Every subject that ever linked to `object`.
     pub fn subjects(&self, object: u32) -> impl Iterator<Item = u32> {
-        assert!(has_bit(&self.wanted, object), "the oracle was not built for this query");
+        assert!(self.covers(object), "the oracle was not built for this query");
         let first = self.pairs.partition_point(|pair| pair.0 < object);
         self.pairs[first..].iter().take_while(move |pair| pair.0 == object).map(|pair| pair.1)
     }

@@ -3,19 +3,25 @@
 //! Forward edges and attributes are computed when they are wanted. Backward edges are not, so the oracle is
 //! built for a known set of queries: it streams each link once, keeping only the edges into what those
 //! queries can reach ([`inbound`]). The record of writes says when each edge was there ([`history`]).
-//! Each class is then a few nested loops ([`answers`]), with no SPARQL anywhere.
+//! Each class is then a few nested loops ([`answers`]), with no SPARQL anywhere. A template of the varied mix
+//! is evaluated from its syntax tree ([`templates`]), and gathers backward edges as it finds that it needs
+//! them ([`backward`]).
 //!
 //! Answers are compared by [`Digest`], so that a run need not keep them.
 
 mod answers;
+mod backward;
 mod digest;
 mod history;
 mod inbound;
 mod results;
+mod table;
+mod templates;
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 pub use digest::Digest;
@@ -23,11 +29,12 @@ pub use results::Numbers;
 
 use crate::graph::{Graph, Kind, Link, Value};
 use crate::workload::{Moment, Query, Record};
+use backward::{Backward, Wanted};
 use digest::Digester;
 use history::History;
 use inbound::Inbound;
 
-/// A row's values, in the order of its class's columns.
+/// A row's values, in the order of its query's columns.
 type Row<'a> = [Option<Value<'a>>];
 
 const DIFFERENCES_SHOWN: usize = 10;
@@ -38,6 +45,7 @@ pub struct Oracle<'a> {
     inbound: FxHashMap<Link, Inbound>,
     /// Papers by year and journal.
     volumes: Inbound,
+    backward: Backward,
 }
 
 impl<'a> Oracle<'a> {
@@ -56,7 +64,10 @@ impl<'a> Oracle<'a> {
                 Query::PipelineBatch { proteins: ref batch } => proteins.extend(batch),
                 Query::DiseaseSubtree { disease } => diseases.push(disease),
                 Query::HubStar { year, journal } => volumes.push(answers::volume(year, journal)),
-                Query::CompoundStar { .. } | Query::Lookup { .. } | Query::Triangles { .. } => {}
+                Query::CompoundStar { .. }
+                | Query::Lookup { .. }
+                | Query::Triangles { .. }
+                | Query::Varied(_) => {}
             }
         }
         let gather = |link: Link, wanted: &[u32]| {
@@ -87,18 +98,39 @@ impl<'a> Oracle<'a> {
             (Link::SubClassOf, children),
             (Link::Condition, conditions),
         ]);
-        Ok(Oracle { graph, history, inbound, volumes })
+        Ok(Oracle { graph, history, inbound, volumes, backward: Backward::default() })
     }
 
-    pub fn expected(&self, query: &Query, at: Moment) -> Digest {
-        let mut digester = Digester::new(query.class());
-        self.answer(query, at, &mut |row| digester.add(row));
-        digester.finish()
+    /// The right answer to one query.
+    pub fn expected(&mut self, query: &Query, at: Moment) -> Digest {
+        self.expected_each(&[(query, at)])[0]
+    }
+
+    /// The right answers to many queries, which share the passes over the generator.
+    pub fn expected_each(&mut self, queries: &[(&Query, Moment)]) -> Vec<Digest> {
+        let mut digests = vec![None; queries.len()];
+        loop {
+            let try_one = |(digest, &(query, at)): (&mut Option<Digest>, &(&Query, Moment))| {
+                let mut digester = Digester::new(&query.layout());
+                let missing = self.answer(query, at, &mut |row| digester.add(row)).err();
+                *digest = missing.is_none().then(|| digester.finish());
+                missing
+            };
+            let pending = digests.par_iter_mut().zip(queries).filter(|(digest, _)| digest.is_none());
+            let wanted: Wanted = pending.filter_map(try_one).reduce(Wanted::default, |mut all, more| {
+                all.extend(more);
+                all
+            });
+            if wanted.is_empty() {
+                return digests.into_iter().flatten().collect();
+            }
+            self.backward.gather(self.graph, &self.history, wanted);
+        }
     }
 
     /// Some of the rows that `json` lacks or has in excess, a line for each.
     pub fn differences(
-        &self,
+        &mut self,
         query: &Query,
         at: Moment,
         json: &[u8],
@@ -106,8 +138,10 @@ impl<'a> Oracle<'a> {
     ) -> Result<Vec<String>> {
         let mut excess = BTreeMap::<String, i64>::new();
         let mut count = |row: &Row, times| *excess.entry(spell(row)).or_default() += times;
-        self.answer(query, at, &mut |row| count(row, -1));
-        results::read_rows(json, query.class().columns(), numbers, &mut |row| count(row, 1))?;
+        while let Err(wanted) = self.answer(query, at, &mut |row| count(row, -1)) {
+            self.backward.gather(self.graph, &self.history, wanted);
+        }
+        results::read_rows(json, &query.layout().columns, numbers, &mut |row| count(row, 1))?;
         let wrong = excess.iter().filter(|(_, times)| **times != 0).take(DIFFERENCES_SHOWN);
         Ok(wrong.map(|(row, times)| format!("{times:+}{row}")).collect())
     }

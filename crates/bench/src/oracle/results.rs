@@ -29,6 +29,11 @@ struct Document<'a> {
 }
 
 #[derive(Deserialize)]
+struct AskDocument {
+    boolean: bool,
+}
+
+#[derive(Deserialize)]
 struct Head {
     vars: Vec<String>,
 }
@@ -88,7 +93,15 @@ impl Term<'_> {
     }
 }
 
+/// With no `columns` it reads the answer to an `ASK`, which counts as one empty row if it is true.
 pub fn read_rows(json: &[u8], columns: &[&str], numbers: Numbers, emit: &mut dyn FnMut(&Row)) -> Result<()> {
+    if columns.is_empty() {
+        let document: AskDocument = serde_json::from_slice(json).context("not the answer to an ASK")?;
+        if document.boolean {
+            emit(&[]);
+        }
+        return Ok(());
+    }
     let document: Document = serde_json::from_slice(json).context("not SPARQL JSON results")?;
     ensure!(document.head.vars == columns, "the columns are {:?}", document.head.vars);
     for binding in document.results.bindings {

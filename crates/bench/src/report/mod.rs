@@ -7,13 +7,14 @@ mod text;
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::command::{BenchArgs, Mode};
+use crate::command::{BenchArgs, MixName, Mode};
 use crate::session::P99_LIMIT;
 use crate::traffic::{Asked, NodeUse, Pace, Written};
 use crate::verdict::Verdict;
-use crate::workload::Class;
+use crate::workload::{Entry, Mix, Shape};
 
 /// Writes keep up if this share of the offered rate is acknowledged within the window.
 const WRITES_KEPT_UP: f64 = 0.95;
@@ -23,6 +24,8 @@ const ERRORS_KEPT: usize = 8;
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub mode: Mode,
+    pub mix: MixName,
+    pub mix_seed: Option<u64>,
     pub triples: u64,
     pub seed: u64,
     pub traffic_seed: u64,
@@ -66,9 +69,11 @@ pub struct Run {
     /// Besides, every class is within its limit and has no errors.
     pub within_limits: bool,
     pub queries: Waits,
-    /// Of the classes' geometric means, weighted by their shares.
+    /// Of the classes' geometric means, or in the varied mix the templates', weighted by their shares.
     pub geometric_mean_ms: f64,
     pub classes: Vec<ClassFigures>,
+    /// Of the varied mix. Only classes are held to their limits.
+    pub templates: Vec<TemplateFigures>,
     pub writes: Option<Writes>,
     pub minutes: Vec<Period>,
     pub timeline: Vec<Period>,
@@ -93,13 +98,22 @@ pub struct Waits {
 
 #[derive(Debug, Serialize)]
 pub struct ClassFigures {
-    pub class: Class,
+    pub class: String,
+    /// Its share of the mix, from 0 to 1.
+    pub share: f64,
     #[serde(flatten)]
     pub waits: Waits,
     pub limit_ms: f64,
     pub within_limit: bool,
     pub mean_answer_bytes: u64,
     pub checked: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TemplateFigures {
+    pub template: String,
+    #[serde(flatten)]
+    pub figures: ClassFigures,
 }
 
 #[derive(Debug, Serialize)]
@@ -130,6 +144,8 @@ impl Report {
         let is_void = runs.iter().any(|run| run.verdict.wrong > 0);
         Report {
             mode: args.mode,
+            mix: args.mix,
+            mix_seed: args.template_seed(),
             triples: args.triples,
             seed: args.seed,
             traffic_seed: args.traffic_seed.unwrap_or(args.seed),
@@ -199,18 +215,28 @@ impl Measured {
         ends_s.filter(|end_s| (0.0..self.seconds).contains(end_s)).count()
     }
 
-    fn class(&self, class: Class) -> ClassFigures {
-        let asked = || self.measured().filter(|asked| asked.class == class);
-        let waits = Waits::of(asked().map(wait_ms));
-        let bytes: u64 = asked().filter_map(|asked| Some(asked.answer.as_ref().ok()?.bytes)).sum();
-        ClassFigures {
-            class,
-            limit_ms: class.limit_ms(),
-            within_limit: waits.errors == 0 && waits.p99_ms <= class.limit_ms(),
-            mean_answer_bytes: bytes / (waits.count - waits.errors).max(1) as u64,
-            checked: self.verdict.checked_by_class[class as usize],
-            waits,
-        }
+    /// The figures of each class that was asked, and of each shape.
+    fn by_class_and_shape(&self, mix: &Mix) -> (Vec<ClassFigures>, Vec<(Shape, ClassFigures)>) {
+        let mut by_shape = FxHashMap::<Shape, Vec<&Asked>>::default();
+        self.measured().for_each(|asked| by_shape.entry(asked.shape).or_default().push(asked));
+        let figures = |entries: &[Entry]| {
+            let (shapes, first) = (|| entries.iter().map(Entry::shape), entries[0].shape());
+            let asked = || shapes().filter_map(|shape| by_shape.get(&shape)).flatten().copied();
+            let waits = Waits::of(asked().map(wait_ms));
+            let bytes: u64 = asked().filter_map(|asked| Some(asked.answer.as_ref().ok()?.bytes)).sum();
+            (waits.count > 0).then(|| ClassFigures {
+                class: first.class_name(),
+                share: entries.iter().map(|entry| mix.share(entry)).sum(),
+                limit_ms: first.limit_ms(),
+                within_limit: waits.errors == 0 && waits.p99_ms <= first.limit_ms(),
+                mean_answer_bytes: bytes / (waits.count - waits.errors).max(1) as u64,
+                checked: shapes().filter_map(|shape| self.verdict.checked_by_shape.get(&shape)).sum(),
+                waits,
+            })
+        };
+        let classes = mix.entries().chunk_by(|a, b| a.shape().class_name() == b.shape().class_name());
+        let shapes = mix.entries().chunks(1).filter_map(|one| Some((one[0].shape(), figures(one)?)));
+        (classes.filter_map(figures).collect(), shapes.collect())
     }
 
     fn writes(&self, pace: Pace) -> Writes {
@@ -226,10 +252,9 @@ impl Measured {
     }
 
     fn errors(&self) -> Vec<(usize, String)> {
-        let of_queries = self
-            .asked
-            .iter()
-            .filter_map(|asked| Some(format!("{}: {}", asked.class, asked.answer.as_ref().err()?)));
+        let of_queries = self.asked.iter().filter_map(|asked| {
+            Some(format!("{}: {}", asked.shape.class_name(), asked.answer.as_ref().err()?))
+        });
         let of_writes =
             self.written.iter().flat_map(|write| &write.failures).map(|why| format!("write: {why}"));
         // Messages that differ only in their numbers are one reason.
@@ -245,16 +270,13 @@ impl Measured {
 }
 
 impl Run {
-    pub fn new(measured: Measured) -> Run {
+    pub fn new(measured: Measured, mix: &Mix) -> Run {
         let queries = Waits::of(measured.measured().map(wait_ms));
-        let classes: Vec<_> = Class::ALL
-            .into_iter()
-            .map(|class| measured.class(class))
-            .filter(|class| class.waits.count > 0)
-            .collect();
-        let share = |figures: &ClassFigures| figures.class.share_percent() as f64;
+        let (classes, shapes) = measured.by_class_and_shape(mix);
         let weighted_logs: f64 =
-            classes.iter().map(|class| share(class) * class.waits.geometric_mean_ms.ln()).sum();
+            shapes.iter().map(|(_, of)| of.share * of.waits.geometric_mean_ms.ln()).sum();
+        let geometric_mean_ms = (weighted_logs / shapes.iter().map(|(_, of)| of.share).sum::<f64>()).exp();
+        let templates = shapes.into_iter().filter(|(shape, _)| matches!(shape, Shape::Varied(..)));
         let writes = measured.pace.map(|pace| measured.writes(pace));
         let writes_kept_up = writes.as_ref().is_none_or(|writes| {
             writes.triples_per_s >= WRITES_KEPT_UP * writes.offered_triples_per_s.unwrap_or(0.0)
@@ -273,8 +295,11 @@ impl Run {
                 && classes.iter().all(|class| class.within_limit)
                 && writes.as_ref().is_none_or(|writes| writes.waits.errors == 0),
             queries,
-            geometric_mean_ms: (weighted_logs / classes.iter().map(share).sum::<f64>()).exp(),
+            geometric_mean_ms,
             classes,
+            templates: templates
+                .map(|(shape, figures)| TemplateFigures { template: shape.to_string(), figures })
+                .collect(),
             writes,
             minutes: measured.periods(60.0),
             timeline: measured.periods((measured.seconds / TIMELINE_POINTS).ceil()),

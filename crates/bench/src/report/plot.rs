@@ -112,9 +112,7 @@ fn by_class(index: u32, run: &Run) -> Panel {
             panel.line(colour, 22.0, &[(middle + offset, 0.0), (middle + offset, wait_ms)]);
         }
         panel.line(LIMIT, 2.0, &[(middle - 0.035, class.limit_ms), (middle + 0.035, class.limit_ms)]);
-        for (line, words) in
-            (0..).zip(class.class.to_string().rsplitn(2, '-').collect::<Vec<_>>().into_iter().rev())
-        {
+        for (line, words) in (0..).zip(class.class.rsplitn(2, '-').collect::<Vec<_>>().into_iter().rev()) {
             panel.label(middle, line, &words.replace('-', " "));
         }
     }

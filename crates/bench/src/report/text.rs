@@ -11,9 +11,10 @@ const NODES_LISTED: usize = 12;
 impl Report {
     pub(super) fn title(&self) -> String {
         let cores = self.cores.map(|cores| format!(", on {cores} cores")).unwrap_or_default();
+        let mix = self.mix_seed.map(|seed| format!(", varied mix {seed}")).unwrap_or_default();
         let void = if self.is_void { " (VOID: wrong answers)" } else { "" };
         format!(
-            "{} triples, seed {}, traffic seed {}{cores}{void}",
+            "{} triples, seed {}, traffic seed {}{mix}{cores}{void}",
             self.triples, self.seed, self.traffic_seed
         )
     }
@@ -78,7 +79,7 @@ impl Run {
         for class in &self.classes {
             let (kilobytes, mark) =
                 (class.mean_answer_bytes as f64 / 1e3, if class.within_limit { "" } else { " MISSED" });
-            let (name, waits) = (class.class, &class.waits);
+            let (name, waits) = (&class.class, &class.waits);
             writeln!(
                 f,
                 "{name:<18} {waits} {:>6} {kilobytes:>8.1} {:>7}{mark}",

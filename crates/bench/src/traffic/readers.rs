@@ -18,18 +18,18 @@ use super::{Client, Window, milliseconds_since};
 use crate::dice::Dice;
 use crate::graph::Graph;
 use crate::oracle::{Digest, Numbers};
-use crate::workload::{Class, Query};
+use crate::workload::{Entry, Mix, Query, Shape};
 
 /// Which answers are read, to be checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Sampling {
     All,
-    PerClass(usize),
+    PerShape(usize),
 }
 
 /// One query, and how it went.
 pub struct Asked {
-    pub class: Class,
+    pub shape: Shape,
     pub scheduled_s: f64,
     /// From the scheduled time until the client began to send: the client's own share of the wait.
     pub lag_ms: f64,
@@ -55,13 +55,14 @@ pub struct Reading {
 pub struct Readers {
     pub graph: Arc<Graph>,
     pub client: Arc<Client>,
-    pub classes: Arc<[Class]>,
+    pub mix: Arc<Mix>,
     pub numbers: Numbers,
 }
 
 struct Arrival {
     at: Instant,
-    class: Class,
+    /// An index into the mix.
+    entry: usize,
     is_sampled: bool,
 }
 
@@ -108,14 +109,19 @@ impl Readers {
             if at >= window.end {
                 break;
             }
-            let class = Class::draw(&self.classes, &mut dice);
-            arrivals.push(Arrival { at, class, is_sampled: sampling == Sampling::All });
+            arrivals.push(Arrival {
+                at,
+                entry: self.mix.draw(&mut dice),
+                is_sampled: sampling == Sampling::All,
+            });
         }
-        if let Sampling::PerClass(count) = sampling {
-            for &class in self.classes.iter() {
-                let is_candidate =
-                    |arrival: &&mut Arrival| arrival.class == class && arrival.at >= window.start;
-                let mut candidates: Vec<_> = arrivals.iter_mut().filter(is_candidate).collect();
+        if let Sampling::PerShape(count) = sampling {
+            let mut by_entry: Vec<Vec<&mut Arrival>> =
+                self.mix.entries().iter().map(|_| Vec::new()).collect();
+            for arrival in arrivals.iter_mut().filter(|arrival| arrival.at >= window.start) {
+                by_entry[arrival.entry].push(arrival);
+            }
+            for mut candidates in by_entry {
                 for _ in 0..count.min(candidates.len()) {
                     candidates.swap_remove(dice.below(candidates.len() as u64) as usize).is_sampled = true;
                 }
@@ -134,7 +140,7 @@ impl Readers {
         let mut tasks = Vec::with_capacity(arrivals.len());
         let mut judged = arrivals.partition_point(|arrival| arrival.at < window.start);
         let (mut late, late_allowed) = (0, (arrivals.len() - judged) / 100);
-        for (index, &Arrival { at, class, is_sampled }) in arrivals.iter().enumerate() {
+        for (index, &Arrival { at, entry, is_sampled }) in arrivals.iter().enumerate() {
             while judged < index && at - arrivals[judged].at > referee.limit {
                 late += usize::from(!referee.in_time[judged].load(Relaxed));
                 judged += 1;
@@ -143,11 +149,13 @@ impl Readers {
                 referee.hang_up.send_replace(());
                 return tasks;
             }
-            let query = Query::draw(&self.graph, class, &mut dice.fork(index as u64));
+            let query = self.mix.entries()[entry].draw(&self.graph, &mut dice.fork(index as u64));
+            let shape = query.shape();
             let (readers, referee, mut hang_up) =
                 (self.clone(), referee.clone(), referee.hang_up.subscribe());
             std::thread::sleep(at.saturating_duration_since(Instant::now()));
-            tasks.push(tokio::spawn(async move {
+            // Boxed, so that the memory of a finished task is freed although its handle is kept.
+            tasks.push(tokio::spawn(Box::pin(async move {
                 let lag_ms = milliseconds_since(at);
                 let reply = tokio::select! {
                     reply = readers.send(&query, is_sampled) => reply,
@@ -156,19 +164,19 @@ impl Readers {
                 let wait_ms = milliseconds_since(at);
                 referee.in_time[index].store(reply.is_ok() && at.elapsed() < referee.limit, Relaxed);
                 let answer = readers.read(query, reply, is_sampled).await;
-                Asked { class, scheduled_s: window.seconds_into(at), lag_ms, wait_ms, answer }
-            }));
+                Asked { shape, scheduled_s: window.seconds_into(at), lag_ms, wait_ms, answer }
+            })));
         }
         std::thread::sleep(window.end.saturating_duration_since(Instant::now()));
         tasks
     }
 
-    /// `count` queries of each class, with the classes taking turns.
+    /// `count` queries of each shape, with the shapes taking turns.
     pub fn rounds(&self, count: usize, dice: &Dice) -> Vec<Query> {
-        let draw = |round: usize, class: Class| {
-            Query::draw(&self.graph, class, &mut dice.fork(round as u64).fork(class as u64))
+        let draw = |round: usize, entry: &Entry| {
+            entry.draw(&self.graph, &mut dice.fork(round as u64).fork(entry.shape().stream()))
         };
-        (0..count).flat_map(|round| self.classes.iter().map(move |&class| draw(round, class))).collect()
+        (0..count).flat_map(|round| self.mix.entries().iter().map(move |entry| draw(round, entry))).collect()
     }
 
     /// Each answer is read, to be checked, before the next query is sent.
@@ -176,12 +184,12 @@ impl Readers {
         let start = Instant::now();
         let mut asked = Vec::new();
         for query in queries {
-            let (class, at) = (query.class(), Instant::now());
+            let (shape, at) = (query.shape(), Instant::now());
             let reply = self.send(&query, true).await;
             let wait_ms = milliseconds_since(at);
             let answer = self.read(query, reply, true).await;
             asked.push(Asked {
-                class,
+                shape,
                 scheduled_s: (at - start).as_secs_f64(),
                 lag_ms: 0.0,
                 wait_ms,
@@ -208,7 +216,7 @@ impl Readers {
         if is_sampled {
             let ((done, reading), numbers) = (oneshot::channel(), self.numbers);
             rayon::spawn(move || {
-                let digest = Digest::of_json(&reply.body.concat(), query.class(), numbers);
+                let digest = Digest::of_json(&reply.body.concat(), &query.layout(), numbers);
                 let _ =
                     done.send(Box::new(Reading { query, digest: digest.map_err(|why| format!("{why:#}")) }));
             });

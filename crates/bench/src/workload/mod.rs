@@ -2,11 +2,14 @@
 //! record.
 
 mod curator;
+mod mix;
 mod query;
 mod record;
 mod transaction;
+pub mod varied;
 
 pub use curator::Curator;
-pub use query::{Class, Query, sample_query};
+pub use mix::{Entry, Mix, Shape};
+pub use query::{Class, Layout, Query, sample_query};
 pub use record::{Moment, Outcome, Record};
 pub use transaction::{Edge, Transaction, WRITTEN_KINDS};

@@ -1,14 +1,13 @@
-//! The eleven classes of query: their shares, limits, constants and text.
+//! The main mix's eleven classes of query: their shares, limits, constants and text.
 
-use serde::Serialize;
-
+use super::Shape;
+use super::varied::Instance;
 use crate::dice::Dice;
 use crate::graph::{Entity, Graph, Kind, LATEST_YEAR, LG, Link, RDFS, YEARS};
 
 const BATCH_PROTEINS: usize = 200;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, clap::ValueEnum)]
 pub enum Class {
     CompoundStar,
     Lookup,
@@ -60,7 +59,7 @@ impl Class {
         }
     }
 
-    pub fn columns(self) -> &'static [&'static str] {
+    fn columns(self) -> &'static [&'static str] {
         match self {
             Class::CompoundStar => &["l", "f", "m", "p", "pl", "s"],
             Class::Lookup => &["e", "p", "o"],
@@ -76,21 +75,19 @@ impl Class {
         }
     }
 
-    /// Whether the order of its rows is part of the answer.
-    pub fn is_ordered(self) -> bool {
-        matches!(self, Class::PapersOnCompound | Class::EvidenceCount | Class::HubStar)
+    /// The form of its answers.
+    pub fn layout(self) -> Layout<'static> {
+        let is_ordered = matches!(self, Class::PapersOnCompound | Class::EvidenceCount | Class::HubStar);
+        Layout { columns: self.columns().to_vec(), is_ordered }
     }
+}
 
-    /// One of `classes`, in proportion to their shares.
-    pub fn draw(classes: &[Class], dice: &mut Dice) -> Class {
-        let roll = dice.below(classes.iter().map(|class| class.share_percent()).sum());
-        let mut passed = 0;
-        let reaches_roll = |class: &Class| {
-            passed += class.share_percent();
-            passed > roll
-        };
-        classes.iter().copied().find(reaches_roll).expect("the roll is below the sum")
-    }
+/// The form of an answer.
+pub struct Layout<'a> {
+    /// An `ASK` has none.
+    pub columns: Vec<&'a str>,
+    /// Whether the order of the rows is part of the answer.
+    pub is_ordered: bool,
 }
 
 impl std::fmt::Display for Class {
@@ -99,7 +96,7 @@ impl std::fmt::Display for Class {
     }
 }
 
-/// A class with its constants, which are entities' numbers.
+/// A class of the main mix with its constants, which are entities' numbers, or a query of the varied mix.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Query {
     CompoundStar { compound: u32 },
@@ -113,6 +110,7 @@ pub enum Query {
     Triangles { protein: u32 },
     DiseaseSubtree { disease: u32 },
     HubStar { year: u32, journal: u32 },
+    Varied(Instance),
 }
 
 /// The text of one query of a class, always the same for a graph.
@@ -155,8 +153,8 @@ impl Query {
         }
     }
 
-    pub fn class(&self) -> Class {
-        match self {
+    pub fn shape(&self) -> Shape {
+        Shape::Main(match self {
             Query::CompoundStar { .. } => Class::CompoundStar,
             Query::Lookup { .. } => Class::Lookup,
             Query::PapersOnCompound { .. } => Class::PapersOnCompound,
@@ -168,6 +166,18 @@ impl Query {
             Query::Triangles { .. } => Class::Triangles,
             Query::DiseaseSubtree { .. } => Class::DiseaseSubtree,
             Query::HubStar { .. } => Class::HubStar,
+            Query::Varied(query) => return Shape::Varied(query.template.length, query.template.rank),
+        })
+    }
+
+    /// The form of its answer.
+    pub fn layout(&self) -> Layout<'_> {
+        match (self, self.shape()) {
+            (Query::Varied(Instance { template, .. }), _) => {
+                Layout { columns: template.columns(), is_ordered: template.is_ordered() }
+            }
+            (_, Shape::Main(class)) => class.layout(),
+            (_, Shape::Varied(..)) => unreachable!("only a varied query has a varied shape"),
         }
     }
 
@@ -188,6 +198,7 @@ impl Query {
             )
         };
         match *self {
+            Query::Varied(ref query) => query.text(graph),
             Query::CompoundStar { compound } => format!(
                 "SELECT ?l ?f ?m ?p ?pl ?s WHERE {{
   {c} a lg:Compound; rdfs:label ?l; lg:formula ?f; lg:mass ?m; lg:targets ?p .
@@ -255,18 +266,5 @@ impl Query {
                 )
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn classes_are_drawn_in_their_shares() {
-        let mut dice = Dice::new(1);
-        let mut counts = [0u64; 11];
-        (0..1_000_000).for_each(|_| counts[Class::draw(&Class::ALL, &mut dice) as usize] += 1);
-        assert_eq!(counts.map(|count| (count + 5000) / 10_000), [30, 10, 10, 15, 8, 5, 1, 8, 5, 6, 2]);
     }
 }
