@@ -93,6 +93,10 @@ pub enum Constant {
     /// An attribute of a uniformly random entity, so that a comparison with it is neither always true nor
     /// always false.
     Typical(Kind, Predicate),
+    /// The least of three typical values, for the lower end of a range.
+    Low(Kind, Predicate),
+    /// The greatest of three, for the upper end.
+    High(Kind, Predicate),
     /// One of the kind's further classes, Zipf as they are in the graph.
     Class(Kind),
     Status,
@@ -116,6 +120,12 @@ impl Constant {
             Constant::Typical(kind, predicate) => first_value(graph, predicate, || {
                 Entity::new(kind, dice.below(graph.count(kind).into()) as u32)
             }),
+            Constant::Low(kind, predicate) | Constant::High(kind, predicate) => {
+                let mut values = [(); 3].map(|()| Constant::Typical(kind, predicate).draw(graph, dice));
+                values.sort();
+                let [low, _, high] = values;
+                if matches!(self, Constant::Low(..)) { low } else { high }
+            }
             Constant::Class(kind) => {
                 Term::named(&format!("{}Class{}", kind.name(), dice.zipf(CLASSES_PER_KIND) + 1))
             }

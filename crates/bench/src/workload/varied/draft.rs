@@ -210,18 +210,21 @@ impl Draft {
     /// Returns the share of rows that is kept.
     fn restrict_to_range(&mut self, node: Node, predicate: Predicate) -> f64 {
         let var = self.attribute(node, predicate);
-        let bound = |draft: &mut Draft, tests: &[Test]| {
+        let bound = |draft: &mut Draft, tests: &[Test], constant: fn(Kind, Predicate) -> Constant| {
             let test = draft.dice.pick(tests);
-            Condition::Binary(var, test, draft.constant(Constant::Typical(node.kind, predicate)))
+            Condition::Binary(var, test, draft.constant(constant(node.kind, predicate)))
         };
         let (above, below) = ([Test::Is(Greater), Test::IsNot(Less)], [Test::Is(Less), Test::IsNot(Greater)]);
-        let (condition, kept) = match self.dice.below(5) {
-            0 => (Condition::And(bound(self, &above).into(), bound(self, &below).into()), 0.2),
-            1 | 2 => (bound(self, &above), 0.5),
-            _ => (bound(self, &below), 0.5),
+        let condition = match self.dice.below(5) {
+            0 => Condition::And(
+                bound(self, &above, Constant::Low).into(),
+                bound(self, &below, Constant::High).into(),
+            ),
+            1 | 2 => bound(self, &above, Constant::Typical),
+            _ => bound(self, &below, Constant::Typical),
         };
         self.clauses.push(Clause::Filter(condition));
-        kept
+        0.5
     }
 
     /// Returns the share of rows that is kept.

@@ -178,8 +178,8 @@ fn walk(draft: &mut Draft, hops: u64) -> Form {
                 has_closure = true;
                 (hierarchy(draft, here), 1)
             }
-            60..74 => union(draft, here, hops_left),
-            74..82 if hops_left >= 2 => (sequence(draft, here), 2),
+            60..78 => union(draft, here, hops_left),
+            78..86 if hops_left >= 2 => (sequence(draft, here), 2),
             _ => {
                 let hop = onward_hop(draft, here);
                 (draft.follow(here, hop), 1)
@@ -256,7 +256,7 @@ fn sequence(draft: &mut Draft, node: Node) -> Node {
 }
 
 /// A `UNION` of two routes to the same kind of entity, and the hops of the longer. If the schema has only one
-/// route, both branches take it, with different restrictions.
+/// route, it is either a plain hop or a `UNION` of that hop with two different restrictions.
 fn union(draft: &mut Draft, node: Node, hops_left: u64) -> (Node, u64) {
     let direct = onward_hop(draft, node);
     let mut routes = Vec::new();
@@ -268,6 +268,9 @@ fn union(draft: &mut Draft, node: Node, hops_left: u64) -> (Node, u64) {
         let is_detour = |last: &Hop| last.end() == direct.end() && last.link != first.link && hops_left >= 2;
         routes
             .extend(Hop::leaving(first.end()).into_iter().filter(is_detour).map(|last| (Some(first), last)));
+    }
+    if routes.is_empty() && draft.percent(70) {
+        return (draft.follow(node, direct), 1);
     }
     let other = if routes.is_empty() { (None, direct) } else { draft.dice.pick(&routes) };
     let var = draft.variable(direct.end().name());
