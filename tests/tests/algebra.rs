@@ -140,3 +140,22 @@ fn long_generated_queries_are_answered() {
     cluster.update(1, &format!("INSERT {{ ?s <w> ?v999 }} WHERE {{ ?s <p> ?o {optionals} }}")).ok();
     assert_eq!(cluster.select(1, "SELECT (SUM(?w) AS ?sum) { ?s <w> ?w }"), [["190"]]);
 }
+
+#[test]
+fn negation_and_subqueries_inside_graph_do_not_visit_every_graph() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=3").start();
+    let graph = |n: u32| format!("GRAPH <g{n}> {{ <s> <n> {n} ; <odd> {} }} ", n % 2);
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", (0..300).map(graph).collect::<String>())).ok();
+    for (pattern, count) in [
+        ("GRAPH ?g { ?s <n> ?n FILTER NOT EXISTS { ?s <odd> 1 } }", "150"),
+        ("GRAPH ?g { ?s <n> ?n FILTER EXISTS { ?t <odd> ?n } }", "2"),
+        ("GRAPH ?g { ?s <n> ?n MINUS { ?t <odd> ?n } }", "298"),
+        ("VALUES ?g { <g7> <g8> <none> } GRAPH ?g { SELECT (COUNT(*) AS ?c) { ?s ?p ?o } }", "2"),
+    ] {
+        let query = format!("SELECT (COUNT(*) AS ?all) {{ {pattern} }}");
+        assert_eq!(cluster.select(1, &query), [[count]], "{pattern}");
+        let analysis = cluster.query_request(1, &query).parameter("explain", "analyze").send().ok().json();
+        let messages = analysis["totals"]["messages"].as_u64().unwrap();
+        assert!(messages < 150, "{pattern}: {messages} messages");
+    }
+}

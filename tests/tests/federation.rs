@@ -60,6 +60,35 @@ fn only_allowed_endpoints_are_called_and_their_failures_are_not_hidden() {
 }
 
 #[test]
+fn a_part_of_an_answer_is_not_taken_for_the_whole() {
+    let xml = "200 OK\nContent-Type: application/sparql-results+xml\n\n\
+               <r:sparql xmlns:r='http://www.w3.org/2005/sparql-results#'><r:head><r:variable name='b'/></r:head>\
+               <r:results><r:result><r:binding name='b'><r:uri>urn:b</r:uri></r:binding></r:result>";
+    let with_header = |header: &str| ONE_BLANK_NODE.replace("OK\n", &format!("OK\n{header}\n"));
+    let replies = [
+        (format!("{xml}</r:results></r:sparql>\n"), 200),
+        (xml.to_owned(), 400),
+        (format!("{xml}<r:result><r:binding name='b'>"), 400),
+        ("200 OK\nContent-Type: text/tab-separated-values\n\n?b\n12".to_owned(), 400),
+        (ONE_BLANK_NODE.replace("200 OK", "206 Partial Content"), 400),
+        (with_header("X-SQL-State: S1TAT"), 400),
+        (with_header("X-SPARQL-MaxRows: 1"), 400),
+        (with_header("X-SPARQL-MaxRows: 2"), 200),
+    ];
+    let served = replies.clone();
+    let web = web_server(move |Visit { path, mut socket, .. }| {
+        let (reply, _) = &served[path[1..].parse::<usize>().unwrap()];
+        write!(socket, "HTTP/1.0 {}", reply.replace('\n', "\r\n")).unwrap();
+    });
+    let endpoints: Vec<_> = (0..replies.len()).map(|number| format!("{web}/{number}")).collect();
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("{endpoints:?}")).start();
+    for (endpoint, (reply, status)) in endpoints.iter().zip(replies) {
+        let query = format!("SELECT * {{ SERVICE <{endpoint}> {{ ?b ?p ?o }} }}");
+        assert_eq!(cluster.query(1, &query).status, status, "{reply}");
+    }
+}
+
+#[test]
 fn bindings_are_passed_along() {
     let remote = Cluster::start(1);
     let triples =
@@ -163,6 +192,9 @@ fn an_endpoint_is_named_from_outside_its_group_or_the_query_is_refused() {
             "OPTIONAL { @ OPTIONAL { ?s <n> ?n } }",
             "{ @ FILTER(?n = 1) } UNION { @ FILTER(?n = 2) }",
             "{ SELECT DISTINCT ?at ?n { @ } }",
+            "{ VALUES ?n { 1 2 4 } FILTER EXISTS { @ } }",
+            "{ VALUES ?n { 1 2 4 } BIND(EXISTS { @ } AS ?found) } FILTER(?found)",
+            "{ OPTIONAL { VALUES ?n { 1 2 4 } FILTER EXISTS { @ } } }",
             "{ SELECT ?at ?n { @ } GROUP BY ?at ?n }",
         ] {
             assert_eq!(
@@ -171,12 +203,16 @@ fn an_endpoint_is_named_from_outside_its_group_or_the_query_is_refused() {
                 "{naming} {pattern}"
             );
         }
-        for pattern in ["MINUS { @ }", "{ SELECT ?at ?n { @ } LIMIT 5 }"] {
+        for pattern in
+            ["MINUS { @ }", "{ ?s <n> ?n MINUS { @ } FILTER(?n > 0) }", "{ SELECT ?at ?n { @ } LIMIT 5 }"]
+        {
             let reply = cluster.query(1, &query(&format!("{naming} {pattern}")));
             assert!(reply.status == 400 && reply.text().contains("?at"), "{pattern}: {}", reply.text());
         }
     }
     assert_eq!(cluster.select(1, &query(&format!("@ SERVICE {endpoint} {{ ?s <at> ?at }}"))), [["3"]]);
+    let chain = format!("@ SERVICE ?first {{ ?s <at> ?at }} VALUES ?first {{ {endpoint} }}");
+    assert_eq!(cluster.select(1, &query(&chain)), [["3"]]);
 }
 
 #[test]

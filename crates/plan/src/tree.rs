@@ -213,6 +213,11 @@ impl Formula {
         self.row_tag.is_some() || !self.expr.is_deterministic()
     }
 
+    /// The [`Plan::open_endpoints`] of its `EXISTS` patterns.
+    fn open_endpoints(&self) -> VarSet {
+        self.tests.iter().fold(VarSet::default(), |open, (_, pattern)| open.union(&pattern.open_endpoints()))
+    }
+
     /// The variables of a row that it may read.
     pub fn mentions(&self) -> VarSet {
         let mut vars: VarSet = self.expr.columns().into_iter().collect();
@@ -439,15 +444,20 @@ impl Plan {
             Kind::Union(branches) => {
                 branches.iter().fold(VarSet::default(), |open, branch| open.union(&branch.open_endpoints()))
             }
-            Kind::Optional { left, right, .. } => {
+            Kind::Optional { left, right, condition } => {
+                let tested = condition.as_ref().map(Formula::open_endpoints).unwrap_or_default();
+                let needed = right.open_endpoints().union(&tested.difference(&right.vars));
+                left.open_endpoints().union(&needed.difference(&left.vars))
+            }
+            Kind::Minus { left, right } => {
                 left.open_endpoints().union(&right.open_endpoints().difference(&left.vars))
             }
-            Kind::Minus { left: input, .. }
-            | Kind::Filter { input, .. }
-            | Kind::Extend { input, .. }
-            | Kind::Aggregate { input, .. }
-            | Kind::EachGraph { inner: input, .. } => input.open_endpoints().intersection(&self.vars),
-            Kind::Select(select) => select.input.open_endpoints().intersection(&self.vars),
+            Kind::Filter { input, formula } | Kind::Extend { input, formula, .. } => {
+                input.open_endpoints().union(&formula.open_endpoints().difference(&input.vars))
+            }
+            // A variable that a subquery hides has a number of its own, which nothing outside can bind.
+            Kind::Aggregate { input, .. } | Kind::EachGraph { inner: input, .. } => input.open_endpoints(),
+            Kind::Select(select) => select.input.open_endpoints(),
             Kind::Values { .. } | Kind::Closure(_) | Kind::Construct { .. } => VarSet::default(),
         }
     }

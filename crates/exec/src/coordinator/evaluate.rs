@@ -241,6 +241,12 @@ impl Coordinator<'_> {
         }
         let inner_want = required.and(&name.var().into_iter().collect());
         let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
+        // Each graph costs stages of its own, so those that no row names are left out.
+        if let Some(var) = name.var().filter(|&var| input.certain.contains(var)) {
+            let mut named = self.graph_names(input.clone(), var).await?;
+            named.sort_unstable();
+            graphs.retain(|graph| named.binary_search(graph).is_ok());
+        }
         let (enclosing, mut all) = (self.current_graph, Merger::new());
         for graph in graphs {
             self.current_graph = graph;
@@ -260,11 +266,14 @@ impl Coordinator<'_> {
             return Ok(graphs.clone());
         }
         let var = self.fresh_var();
-        let vars = VarSet::of(var);
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();
-        let listed = self
-            .distinct(Fragment::new(Start::Given(sources), vars.clone(), Location::Scattered, 1.0), &vars)
-            .await?;
+        self.graph_names(Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0), var)
+            .await
+    }
+
+    /// Brings each different graph name that the rows have for `var` to the coordinator.
+    async fn graph_names(&mut self, rows: Fragment, var: Var) -> Result<Vec<Id>> {
+        let listed = self.distinct(rows, &VarSet::of(var)).await?;
         let (buffer, mut grant, mut graphs) = (self.collect(listed).await?, self.context.grant(), Vec::new());
         grant.reserve_required(buffer.rows * size_of::<Fragment>(), "visiting each named graph")?;
         let mut batches = operator::read(&self.context, buffer);

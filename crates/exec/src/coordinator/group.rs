@@ -158,6 +158,21 @@ fn turn_of(member: &Plan, outer: &VarSet) -> Turn {
     }
 }
 
+/// Orders members that call a `SERVICE ?endpoint`, so that each comes after any that finds its endpoint. Otherwise
+/// they stay as they were written.
+fn in_order_of_endpoints(members: Vec<&Plan>) -> Vec<&Plan> {
+    let mut waiting: Vec<_> = members.into_iter().map(|member| (member, member.open_endpoints())).collect();
+    let mut ordered = Vec::new();
+    while !waiting.is_empty() {
+        let still_to_find = waiting
+            .iter()
+            .fold(VarSet::default(), |vars, (member, needed)| vars.union(&member.vars.difference(needed)));
+        let next = waiting.iter().position(|(_, needed)| !needed.overlaps(&still_to_find)).unwrap_or(0);
+        ordered.push(waiting.remove(next).0);
+    }
+    ordered
+}
+
 impl Coordinator<'_> {
     /// The group's triples, and then `members`.
     pub(super) async fn atoms(&self, group: &Group, members: &[&Plan], has_input: bool) -> Result<Vec<Atom>> {
@@ -190,7 +205,7 @@ impl Coordinator<'_> {
             turns.iter().filter(|(turn, _)| *turn == wanted).map(|(_, member)| *member).collect::<Vec<_>>()
         };
         let (first, members) = (at(Turn::First), at(Turn::Any));
-        let correlated = [at(Turn::Last), at(Turn::AfterAll)].concat();
+        let correlated = [at(Turn::Last), in_order_of_endpoints(at(Turn::AfterAll))].concat();
         if !first.is_empty() {
             let mut needed = required.clone();
             needed.vars.extend(group.triples.iter().flat_map(Triple::vars));

@@ -8,6 +8,7 @@ use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern};
 use spargebra::term::{GroundTerm, NamedNodePattern};
 
+use super::service::certainly_bound;
 use super::{Lowering, in_scope, path, rewrite, shallow, subquery};
 use crate::identity::identity_test;
 use crate::{Aggregate, Formula, Graph, Kind, Plan, Triple, Var, VarSet};
@@ -249,11 +250,17 @@ fn graph_is_a_column(pattern: &GraphPattern, name: &Variable) -> bool {
                 && expression.iter().all(|e| ignores(e, name))
                 && both(left, right)
         }
+        // As a column, the graph is a variable that the two sides share, so they must share another anyway.
+        GraphPattern::Minus { left, right } => {
+            !in_scope(right).contains(name)
+                && !certainly_bound(left).is_disjoint(&certainly_bound(right))
+                && both(left, right)
+        }
         _ => false,
     }
 }
 
-/// Whether the expression is known not to read the variable.
+/// Whether the expression is known not to read the graph's variable, other than as a column inside an `EXISTS`.
 fn ignores(expression: &Expression, name: &Variable) -> bool {
     struct Watch<'a> {
         name: &'a Variable,
@@ -264,8 +271,8 @@ fn ignores(expression: &Expression, name: &Variable) -> bool {
             self.may_read |= variable == self.name;
             None
         }
-        fn exists(&mut self, _: &GraphPattern) -> Result<usize> {
-            self.may_read = true;
+        fn exists(&mut self, pattern: &GraphPattern) -> Result<usize> {
+            self.may_read |= in_scope(pattern).contains(self.name) || !graph_is_a_column(pattern, self.name);
             Ok(0)
         }
     }

@@ -61,8 +61,7 @@ impl Lowering {
     ) -> Result<Plan> {
         let substituted_only =
             if self.tested_row.is_some() { self.uses(inner)?.substituted_only } else { VarSet::default() };
-        let mut certain = HashSet::new();
-        add_certainly_bound(inner, &mut certain);
+        let certain = certainly_bound(inner);
         let column = |name: Variable| RemoteColumn {
             var: self.variable(&name),
             is_certain: certain.contains(&name),
@@ -177,7 +176,13 @@ fn limit_of(pattern: &GraphPattern) -> Option<usize> {
     }
 }
 
-/// Adds some of the variables that every solution binds.
+/// Some of the variables that every solution binds.
+pub(super) fn certainly_bound(pattern: &GraphPattern) -> HashSet<Variable> {
+    let mut certain = HashSet::new();
+    add_certainly_bound(pattern, &mut certain);
+    certain
+}
+
 fn add_certainly_bound(pattern: &GraphPattern, certain: &mut HashSet<Variable>) {
     match pattern {
         GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => certain.extend(in_scope(pattern)),
