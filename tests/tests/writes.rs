@@ -455,3 +455,15 @@ fn a_part_of_a_form_is_read_in_its_own_charset_or_refused() {
     assert_eq!(upload(quoted, "<urn:s> <urn:p> '=C3=A9' .").status, 415);
     assert_eq!(cluster.select(1, "SELECT ?s { GRAPH ?g { ?s ?p 'é' } }").len(), 1);
 }
+
+#[test]
+fn the_graph_names_of_many_operations_are_counted() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    for (operation, count) in [("DROP GRAPH p:# ;", 5_000), ("MOVE p:# TO p:x ;", 2_000)] {
+        let operations: String = (0..count).map(|n| operation.replace('#', &n.to_string())).collect();
+        let reply = cluster.update(1, &format!("PREFIX p: <urn:{}> {operations}", "x".repeat(4_000)));
+        assert_eq!(reply.status, 422, "{operation}");
+        // The node is otherwise idle, so one request must leave room for everything else.
+        assert!(cluster.peak_mib(1) < 96, "{operation}: {} MiB", cluster.peak_mib(1));
+    }
+}

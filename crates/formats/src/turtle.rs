@@ -5,7 +5,8 @@
 //! works out an upper bound. The piece is parsed only once that much has been reserved.
 //!
 //! The parser also resolves some relative IRIs with dot segments wrongly. So each IRI that may be relative is
-//! made a piece of its own, and those few are replaced by what they stand for.
+//! made a piece of its own, and those few are replaced by what they stand for. And it takes `true.:b` for one
+//! name with an invalid prefix, so a space is put before that colon.
 
 use std::io::Read;
 
@@ -142,6 +143,9 @@ pub(crate) fn read(mut text: impl Read, mut parser: Parser, mut meter: Meter<'_>
             } else {
                 either!(&mut parser, parser => parser.extend_from_slice(piece));
             }
+            if std::mem::take(&mut scanner.needs_space) {
+                either!(&mut parser, parser => parser.extend_from_slice(b" "));
+            }
             // The parser starts an unfinished token over at each try, which would take quadratic time.
             if scanner.token_bytes > piece.len() {
                 continue;
@@ -186,6 +190,11 @@ enum State {
     BetweenTokens,
     /// In a prefixed name, a keyword, a number or a label.
     Word,
+    /// In a word that so far is the first `length` bytes of `true.` or `false.`.
+    Boolean {
+        value: bool,
+        length: u8,
+    },
     Comment,
     Iri,
     /// After one or two opening quotes, when it is not yet known which kind of string this is.
@@ -202,11 +211,18 @@ enum State {
     },
 }
 
+/// What is left of `true.` or `false.` after `length` bytes.
+fn rest_of_boolean(value: bool, length: u8) -> &'static [u8] {
+    &if value { "true." } else { "false." }.as_bytes()[usize::from(length)..]
+}
+
 /// Follows just enough of the syntax to tell IRIs and brackets from the insides of strings and comments.
 #[derive(Default)]
 struct Scanner {
     state: State,
     is_escaped: bool,
+    /// Whether the last piece ended with a boolean and a dot, and the next begins with a colon.
+    needs_space: bool,
     /// Whether the current token is an IRI that was not seen to begin with a scheme.
     is_in_relative_iri: bool,
     relative_iri_bytes_max: usize,
@@ -249,6 +265,17 @@ impl Scanner {
         while self.work_bytes <= PIECE_WORK_BYTES {
             scanned += self.skip_inside_token(&text[scanned..]);
             let Some(&byte) = text.get(scanned) else { break };
+            if let State::Boolean { value, length } = self.state {
+                match rest_of_boolean(value, length).first() {
+                    Some(&next) if next == byte => self.state = State::Boolean { value, length: length + 1 },
+                    None if byte == b':' => {
+                        self.end_token();
+                        self.needs_space = true;
+                        break;
+                    }
+                    _ => self.state = State::Word,
+                }
+            }
             let was_in_iri = self.state == State::Iri;
             self.step(byte);
             scanned += 1;
@@ -326,6 +353,7 @@ impl Scanner {
             (State::ShortString { quote }, _) if byte == quote => self.end_token(),
             (State::Iri, b'>') => self.end_iri(),
             (State::ShortString { .. } | State::Iri, _) => {}
+            (State::Boolean { .. }, _) => self.extend_word(byte),
             (State::Word, _) if !is_delimiter(byte) => self.extend_word(byte),
             (State::Word, _) => {
                 self.word_bytes = self.token_bytes;
@@ -356,7 +384,10 @@ impl Scanner {
             }
             _ if is_delimiter(byte) => {}
             _ => {
-                self.state = State::Word;
+                self.state = match byte {
+                    b't' | b'f' => State::Boolean { value: byte == b't', length: 1 },
+                    _ => State::Word,
+                };
                 self.extend_word(byte);
             }
         }

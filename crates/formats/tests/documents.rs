@@ -323,3 +323,15 @@ fn instructions_in_an_xml_literal_are_canonical() {
 fn the_prefix_xml_cannot_be_redefined() {
     assert!(read(RdfFormat::RdfXml, xml("", "<e:p xmlns:xml='e:' xml:lang='en'>a</e:p>")).is_err());
 }
+
+#[test]
+fn a_name_may_follow_a_boolean_and_its_dot_without_a_space() {
+    let text = "PREFIX : <e:> PREFIX true.x: <f:> :a :p true.:b :p false.:true.:c :p 'true.:d', true.x:e .";
+    let spaced = "<e:a> <e:p> true . <e:b> <e:p> false . <e:true.:c> <e:p> 'true.:d', <f:e> .";
+    for format in [RdfFormat::Turtle, RdfFormat::TriG] {
+        for offset in 0..text.len() {
+            let padded = " ".repeat((32 << 10) - offset) + text;
+            assert_eq!(read(format, padded).unwrap(), read(format, spaced).unwrap(), "{offset}");
+        }
+    }
+}

@@ -75,7 +75,7 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 .await?;
             }
             Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
-                template::clear(&mut changes, graph)
+                template::clear(&mut changes, graph)?
             }
             Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
             // Its steps follow it, as operations of their own.

@@ -92,10 +92,11 @@ impl Changes {
         self.id_of_parts(TermParts::Blank(&format!("u{:032x}n{number}", self.blank_prefix)))
     }
 
-    pub fn clear(&mut self, target: GraphTarget) {
+    pub fn clear(&mut self, target: GraphTarget) -> Result<()> {
         self.deletes.retain(|quad| !target.contains(quad.graph));
         self.inserts.retain(|quad| !target.contains(quad.graph));
         self.clears.insert(target);
+        self.account()
     }
 
     pub fn delete(&mut self, quad: Quad) -> Result<()> {
@@ -116,7 +117,7 @@ impl Changes {
     }
 
     fn account(&mut self) -> Result<()> {
-        let quads = self.deletes.len() + self.inserts.len() + self.read_count;
+        let quads = self.clears.len() + self.deletes.len() + self.inserts.len() + self.read_count;
         self.allowance.cover(quads * QUAD_BYTES + self.terms.terms().size_bytes() * TERM_COPIES)
     }
 }

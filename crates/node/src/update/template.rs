@@ -43,14 +43,14 @@ pub(super) fn delete_data(changes: &mut Changes, data: &[GroundQuad]) -> Result<
     Ok(())
 }
 
-pub(super) fn clear(changes: &mut Changes, graphs: &algebra::GraphTarget) {
+pub(super) fn clear(changes: &mut Changes, graphs: &algebra::GraphTarget) -> Result<()> {
     let target = match graphs {
         algebra::GraphTarget::NamedNode(iri) => GraphTarget::One(changes.id(iri)),
         algebra::GraphTarget::DefaultGraph => GraphTarget::One(Id::DEFAULT_GRAPH),
         algebra::GraphTarget::NamedGraphs => GraphTarget::Named,
         algebra::GraphTarget::AllGraphs => GraphTarget::All,
     };
-    changes.clear(target);
+    changes.clear(target)
 }
 
 fn graph_id(changes: &mut Changes, graph: &GraphName) -> Id {

@@ -97,9 +97,15 @@ impl Parser<'_, '_> {
     }
 
     fn transfer(&mut self, kind: Transfer) -> Result<Operation> {
+        let spent_bytes = self.limits.spent_bytes;
         let (silent, from) = (self.tokens.take("SILENT")?, self.graph_or_default()?);
         self.tokens.require("TO")?;
-        Ok(Operation::Transfer { kind, silent, from, to: self.graph_or_default()? })
+        let to = self.graph_or_default()?;
+        // Before it runs, it is replaced by up to four operations. They have a pattern, a template, and two more
+        // copies of each name.
+        let name_bytes = self.limits.spent_bytes - spent_bytes;
+        self.limits.spend(4 * 2 * size_of::<Operation>() + 2 * NODE_BYTES + 2 * name_bytes)?;
+        Ok(Operation::Transfer { kind, silent, from, to })
     }
 
     /// Reads the rest of `DELETE … INSERT … WHERE`, after its first `DELETE` or `INSERT`.
