@@ -44,10 +44,10 @@ pub(super) fn join(mut left: Plan, right: Plan) -> Plan {
     if let Kind::Service(service) = &mut left.kind {
         service.leads = service.endpoint.var().is_none();
     }
-    if commutes_with_join(&left, &right.vars) {
+    if commutes_with_join(&left, &right) {
         return under(left, |inner| join(inner, right));
     }
-    if commutes_with_join(&right, &left.vars) {
+    if commutes_with_join(&right, &left) {
         return under(right, |inner| join(left, inner));
     }
     let (mut joined, mut right) = (as_group(left), as_group(right));
@@ -136,8 +136,12 @@ fn main_input(plan: &Plan) -> Option<(&Plan, VarSet)> {
 
 /// A join can go first if it binds nothing that the operator looks at and could have found unbound. It should
 /// only if it has no use for what the operator binds.
-fn commutes_with_join(plan: &Plan, joined: &VarSet) -> bool {
-    main_input(plan).is_some_and(|(input, read)| read.intersection(joined).is_subset(&input.certain))
+fn commutes_with_join(plan: &Plan, joined: &Plan) -> bool {
+    let Some((input, read)) = main_input(plan) else { return false };
+    let uncertain = read.difference(&input.certain);
+    // The endpoint of a `SERVICE` is of use to the joined plan even inside an `EXISTS` or a `MINUS`, which bind nothing.
+    !uncertain.overlaps(&joined.mentions)
+        || !uncertain.overlaps(&joined.vars) && !uncertain.overlaps(&joined.open_endpoints())
 }
 
 /// Replaces the operator's [`main_input`].
