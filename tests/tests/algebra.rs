@@ -151,11 +151,13 @@ fn negation_and_subqueries_inside_graph_do_not_visit_every_graph() {
         ("GRAPH ?g { ?s <n> ?n FILTER EXISTS { ?t <odd> ?n } }", "2"),
         ("GRAPH ?g { ?s <n> ?n MINUS { ?t <odd> ?n } }", "298"),
         ("VALUES ?g { <g7> <g8> <none> } GRAPH ?g { SELECT (COUNT(*) AS ?c) { ?s ?p ?o } }", "2"),
+        ("GRAPH ?g { SELECT (COUNT(*) AS ?c) { ?s ?p ?o } } FILTER(?g = <g7>)", "1"),
+        ("GRAPH ?g { ?s <n> 7 } GRAPH ?g { SELECT ?o { ?s ?p ?o } ORDER BY ?o LIMIT 1 }", "1"),
     ] {
         let query = format!("SELECT (COUNT(*) AS ?all) {{ {pattern} }}");
         assert_eq!(cluster.select(1, &query), [[count]], "{pattern}");
         let analysis = cluster.query_request(1, &query).parameter("explain", "analyze").send().ok().json();
-        let messages = analysis["totals"]["messages"].as_u64().unwrap();
-        assert!(messages < 150, "{pattern}: {messages} messages");
+        let stages = analysis["stages"].as_array().unwrap().len();
+        assert!(stages < 30, "{pattern}: {stages} stages");
     }
 }

@@ -5,6 +5,7 @@ use hexad_plan::order::{self, Access, Action, Atom, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
+use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
 use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::Op;
@@ -182,6 +183,7 @@ impl Coordinator<'_> {
         for member in members {
             atoms.push(self.member_atom(member, &filtered).await?);
         }
+        defer_graphs_that_are_named(&mut atoms, members);
         for atom in &mut atoms {
             let error = 1.0 / self.tuned(1.0);
             atom.rows *= error;

@@ -24,6 +24,8 @@ const KEPT_MAX: usize = 4_096;
 const KEPT_ENTRIES_MIN: f64 = 256.0;
 /// For a plan that had better not be evaluated without keys.
 const UNKNOWN_ROWS: f64 = 1e12;
+/// Finding this many rows costs less than the stages for a few graphs.
+const FEW_ROWS: f64 = 1_000.0;
 /// What a closure is expected to reach from one node.
 const CLOSURE_REACH: f64 = 10.0;
 
@@ -255,5 +257,21 @@ impl Coordinator<'_> {
                 self.estimate(input).await?
             }
         })
+    }
+}
+
+/// A [`Kind::EachGraph`] takes stages for each graph that the rows before it allow. So where a small part of its group
+/// names the graphs, its estimate is raised to keep the planner from starting with it. `atoms` ends with the `members`.
+pub(super) fn defer_graphs_that_are_named(atoms: &mut [Atom], members: &[&Plan]) {
+    let first = atoms.len() - members.len();
+    for (index, member) in (first..).zip(members) {
+        let Kind::EachGraph { name: Slot::Var(name), .. } = member.kind else { continue };
+        let names_few = |atom: &Atom| atom.rows <= FEW_ROWS && atom.column(name).is_some();
+        if atoms.iter().enumerate().any(|(other, atom)| other != index && names_few(atom)) {
+            let atom = &mut atoms[index];
+            atom.rows = UNKNOWN_ROWS;
+            atom.columns.retain(|column| column.var != name);
+            atom.columns.push(Column::of_unknown_domain(name, UNKNOWN_ROWS));
+        }
     }
 }
