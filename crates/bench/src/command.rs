@@ -11,7 +11,7 @@ use crate::generate::parse_count;
 use crate::graph::Graph;
 use crate::scenario::Scenario;
 use crate::session::Session;
-use crate::traffic::{ClientArgs, Pace};
+use crate::traffic::{ClientArgs, Growth, Pace};
 use crate::workload::Mix;
 
 /// The timetable is made in advance, and every query's outcome is kept: about 1 kB each.
@@ -77,6 +77,9 @@ pub struct BenchArgs {
     /// Triples written a second; 0 for no writes.
     #[arg(long, value_name = "N", default_value = "50000", value_parser = parse_count)]
     pub write_rate: u64,
+    /// Whether the writes grow the graph, or keep its size.
+    #[arg(long, value_enum, default_value_t = Growth::Growing)]
+    pub writes: Growth,
     /// Clients that write.
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(16..))]
     pub writers: u16,

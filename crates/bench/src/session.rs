@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use tokio::sync::watch;
 
-use crate::command::{BenchArgs, Mode};
+use crate::command::{BenchArgs, MixName, Mode};
 use crate::dice::Dice;
 use crate::graph::{Entity, Graph, Kind};
 use crate::oracle::{Numbers, Oracle};
@@ -25,6 +25,8 @@ pub const P99_LIMIT: Duration = Duration::from_secs(1);
 /// The search ends when a rate that fails is at most this many times one that passes.
 const SEARCH_PRECISION: f64 = 1.07;
 const SEARCH_STEPS: u64 = 16;
+/// The least and the most by which a search of the varied mix multiplies a rate that passed.
+const SEARCH_GROWTH: (f64, f64) = (1.3, 8.0);
 const COOL_DOWN_PROBES: usize = 120;
 
 pub struct Session {
@@ -45,8 +47,15 @@ impl Session {
             client.query(first, false).await.context("the store does not answer")?.commit().is_some();
         let dice = Dice::new(args.traffic_seed.unwrap_or(args.seed));
         let record = Record::open(args.record.as_deref(), &graph)?;
-        let writers =
-            Writers::start(graph.clone(), client.clone(), record, names_commits, dice.fork(u64::MAX)).await?;
+        let writers = Writers::start(
+            graph.clone(),
+            client.clone(),
+            record,
+            args.writes,
+            names_commits,
+            dice.fork(u64::MAX),
+        )
+        .await?;
         let readers = Readers {
             graph: graph.clone(),
             client: client.clone(),
@@ -94,7 +103,7 @@ impl Session {
         Ok(runs)
     }
 
-    /// Adds steps to `runs`: it doubles the rate until a step fails, and then bisects.
+    /// Adds steps to `runs`: it raises the rate until a step fails, and then bisects.
     async fn search_for(&self, passes: fn(&Run) -> bool, runs: &mut Vec<Run>) -> Result<()> {
         for _ in 0..SEARCH_STEPS {
             let rates = |passing: bool| {
@@ -107,7 +116,7 @@ impl Session {
                 Some(failed) if failed <= passed * SEARCH_PRECISION || failed < 2.0 => break,
                 Some(failed) => (passed + failed) / 2.0,
                 None if runs.is_empty() => self.args.rate,
-                None => passed * 2.0,
+                None => passed * self.headroom(runs, passed),
             };
             self.cool_down().await;
             let run = self.measure(Some(rate), self.args.pace(), Some(P99_LIMIT), runs.len() as u64).await?;
@@ -115,6 +124,19 @@ impl Session {
             runs.push(run);
         }
         Ok(())
+    }
+
+    /// By how much to multiply a rate that passed. The varied mix's top rate spans orders of magnitude, with
+    /// the seed and the classes, so its search goes straight to the rate that would fill the store's cores, if
+    /// those are known. That estimate is low, because it counts the writes' time as the queries'.
+    fn headroom(&self, runs: &[Run], rate: f64) -> f64 {
+        let step = runs.iter().rfind(|run| run.offered_queries_per_s == Some(rate));
+        match (self.args.mix, self.args.cores, step.map(Run::busy_cores)) {
+            (MixName::Varied, Some(cores), Some(busy)) if busy > 0.0 => {
+                (f64::from(cores) / busy).clamp(SEARCH_GROWTH.0, SEARCH_GROWTH.1)
+            }
+            _ => 2.0,
+        }
     }
 
     /// A store may go on with queries that we hung up on. Waits until lookups are prompt again.
@@ -211,7 +233,8 @@ impl Session {
         verdict.check_answers(&self.graph, &self.writers.record(), asked, self.names_commits)
     }
 
-    /// Looks up the last generated entities, the first that writes would add, and some that they did add.
+    /// Looks up the last generated entities, the first that writes would add, and some that they did add
+    /// or delete.
     /// That tells a store with another graph or other writes, and one that has lost a write.
     async fn audit(&self, verdict: &mut Verdict) -> Result<()> {
         let mut entities: Vec<_> = Kind::ALL.map(|kind| Entity::new(kind, self.graph.count(kind) - 1)).into();
@@ -220,7 +243,8 @@ impl Session {
             let record = self.writers.record();
             let stride = record.writes().len().div_ceil(AUDITED_WRITES);
             for (age, (transaction, _)) in record.writes().iter().rev().enumerate() {
-                let Transaction::Change { born, .. } = transaction else { continue };
+                let Transaction::Change { born, retired, .. } = transaction else { continue };
+                entities.extend(retired.first().filter(|_| age % stride == 0));
                 for (next, numbers) in unwritten.iter_mut().zip(born) {
                     next.number = next.number.max(numbers.end);
                     if age % stride == 0 && !numbers.is_empty() {

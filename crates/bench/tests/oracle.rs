@@ -87,7 +87,8 @@ fn a_where_clause_sees_exactly_the_commits_before_its_own() {
     let restate = Transaction::Restate { paper: 0, status };
     let born =
         [Kind::Paper, Kind::Compound, Kind::Trial].map(|kind| graph.count(kind)..graph.count(kind) + 1);
-    let unlink = Transaction::Change { born, deleted: vec![Edge(Link::ReportsOn, 0, trial)] };
+    let unlink =
+        Transaction::Change { born, deleted: vec![Edge(Link::ReportsOn, 0, trial)], retired: Vec::new() };
     let query = Query::Lookup { entity: Entity::new(Kind::Trial, trial) };
     let loaded = Reference::load(&graph);
     let [early, late] = [[&restate, &unlink], [&unlink, &restate]].map(|order| {

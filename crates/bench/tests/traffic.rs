@@ -33,6 +33,8 @@ enum Quirk {
     /// Acknowledges every write, and applies none.
     ForgetsWrites,
     RefusesTriangles,
+    /// Says the opposite to every `ASK`.
+    NegatesAsk,
 }
 
 struct Store {
@@ -59,6 +61,11 @@ impl Store {
             Quirk::ServesAnOldSnapshot => return self.reply(0, LOADED.query(text)),
             Quirk::RefusesTriangles if text.contains("?a, ?b") => {
                 return StatusCode::TOO_MANY_REQUESTS.into_response();
+            }
+            Quirk::NegatesAsk if text.contains("ASK") => {
+                let answer: Value = serde_json::from_slice(&json).unwrap();
+                json =
+                    serde_json::json!({"head": {}, "boolean": answer["boolean"] == false}).to_string().into();
             }
             Quirk::DropsARow if text.contains("OPTIONAL") && !self.has_dropped_a_row => {
                 let mut answer: Value = serde_json::from_slice(&json).unwrap();
@@ -146,8 +153,9 @@ impl Rig {
 
     /// `DIR` in `more` stands for the rig's folder. An error comes back as its text.
     fn run(&self, more: &str) -> Result<Value, String> {
+        let only = if more.contains("--only") { String::new() } else { format!("--only {QUICK_CLASSES}") };
         let line = format!(
-            "bench --triples 100k --endpoint {} --only {QUICK_CLASSES} --rate 50 --write-rate 5000 \
+            "bench --triples 100k --endpoint {} {only} --rate 50 --write-rate 5000 \
              --warm-up 0.2 --duration 2 --out DIR/report {more}",
             self.url
         );
@@ -194,6 +202,50 @@ fn an_honest_store_passes_again_and_again_with_its_record() {
     assert!(rig.run("").unwrap_err().contains("does not hold this graph"));
     assert!(rig.run("--record DIR/writes --seed 2").unwrap_err().contains("belongs to a graph"));
     assert!(rig.run("--record DIR/report.json").unwrap_err().contains("some other file"));
+}
+
+#[test]
+fn the_varied_mix_is_checked_and_reported_by_class_and_by_template() {
+    let report = Rig::start(Quirk::None).run("--mix varied --mix-seed 2 --only short").unwrap();
+    let count = number(&report, "/queries/count");
+    assert!(number(&report, "/verdict/checked") >= count && number(&report, "/queries/errors") == 0.0);
+    assert_eq!(
+        (&report["classes"][0]["class"], number(&report, "/classes/0/count")),
+        (&"short".into(), count)
+    );
+    assert_eq!(report["templates"][0]["template"], "short-1");
+    assert_eq!(
+        report["templates"].as_array().unwrap().iter().map(|each| number(each, "/count")).sum::<f64>(),
+        count
+    );
+}
+
+#[test]
+fn a_sample_has_every_template_that_ran_and_a_wrong_ask_voids_the_run() {
+    let rig = Rig::start(Quirk::NegatesAsk);
+    assert!(rig.run("--mix varied --only short --check 20").unwrap_err().contains("void"));
+    let report = rig.report();
+    assert!(report["verdict"]["faults"].to_string().contains("ASK"));
+    for template in report["templates"].as_array().unwrap() {
+        assert_eq!(number(template, "/checked"), number(template, "/count").min(20.0));
+    }
+}
+
+#[test]
+fn a_class_or_a_seed_of_the_other_mix_is_refused() {
+    let rig = Rig::start(Quirk::None);
+    assert!(rig.run("--only short").unwrap_err().contains("compound-star"));
+    assert!(rig.run("--mix varied --only lookup").unwrap_err().contains("short, medium, long"));
+    assert!(rig.run("--mix-seed 3").unwrap_err().contains("needs --mix varied"));
+}
+
+#[test]
+fn steady_writes_are_checked_and_a_later_run_carries_on_from_them() {
+    let rig = Rig::start(Quirk::None);
+    rig.run("--record DIR/writes --writes steady").unwrap();
+    rig.run("--record DIR/writes --writes steady").unwrap();
+    rig.run("--record DIR/writes").unwrap();
+    assert!(std::fs::read_to_string(rig.folder.path().join("writes")).unwrap().contains("retired"));
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Kind {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Entity {
     pub kind: Kind,
     pub number: u32,
@@ -175,6 +175,12 @@ impl Graph {
             _ => &self.interest[kind as usize],
         };
         ranking.forward(dice.zipf(ranking.count())) as u32
+    }
+
+    /// The paper that queries name least often but for `place` others.
+    pub fn least_asked_paper(&self, place: u32) -> u32 {
+        let ranking = &self.interest[Kind::Paper as usize];
+        ranking.forward(ranking.count() - 1 - u64::from(place)) as u32
     }
 
     /// A constant for a query: Zipf over the entities of all kinds.

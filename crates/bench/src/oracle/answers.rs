@@ -1,7 +1,7 @@
 //! Each class of the main mix, as loops.
 //!
-//! Type patterns need no test: a link's subject and object always have their kind's class, and classes
-//! are never deleted.
+//! Type patterns need no test: a link's subject and object always have their kind's class, and a class is
+//! deleted only with its whole entity, to which nothing links.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -11,6 +11,8 @@ pub struct History {
     /// For each kind, when each entity beyond the generated ones was inserted, if ever.
     births: [Vec<Option<Moment>>; 6],
     deletions: FxHashMap<Edge, Moment>,
+    /// When entities were deleted whole.
+    retirements: FxHashMap<Entity, Moment>,
     /// For each trial, its changes of status in order.
     statuses: FxHashMap<u32, Vec<(Moment, Status)>>,
 }
@@ -32,6 +34,7 @@ impl History {
             generated: Kind::ALL.map(|kind| graph.count(kind)),
             births: Default::default(),
             deletions: FxHashMap::default(),
+            retirements: FxHashMap::default(),
             statuses: FxHashMap::default(),
         };
         for (moment, transaction) in committed {
@@ -42,7 +45,7 @@ impl History {
 
     fn apply(&mut self, graph: &Graph, moment: Moment, transaction: &Transaction) {
         match *transaction {
-            Transaction::Change { ref born, ref deleted } => {
+            Transaction::Change { ref born, ref deleted, ref retired } => {
                 for (kind, numbers) in WRITTEN_KINDS.into_iter().zip(born) {
                     let place = |number| (number - graph.count(kind)) as usize;
                     let births = &mut self.births[kind as usize];
@@ -50,6 +53,7 @@ impl History {
                     births[place(numbers.start)..place(numbers.end)].fill(Some(moment));
                 }
                 self.deletions.extend(deleted.iter().map(|&edge| (edge, moment)));
+                self.retirements.extend(retired.iter().map(|&entity| (entity, moment)));
             }
             // Its WHERE clause must have seen exactly the commits before its own: serializability.
             Transaction::Restate { paper, status } => {
@@ -68,6 +72,9 @@ impl History {
     }
 
     pub fn has_entity(&self, entity: Entity, at: Moment) -> bool {
+        if self.retirements.get(&entity).is_some_and(|&retirement| retirement <= at) {
+            return false;
+        }
         let Some(place) = entity.number.checked_sub(self.generated[entity.kind as usize]) else {
             return true;
         };

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::command::{BenchArgs, MixName, Mode};
 use crate::session::P99_LIMIT;
-use crate::traffic::{Asked, NodeUse, Pace, Written};
+use crate::traffic::{Asked, Growth, NodeUse, Pace, Written};
 use crate::verdict::Verdict;
 use crate::workload::{Entry, Mix, Shape};
 
@@ -26,6 +26,7 @@ pub struct Report {
     pub mode: Mode,
     pub mix: MixName,
     pub mix_seed: Option<u64>,
+    pub growth: Growth,
     pub triples: u64,
     pub seed: u64,
     pub traffic_seed: u64,
@@ -145,6 +146,7 @@ impl Report {
         Report {
             mode: args.mode,
             mix: args.mix,
+            growth: args.writes,
             mix_seed: args.template_seed(),
             triples: args.triples,
             seed: args.seed,
@@ -270,6 +272,11 @@ impl Measured {
 }
 
 impl Run {
+    /// How many cores the nodes kept busy on average; 0 if they have no metrics.
+    pub fn busy_cores(&self) -> f64 {
+        self.nodes.iter().filter_map(|node| node.cpu_s).sum::<f64>() / self.seconds
+    }
+
     pub fn new(measured: Measured, mix: &Mix) -> Run {
         let queries = Waits::of(measured.measured().map(wait_ms));
         let (classes, shapes) = measured.by_class_and_shape(mix);

@@ -2,11 +2,12 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Report, Run, Waits};
+use super::{ClassFigures, Report, Run, Waits};
 use crate::command::Mode;
 
 /// Above this many, only the total and the busiest are listed. The JSON has them all.
 const NODES_LISTED: usize = 12;
+const TEMPLATES_LISTED: usize = 10;
 
 impl Report {
     pub(super) fn title(&self) -> String {
@@ -54,6 +55,15 @@ impl Display for Waits {
     }
 }
 
+impl ClassFigures {
+    fn write_line(&self, name: &str, f: &mut Formatter) -> Result {
+        let ClassFigures { waits, limit_ms, checked, .. } = self;
+        let kilobytes = self.mean_answer_bytes as f64 / 1e3;
+        let mark = if self.within_limit { "" } else { " MISSED" };
+        writeln!(f, "{name:<18} {waits} {limit_ms:>6} {kilobytes:>8.1} {checked:>7}{mark}")
+    }
+}
+
 impl Run {
     pub fn in_one_line(&self) -> String {
         let queries = self.offered_queries_per_s.map(|rate| {
@@ -76,16 +86,7 @@ impl Run {
             f,
             "waits in ms           count errors  geomean      p50      p99      max  limit  mean kB checked"
         )?;
-        for class in &self.classes {
-            let (kilobytes, mark) =
-                (class.mean_answer_bytes as f64 / 1e3, if class.within_limit { "" } else { " MISSED" });
-            let (name, waits) = (&class.class, &class.waits);
-            writeln!(
-                f,
-                "{name:<18} {waits} {:>6} {kilobytes:>8.1} {:>7}{mark}",
-                class.limit_ms, class.checked
-            )?;
-        }
+        self.classes.iter().try_for_each(|class| class.write_line(&class.class, f))?;
         if self.offered_queries_per_s.is_some() {
             writeln!(f, "all queries        {}\n  the client's lag {}", self.queries, self.client_lag)?;
         }
@@ -93,6 +94,18 @@ impl Run {
             writeln!(f, "writes             {}\n  with WHERE       {}", writes.waits, writes.with_where)?;
         }
         Ok(())
+    }
+
+    /// The JSON has them all.
+    fn write_templates(&self, f: &mut Formatter) -> Result {
+        let mut templates: Vec<_> = self.templates.iter().collect();
+        let weight = |figures: &ClassFigures| figures.share * figures.waits.geometric_mean_ms;
+        templates.sort_by(|a, b| weight(&b.figures).total_cmp(&weight(&a.figures)));
+        writeln!(f, "\nthe templates whose share times their wait is greatest")?;
+        templates
+            .iter()
+            .take(TEMPLATES_LISTED)
+            .try_for_each(|each| each.figures.write_line(&each.template, f))
     }
 
     fn write_minutes(&self, f: &mut Formatter) -> Result {
@@ -123,7 +136,7 @@ impl Run {
                 [node.sent_to_peers_bytes, node.sent_to_clients_bytes, node.peak_memory_bytes].map(megabytes);
             writeln!(f, "{:<22} {:>7.1} {peers:>12} {clients:>14} {peak:>8}", node.node, cpu_s(node))?;
         }
-        let cores = self.nodes.iter().map(cpu_s).sum::<f64>() / self.seconds;
+        let cores = self.busy_cores();
         writeln!(f, "{} nodes kept {cores:.1} cores busy for {:.0} s", self.nodes.len(), self.seconds)
     }
 }
@@ -131,6 +144,9 @@ impl Run {
 impl Display for Run {
     fn fmt(&self, f: &mut Formatter) -> Result {
         self.write_waits(f)?;
+        if !self.templates.is_empty() {
+            self.write_templates(f)?;
+        }
         if self.minutes.len() > 1 && (self.offered_queries_per_s.is_some() || self.writes.is_some()) {
             self.write_minutes(f)?;
         }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 pub use client::{Client, ClientArgs};
 pub use nodes::{NodeUse, sum_of, watch_nodes};
 pub use readers::{Answer, Asked, Readers, Reading, Sampling};
-pub use writers::{Pace, Writers, Written};
+pub use writers::{Growth, Pace, Writers, Written};
 
 /// The measured part of a run. Traffic begins earlier, to warm up.
 #[derive(Debug, Clone, Copy)]

@@ -32,6 +32,16 @@ pub enum Pace {
     FlatOut,
 }
 
+/// What the writes do to the graph's size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Growth {
+    /// New entities are added, and 5% of the triples written are deletes.
+    Growing,
+    /// Each new entity replaces an old one, so half of the triples written are deletes.
+    Steady,
+}
+
 /// One transaction, and how it went.
 pub struct Written {
     pub scheduled_s: f64,
@@ -50,6 +60,7 @@ pub struct Writers {
     graph: Arc<Graph>,
     client: Arc<Client>,
     desk: Arc<Mutex<Desk>>,
+    growth: Growth,
     /// If the store names no commits, the order of its replies must stand for their order. That matters
     /// between `DELETE/INSERT WHERE`s, so they then take turns.
     turn_to_restate: Option<Arc<Semaphore>>,
@@ -77,6 +88,7 @@ impl Writers {
         graph: Arc<Graph>,
         client: Arc<Client>,
         record: Record,
+        growth: Growth,
         names_commits: bool,
         dice: Dice,
     ) -> Result<Writers> {
@@ -84,7 +96,7 @@ impl Writers {
         let (unsettled, acknowledgements) = (record.unsettled(), record.writes().len() as u64);
         let desk = Desk { record, curator, acknowledgements, next_change: now, next_restate: now };
         let turn_to_restate = (!names_commits).then(|| Arc::new(Semaphore::new(1)));
-        let writers = Writers { graph, client, desk: Arc::new(Mutex::new(desk)), turn_to_restate };
+        let writers = Writers { graph, client, desk: Arc::new(Mutex::new(desk)), growth, turn_to_restate };
         for write in unsettled {
             let transaction = writers.record().writes()[write].0.clone();
             let job = Job { write, transaction, triples: 0, due: now };
@@ -146,6 +158,8 @@ impl Writers {
         let (transaction, triples) = if due == desk.next_restate {
             desk.next_restate += RESTATE_EVERY;
             (desk.curator.restate(), 0)
+        } else if self.growth == Growth::Steady {
+            desk.curator.replace()?
         } else {
             desk.curator.change()?
         };

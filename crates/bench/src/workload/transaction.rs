@@ -15,7 +15,13 @@ pub struct Edge(pub Link, pub u32, pub u32);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transaction {
     /// Adds entities of each of [`WRITTEN_KINDS`], and deletes edges that are there.
-    Change { born: [Range<u32>; 3], deleted: Vec<Edge> },
+    Change {
+        born: [Range<u32>; 3],
+        deleted: Vec<Edge>,
+        /// Entities that are deleted with all their triples. Nothing links to them.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        retired: Vec<Entity>,
+    },
     /// Gives a status to every trial that a paper reports on, at the moment of the commit.
     Restate { paper: u32, status: Status },
 }
@@ -24,14 +30,17 @@ impl Transaction {
     /// The SPARQL update.
     pub fn text(&self, graph: &Graph) -> String {
         match self {
-            Transaction::Change { born, deleted } => {
+            Transaction::Change { born, deleted, retired } => {
                 let mut text = String::new();
-                if !deleted.is_empty() {
+                if !deleted.is_empty() || !retired.is_empty() {
                     text.push_str("DELETE DATA {\n");
                     for &Edge(link, subject, object) in deleted {
                         let subject = graph.iri(Entity::new(link.subject(), subject));
                         let object = graph.iri(Entity::new(link.object(), object));
                         push_triple(&subject, link.predicate(), Value::Iri(&object), &mut text);
+                    }
+                    for &entity in retired {
+                        graph.push_ntriples(entity, &mut text);
                     }
                     text.push_str("};\n");
                 }

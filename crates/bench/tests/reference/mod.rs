@@ -21,12 +21,16 @@ impl Reference {
     pub fn query(&self, text: &str) -> Vec<u8> {
         let query = SparqlParser::new().parse_query(text).unwrap();
         let evaluator = QueryEvaluator::new();
-        let QueryResults::Solutions(rows) = evaluator.prepare(&query).execute(&self.0).unwrap() else {
-            panic!("not a SELECT: {text}");
+        let serializer = QueryResultsSerializer::from_format(QueryResultsFormat::Json);
+        let rows = match evaluator.prepare(&query).execute(&self.0).unwrap() {
+            QueryResults::Solutions(rows) => rows,
+            QueryResults::Boolean(answer) => {
+                return serializer.serialize_boolean_to_writer(Vec::new(), answer).unwrap();
+            }
+            QueryResults::Graph(_) => panic!("neither a SELECT nor an ASK: {text}"),
         };
-        let mut json = QueryResultsSerializer::from_format(QueryResultsFormat::Json)
-            .serialize_solutions_to_writer(Vec::new(), rows.variables().to_vec())
-            .unwrap();
+        let mut json =
+            serializer.serialize_solutions_to_writer(Vec::new(), rows.variables().to_vec()).unwrap();
         rows.for_each(|row| json.serialize(&row.unwrap()).unwrap());
         json.finish().unwrap()
     }

@@ -47,13 +47,13 @@ fn add_details(draft: &mut Draft, node: Node, columns: &mut Vec<Var>) {
     }
 }
 
-/// The first entities by a number, a date or their label. The entity breaks ties and decides the other columns.
+/// The first entities by a number or by their label. The entity breaks ties and decides the other columns.
 fn top(draft: &mut Draft, node: Node) -> Select {
-    let measures = schema::measures(node.kind);
-    let (predicate, is_descending) = if measures.is_empty() || draft.percent(20) {
+    let numbers = schema::numbers(node.kind);
+    let (predicate, is_descending) = if numbers.is_empty() || draft.percent(20) {
         (node.kind.label(), false)
     } else {
-        (draft.dice.pick(measures), draft.percent(70))
+        (draft.dice.pick(&numbers), draft.percent(70))
     };
     let key = draft.attribute(node, predicate);
     let mut columns = vec![node.var, key];
@@ -96,9 +96,9 @@ fn groups(draft: &mut Draft, last: Node, earlier: &[Node]) -> Select {
         None => (Aggregate::Count, draft.variable("count")),
     };
     select.aggregates.push(counted);
-    let measures = schema::measures(last.kind);
-    if !measures.is_empty() && !by_last && draft.percent(40) {
-        let predicate = draft.dice.pick(measures);
+    let numbers = schema::numbers(last.kind);
+    if !numbers.is_empty() && !by_last && draft.percent(40) {
+        let predicate = draft.dice.pick(&numbers);
         let var = draft.attribute(last, predicate);
         let (aggregate, name) = match predicate {
             Predicate::Enrolment => (Aggregate::Sum(var), "total"),

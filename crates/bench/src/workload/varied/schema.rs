@@ -30,7 +30,7 @@ pub fn optional(kind: Kind) -> &'static [Predicate] {
     }
 }
 
-/// Numbers and dates, which can be compared and sorted by.
+/// Numbers and dates, which can be asked for by range.
 pub fn measures(kind: Kind) -> &'static [Predicate] {
     use Predicate::*;
     match kind {
@@ -41,6 +41,16 @@ pub fn measures(kind: Kind) -> &'static [Predicate] {
         Kind::Trial => &[Phase, Started, Enrolment],
         Kind::Disease => &[],
     }
+}
+
+/// SPARQL 1.1 defines no order on `xsd:date`, so dates are compared as strings, and never sorted by.
+pub fn is_date(predicate: Predicate) -> bool {
+    matches!(predicate, Predicate::Approved | Predicate::Published | Predicate::Started)
+}
+
+/// The measures that can be sorted by.
+pub fn numbers(kind: Kind) -> Vec<Predicate> {
+    measures(kind).iter().copied().filter(|&predicate| !is_date(predicate)).collect()
 }
 
 /// Attributes with few values, which can be grouped by or asked for exactly.

@@ -5,7 +5,8 @@
 
 use std::cmp::Ordering::{Equal, Greater, Less};
 
-use super::{Aggregate, Clause, Condition, Form, Path, Select, Term, Test, Var, Variable};
+use super::constants::Constant;
+use super::{Aggregate, Clause, Condition, Form, Path, Select, Term, Test, Var, Variable, schema};
 use crate::dice::Dice;
 use crate::graph::{Graph, LG, Predicate, Value};
 
@@ -39,6 +40,7 @@ impl Text {
             text.push_str(before);
             match constants[*var].as_ref().expect("a gap is a constant").spell(graph, &mut buffer) {
                 Value::Typed(digits, "integer" | "decimal") => text.push_str(digits),
+                Value::Typed(date, "date") => Value::Text(date).push_ntriples(&mut text),
                 Value::Iri(iri) if iri.starts_with(LG) => text.extend(["lg:", &iri[LG.len()..]]),
                 value => value.push_ntriples(&mut text),
             }
@@ -58,6 +60,12 @@ impl Writer<'_> {
             Variable { constant: Some(_), .. } => format!("{GAP}{var}{GAP}"),
             Variable { name, .. } => format!("?{name}"),
         }
+    }
+
+    /// Whether the variable stands for a date, which is written as a string.
+    fn is_date(&self, var: Var) -> bool {
+        use Constant::{High, Low, Typical};
+        matches!(self.variables[var].constant, Some(Typical(_, of) | Low(_, of) | High(_, of)) if schema::is_date(of))
     }
 
     fn terms(&self, vars: &[Var]) -> String {
@@ -123,6 +131,9 @@ impl Writer<'_> {
     /// The grammar never nests `&&` and `||`, so no brackets are needed.
     fn condition(&self, condition: &Condition) -> String {
         match condition {
+            Condition::Binary(left, test, right) if self.is_date(*right) => {
+                test_text(&format!("STR({})", self.term(*left)), *test, &self.term(*right))
+            }
             Condition::Binary(left, test, right) => test_text(&self.term(*left), *test, &self.term(*right)),
             Condition::IsLiteral(var) => format!("isLiteral({})", self.term(*var)),
             Condition::Unbound(var) => format!("!BOUND({})", self.term(*var)),
