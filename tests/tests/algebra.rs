@@ -161,3 +161,22 @@ fn negation_and_subqueries_inside_graph_do_not_visit_every_graph() {
         assert!(stages < 30, "{pattern}: {stages} stages");
     }
 }
+
+#[test]
+fn minus_with_no_variable_that_is_always_shared_does_not_compare_all_pairs() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=3").memory("1GiB").start();
+    let digits: String = (0..500).map(|n| format!("<d> <is> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {digits} }}")).ok();
+    let pairs = "INSERT { [] <n> ?n ; <even> ?even } WHERE { <d> <is> ?a, ?b BIND(?a * 500 + ?b AS ?n) \
+                 BIND(IF(?n / 2 = FLOOR(?n / 2), ?n, ?none) AS ?even) FILTER(?a / 50 >= # && ?a / 50 < # + 1) }";
+    for part in 0..10 {
+        cluster.update(1, &pairs.replace('#', &part.to_string())).ok();
+    }
+    // Either would take 30 billion comparisons, and so run into the default timeout.
+    for (right, count) in [("?t <even> ?e", "125000"), ("{ ?t <even> ?e } UNION { ?s <n> 1 }", "124999")] {
+        let query = format!(
+            "SELECT (COUNT(*) AS ?c) {{ ?s <n> ?n OPTIONAL {{ ?s <even> ?e }} MINUS {{ {right} }} }}"
+        );
+        assert_eq!(cluster.select(1, &query), [[count]], "{right}");
+    }
+}

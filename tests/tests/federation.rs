@@ -103,6 +103,10 @@ fn bindings_are_passed_along() {
     let service = format!("SERVICE <{endpoint}> {{ ?s <urn:size> ?size . ?t <urn:size> ?size }}");
     let pattern = format!("?s <urn:tag> ?tag BIND(?s AS ?t) {service}");
     assert_eq!(cluster.select(2, &format!("SELECT (SUM(?size) AS ?all) {{ {pattern} }}")), [["2000"]]);
+    let rest = format!(
+        "SELECT (COUNT(*) AS ?n) {{ ?s <urn:tag> 'a' VALUES ?t {{ <urn:0> 0 }} MINUS {{ {service} }} }}"
+    );
+    assert_eq!(cluster.select(2, &rest), [["1000"]]);
     cluster.update(3, &format!("INSERT {{ ?s <urn:copy> ?size }} WHERE {{ {pattern} }}")).ok();
     assert_eq!(cluster.select(1, "SELECT (COUNT(*) AS ?n) { ?s <urn:copy> 1 }"), [["1000"]]);
 }

@@ -222,7 +222,7 @@ impl Coordinator<'_> {
     /// Jena and Oxigraph. Replacing it by a constant, as SPARQL 1.1 says, would make `MINUS` remove nothing.
     pub(super) async fn minus(
         &mut self,
-        left: Fragment,
+        mut left: Fragment,
         left_scope: &VarSet,
         right: &Plan,
         required: &RequiredProperties,
@@ -240,7 +240,25 @@ impl Coordinator<'_> {
                 self.exists(left, right, outcome, &required.and(&right.mentions.with([outcome]))).await?;
             return Ok(tested.then(Op::Filter(Expr::Not(Box::new(Expr::Exists(outcome))))));
         }
-        let sure = shared.intersection(&left.certain).intersection(&right.certain);
+        let on_right = shared.intersection(&always_bound(right));
+        let sure = on_right.intersection(&left.certain);
+        // With no key, every row would be compared with every solution. Parts of either side may have one.
+        if sure.is_empty() && !shares_outer {
+            let before = required.and(&right.mentions);
+            if let Kind::Union(branches) = &right.kind {
+                for branch in branches {
+                    left = self.cut_if_long(left, &before).await?;
+                    left = self.minus_part(left, left_scope, branch, &before).await?;
+                }
+                return Ok(left);
+            }
+            if let Some(var) = on_right.iter().next().filter(|_| !right.may_vary()) {
+                let [bound, unbound] = self.split_by_bound(left, var, &before).await?;
+                let bound = self.minus_part(bound, left_scope, right, required).await?;
+                let unbound = self.minus_part(unbound, left_scope, right, required).await?;
+                return self.reunite([bound, unbound], required).await;
+            }
+        }
         let keys = sure.union(&required.outer.intersection(&right.mentions));
         let (left, seed) = self.with_keys(left, &keys, &required.and(&shared)).await?;
         let inner = RequiredProperties {
@@ -250,6 +268,23 @@ impl Coordinator<'_> {
         let removed = self.join(seed, right, &inner).await?.project(&inner);
         let needs_overlap = sure.is_empty() && !shares_outer;
         self.join_on(left, removed, &keys, JoinKind::Minus { needs_overlap }, required).await
+    }
+
+    /// As [`Coordinator::minus`], one level of recursion down.
+    fn minus_part<'s>(
+        &'s mut self,
+        left: Fragment,
+        left_scope: &'s VarSet,
+        right: &'s Plan,
+        required: &'s RequiredProperties,
+    ) -> BoxFuture<'s, Result<Fragment>> {
+        Box::pin(async move {
+            self.context.checkpoint().await?;
+            self.descend()?;
+            let rest = self.minus(left, left_scope, right, required).await?;
+            self.nesting -= 1;
+            Ok(rest)
+        })
     }
 
     /// Moves the rows to the star's centre, and gives the operators that try it there. `required` is what the rows
@@ -282,6 +317,20 @@ impl Coordinator<'_> {
         }
         ops.extend(star.filters.iter().cloned().map(Op::Filter));
         Ok((fragment, ops))
+    }
+}
+
+/// The variables that every solution binds. Unlike [`Plan::certain`], this trusts a `SERVICE` that cannot fail silently.
+fn always_bound(plan: &Plan) -> VarSet {
+    match &plan.kind {
+        Kind::Service(service) if !service.remote.is_silent => service
+            .remote
+            .columns
+            .iter()
+            .filter(|column| column.is_certain)
+            .map(|column| column.var)
+            .collect(),
+        _ => plan.certain.clone(),
     }
 }
 
