@@ -172,11 +172,10 @@ fn minus_with_no_variable_that_is_always_shared_does_not_compare_all_pairs() {
     for part in 0..10 {
         cluster.update(1, &pairs.replace('#', &part.to_string())).ok();
     }
-    // Either would take 30 billion comparisons, and so run into the default timeout.
-    for (right, count) in [("?t <even> ?e", "125000"), ("{ ?t <even> ?e } UNION { ?s <n> 1 }", "124999")] {
-        let query = format!(
-            "SELECT (COUNT(*) AS ?c) {{ ?s <n> ?n OPTIONAL {{ ?s <even> ?e }} MINUS {{ {right} }} }}"
-        );
-        assert_eq!(cluster.select(1, &query), [[count]], "{right}");
+    // Either would take over 100 billion comparisons, and so run into the default timeout.
+    for (right, sum) in [("?t <even> ?e", "1250000"), ("{ ?t <even> ?e } UNION { ?s <n> 1 }", "1249990")] {
+        let left = "?s <n> ?n VALUES ?k { 0 1 2 3 4 } OPTIONAL { ?s <even> ?e }";
+        let query = format!("SELECT (SUM(?k) AS ?sum) {{ {left} MINUS {{ {right} }} }}");
+        assert_eq!(cluster.select(1, &query), [[sum]], "{right}");
     }
 }
