@@ -46,4 +46,4 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Hunting each area until nothing is found](hunts.md), with the count of each pass
 - [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)
 - [Other people's queries](unseen-queries.md), and [tuning the peers](tuning-the-peers.md)
-- The benchmark's [graph](benchmark-graph.md) and [oracle](benchmark-oracle.md)
+- The benchmark's [graph](benchmark-graph.md) and [oracle](benchmark-oracle.md), and [a mix of queries that nobody has tuned for](varied-mix.md)
