@@ -3,17 +3,19 @@
 //! One survivor becomes the only voter. It keeps its entries as far as the plan says, which may be past those that
 //! it knew to be committed, since they may have been acknowledged elsewhere. One more entry brings in the new layout.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hexad_model::{BUCKETS, Commit, Error, Id, Layout, NodeId, RaftTerms, Result, ShardId};
+use hexad_model::{BUCKETS, Commit, Error, Hubs, Id, Layout, NodeId, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::client::LAYOUT_FILE;
 use crate::entry::{Effect, effect_of, encode_payload, slices_of};
+use crate::feed::narrow::events_for;
 use crate::loads::{LoadId, LoadRecord};
-use crate::record::ShardEvent;
+use crate::record::{ShardEvent, Tick};
 use crate::state::{FOUNDING_COMMIT, LayoutChange, State};
 use crate::storage::{
     self, HardState, Job, Position, RaftSnapshot, Scan, ScanOptions, Scanned, Writer, read_checked,
@@ -49,7 +51,7 @@ pub struct Entries {
     pub committed: Commit,
     pub last: Commit,
     pub terms: RaftTerms,
-    /// The layout at `committed`, and those that the later entries bring in.
+    /// Oldest first: those in which a bulk load was open, the one at `committed`, and those of the later entries.
     pub layouts: Vec<Arc<Layout>>,
     pub adoptions: Vec<Adoption>,
 }
@@ -91,10 +93,11 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
                 entries.trimmed_through = if position.index > FOUNDING_COMMIT { position.index } else { 0 };
                 entries.last = position.index;
                 entries.terms.push(position.index, position.term);
+                entries.keep_if_loading(&state.layout);
                 layouts.push(state.layout.clone());
             }
             Scanned::Entry(entry) => entries.push(entry)?,
-            Scanned::Applied { .. } => {}
+            Scanned::Applied { state, .. } => entries.keep_if_loading(&state.layout),
         }
         Ok(())
     })?;
@@ -122,7 +125,52 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     })
 }
 
+/// Passes a shard's part of each of `commits` to `apply`, in order, as its feed would. This blocks.
+///
+/// `hubs` must be those of a layout that is no older than the commits. The log's files are not changed.
+pub fn replay(
+    disk: &Disk,
+    shard: ShardId,
+    commits: RangeInclusive<Commit>,
+    hubs: &Hubs,
+    mut apply: impl FnMut(Tick) -> Result<()>,
+) -> Result<()> {
+    let mut next = *commits.start();
+    let options = ScanOptions { is_unreadable_damaged: false, through: *commits.end() };
+    Scan::run(&disk.read_only(), options, |scanned| match scanned {
+        Scanned::Entry(entry) if entry.index == next => {
+            let unfit = || {
+                Error::Invalid(format!("the bulk load of commit {} does not fit shard {shard}", entry.index))
+            };
+            let events =
+                events_for(shard, &Vec::from_iter(slices_of(entry, shard)), hubs)?.ok_or_else(unfit)?;
+            let mut terms = RaftTerms::default();
+            terms.push(entry.index, entry.term);
+            next += 1;
+            apply(Tick {
+                through: entry.index,
+                events,
+                layout_version: entry.index,
+                is_current: false,
+                terms,
+            })
+        }
+        _ => Ok(()),
+    })?;
+    if commits.contains(&next) {
+        return Err(Error::Invalid("the commit log has changed since it was inspected".into()));
+    }
+    Ok(())
+}
+
 impl Entries {
+    /// A recovery may have to stop just before a bulk load, and then needs the layout of that moment.
+    fn keep_if_loading(&mut self, layout: &Arc<Layout>) {
+        if !layout.loads.is_empty() && self.layouts.last().is_none_or(|last| last.version < layout.version) {
+            self.layouts.push(layout.clone());
+        }
+    }
+
     fn push(&mut self, entry: &Entry) -> Result<()> {
         self.last = entry.index;
         self.terms.push(entry.index, entry.term);

@@ -43,6 +43,8 @@ impl Node {
         let log_config = LogConfig {
             known_commit: identity.known_commit,
             is_folder_new: !identity.has_joined,
+            // Until the node has heard of its zone's recovery point.
+            keep_entries_after: 0,
             ..LogConfig::new(identity.founding.placement()?)
         };
         let retained_bytes = config.settings.log_retained_bytes;
@@ -72,7 +74,10 @@ impl Node {
 
         let (net, tasks) = (&node.env.net, &node.env.tasks);
         let this = node.clone();
-        net.handle(move |_, AskStatus| ready(Ok(this.status())));
+        net.handle(move |_, AskStatus { recovery_point }| {
+            this.replicas.note_recovery_point(recovery_point);
+            ready(Ok(this.status()))
+        });
         let this = node.clone();
         node.peers.report_readiness(move || this.is_fit_to_serve());
         tasks.spawn(placement::control(node.clone())).detach();

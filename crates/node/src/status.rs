@@ -19,6 +19,8 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// Whether it is ready, except perhaps that its zone is new and still lacks a vote or a shard.
     pub is_current: bool,
+    /// Whether it is in touch with the commit log and, if it is a voter, has caught up. Its replicas need not have.
+    pub can_vote: bool,
     /// The newest commit that it has heard of.
     pub commit: Commit,
     pub layout_version: Commit,
@@ -45,6 +47,8 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     pub applied: Commit,
     pub durable: Commit,
+    /// The oldest commit that it can still be read at.
+    pub horizon: Commit,
     pub disk_bytes: u64,
     /// The last fault that it met and has not got over: a corrupt file, a full disk.
     pub problem: Option<String>,
@@ -62,8 +66,11 @@ pub enum ReplicaState {
     Retired,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct AskStatus;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct AskStatus {
+    /// The newest commit that the caller knows every shard of the receiver's zone to have had on disk, or 0.
+    pub recovery_point: Commit,
+}
 
 impl Message for AskStatus {
     const NAME: &'static str = "node.status";
@@ -84,8 +91,8 @@ fn is_whole(placement: &Placement, zone: &str) -> bool {
 impl Node {
     pub fn status(&self) -> NodeStatus {
         let (log, layout, replicas) = (self.log().status(), self.log().layout(), self.replicas().statuses());
-        let is_current =
-            !log.is_abstaining && log.is_in_touch && self.holds_current(&layout, &replicas, |_| true);
+        let can_vote = !log.is_abstaining && log.is_in_touch && self.arrival.get().is_some();
+        let is_current = can_vote && self.holds_current(&layout, &replicas, |_| true);
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
         } else if is_current && is_whole(&layout.placement, &self.config().me.zone) {
@@ -101,6 +108,7 @@ impl Node {
             leader: log.is_leader,
             state,
             is_current,
+            can_vote,
             commit: self.log().known_commit(),
             layout_version: layout.version,
             free_bytes: self.env().disk.free_bytes().unwrap_or_default(),

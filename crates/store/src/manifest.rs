@@ -26,6 +26,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// The lineage and the durable commit of the store in `dir`, from its manifest alone. Its runs may be damaged.
+    pub fn read(disk: &Disk, dir: &str) -> Result<Option<(Self, Commit)>> {
+        Ok(Manifest::read(disk, dir)?.map(|manifest| (manifest.lineage, manifest.durable)))
+    }
+
     pub(crate) fn extend(&mut self, terms: &RaftTerms, layout_version: Commit) {
         self.terms.extend(terms);
         self.terms.keep_last(TERMS_MAX);

@@ -332,6 +332,11 @@ impl ShardStore {
         self.layers().runs.iter().map(|run| run.file().bytes).sum()
     }
 
+    /// The memory that clears take. They stay until the horizon has passed them and their entries are merged away.
+    pub fn clears_bytes(&self) -> usize {
+        self.layers().clears.size_bytes()
+    }
+
     pub fn stats(&self) -> Stats {
         let layers = self.layers();
         let runs = &layers.runs;

@@ -102,14 +102,12 @@ impl Disaster<'_> {
         if contents() != before {
             return Err("a report changed the folder".into());
         }
+        let remains =
+            Remains::read(world, &survivors).map_err(|error| format!("a disk is unreadable: {error}"))?;
+        tracing::info!(?remains, is_deposed, "the zone is all that is left");
         let mut plan = match planned {
             Ok(plan) => plan,
-            Err(error) if is_damaged => {
-                tracing::info!(%error, is_deposed, "refused");
-                cluster.count("recoveries refused after damage", 1);
-                return Ok(());
-            }
-            Err(error) => return self.judge_refusal(&survivors, &error),
+            Err(error) => return self.judge_refusal(&remains, &error),
         };
         let cut_short = random.choose(&survivors).map(|&id| (id, random.below(200)));
         if apply(world, &plan, &survivors, cut_short).is_err() {
@@ -128,6 +126,10 @@ impl Disaster<'_> {
             cluster.count("recoveries from an older store", 1);
             must_keep = plan.commit;
         }
+        if plan.commit < remains.commit_to_keep() {
+            return Err(format!("a recovery stopped at commit {}, short of {remains:?}", plan.commit));
+        }
+        must_keep = must_keep.max(remains.commit_to_keep());
         // A deposed leader's last entries may stand in for commits of which no survivor has heard.
         if !is_deposed {
             must_keep = must_keep.max(plan.commit);
@@ -162,17 +164,12 @@ impl Disaster<'_> {
         }
     }
 
-    /// Fails unless the disks show why a recovery was refused, although nothing was damaged after the storm.
-    fn judge_refusal(&self, survivors: &[NodeId], error: &Error) -> Result<(), String> {
-        let remains = Remains::read(&self.cluster.world, survivors).map_err(|cause| {
-            format!("a recovery was refused ({error}), and a disk is unreadable: {cause}")
-        })?;
-        tracing::info!(%error, ?remains, "refused");
-        // The storm may have damaged a store so late that its node could not repair it before the end.
+    /// Fails unless the disks show that no commit can be had whole, and that only damage to a store is to blame.
+    fn judge_refusal(&self, remains: &Remains, error: &Error) -> Result<(), String> {
         if !remains.is_damage_named_by(error) || !remains.needs_damaged_stores() {
-            return Err(format!("a recovery from sound folders was refused: {error}\n  {remains:?}"));
+            return Err(format!("a recovery was refused without need: {error}\n  {remains:?}"));
         }
-        self.cluster.count("recoveries refused for a store that the storm damaged", 1);
+        self.cluster.count("recoveries refused for a damaged store", 1);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! What the disks of a surviving zone hold, read without the recovery's reports or its planner.
 //!
-//! It is the evidence by which a refused recovery is judged. It errs towards finding a state to recover, so that a
+//! It is the evidence by which a recovery is judged. It errs towards finding a state to recover, so that a
 //! refusal is excused only when it is certain that there is none.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use hexad_store::{Cache, ShardStore};
 /// Where the files of a node's replicas are.
 pub const STORES: &str = "shards/";
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Remains {
     stores: Vec<Store>,
     logs: Vec<Entries>,
@@ -28,6 +28,14 @@ struct Store {
     horizon: Commit,
     durable: Commit,
     terms: RaftTerms,
+}
+
+impl std::fmt::Debug for Remains {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let logs =
+            Vec::from_iter(self.logs.iter().map(|it| (it.trimmed_through, it.committed, it.last, &it.terms)));
+        write!(f, "{:?}, logs (trimmed, committed, last) {logs:?}, damaged {:?}", self.stores, self.damaged)
+    }
 }
 
 impl Remains {
@@ -73,27 +81,38 @@ impl Remains {
 
     /// Whether the damage is all that stands in the way of a recovery.
     pub fn needs_damaged_stores(&self) -> bool {
-        !self.has_whole_commit(&[]) && self.has_whole_commit(&self.damaged)
+        let has_whole_commit = |left_out| self.newest_whole_commit(left_out, |log| log.last).is_some();
+        !has_whole_commit(&[]) && has_whole_commit(&self.damaged)
     }
 
-    /// Whether the sound stores can bring all the data to one commit, but for that of the shards `left_out`.
-    fn has_whole_commit(&self, left_out: &[ShardId]) -> bool {
-        let ranges = Vec::from_iter(self.stores.iter().map(|it| (it.shard, it.horizon..=self.reach(it))));
-        let is_common = |commit: Commit| {
-            let readable = ranges.iter().filter(|(_, range)| range.contains(&commit)).map(|it| it.0);
+    /// The newest commit that all the data can certainly be brought to, or 0. A recovery must keep every write up to it.
+    pub fn commit_to_keep(&self) -> Commit {
+        self.newest_whole_commit(&[], |log| log.committed).unwrap_or(0)
+    }
+
+    /// The newest commit that the sound stores can bring all the data to, but for that of the shards `left_out`. They
+    /// may replay each log up to its `end`. Commit 0 does not count, since an empty store holds no write.
+    fn newest_whole_commit(&self, left_out: &[ShardId], end: fn(&Entries) -> Commit) -> Option<Commit> {
+        let ranges = self.stores.iter().map(|it| (it.shard, it.horizon..=self.reach(it.durable, end)));
+        // An empty store can always be made, and gets as far as the logs go on from their beginning.
+        let everything = ShardId { start: 0, end: BUCKETS as u16 };
+        let ranges = Vec::from_iter(ranges.chain([(everything, 0..=self.reach(0, end))]));
+        let is_common = |commit: &Commit| {
+            let readable = ranges.iter().filter(|(_, range)| range.contains(commit)).map(|it| it.0);
             covers_all(readable.chain(left_out.iter().copied()))
         };
-        // If some ranges share a commit, they share the latest of their starts.
-        ranges.iter().map(|(_, range)| *range.start()).chain([0]).any(is_common)
+        // If some ranges share a commit, they share the earliest of their ends.
+        let ends = ranges.iter().map(|(_, range)| *range.end()).chain([Commit::MAX]);
+        ends.filter(|&commit| commit > 0).filter(is_common).max()
     }
 
-    /// The last commit that a store gets to by replaying entries, each from any of the logs.
-    fn reach(&self, store: &Store) -> Commit {
+    /// The last commit that a store gets to from `durable` by replaying entries, each from any of the logs.
+    fn reach(&self, durable: Commit, end: fn(&Entries) -> Commit) -> Commit {
         let can_replay = |commit: &Commit| {
-            let holds = |log: &&Entries| (log.trimmed_through + 1..=log.last).contains(commit);
+            let holds = |log: &&Entries| (log.trimmed_through + 1..=end(log)).contains(commit);
             self.logs.iter().filter(holds).any(|log| !self.is_overruled(log, *commit))
         };
-        (store.durable + 1..).take_while(can_replay).last().unwrap_or(store.durable)
+        (durable + 1..).take_while(can_replay).last().unwrap_or(durable)
     }
 
     /// Whether a store has applied another commit under the number of this entry, which is then a deposed leader's.

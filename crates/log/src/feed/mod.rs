@@ -11,7 +11,7 @@
 //! Only committed entries are served, so any source is as right as any other, and a slow one is simply
 //! raced against the next. Sources keep nothing about whom they serve.
 
-mod narrow;
+pub(crate) mod narrow;
 mod relay;
 mod source;
 mod upstream;

@@ -8,7 +8,7 @@ use crate::entry::Slice;
 use crate::record::ShardEvent;
 
 /// One event for each commit. A load's files cannot be cut, so a range that they do not fit gets `None`.
-pub(super) fn events_for(
+pub(crate) fn events_for(
     range: ShardId,
     slices: &[Slice],
     hubs: &Hubs,

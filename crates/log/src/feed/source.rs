@@ -45,6 +45,10 @@ async fn answer(shared: &Shared, readers: &Semaphore, fetch: Fetch) -> Result<Fe
     if view.is_alone && fetch.layout_version > view.news.layout_version {
         return Err(shared.unreachable("its copy of the commit log is from before other voters joined"));
     }
+    // Older entries are kept only for a recovery. A replica that is so far behind catches up sooner from a copy.
+    if fetch.after < view.trimmable && Some(fetch.after) < voter.store.trim_point(view.trimmable, 0) {
+        return Ok(FetchReply::Gone);
+    }
     let last = view.news.commit;
     let mut batch = Batch {
         through: fetch.after,

@@ -85,6 +85,8 @@ pub(crate) struct View {
     /// Whether its term is at least any that it promised before it restarted.
     pub has_surveyed: bool,
     pub is_voting: bool,
+    /// How far the leader has allowed the log to be trimmed.
+    pub trimmable: Commit,
     /// Whether its log makes it the only voter.
     pub is_alone: bool,
     /// Whether it learns of commits promptly.
@@ -341,6 +343,7 @@ impl Voter {
             leads: self.leader.as_ref().map(|_| self.raft_voters()),
             has_surveyed: self.abstention.has_surveyed(),
             is_voting: self.abstention.is_over() && self.state.is_some(),
+            trimmable: self.state.as_ref().map_or(0, |state| state.trimmable),
             is_alone: self.raft_voters() == [self.shared.env.node],
             is_fresh: self.abstention.is_over()
                 && (hears_leader || self.leader.is_some())

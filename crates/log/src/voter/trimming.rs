@@ -4,8 +4,12 @@
 //! voter then trims its own files. An entry may go once its shard is synced in two zones. While the log is
 //! small it is kept for the slowest replica too, which would otherwise have to be copied whole. A replica that
 //! *is* being copied pins the log at its checkpoint, or a long copy would be out of date when it arrived.
+//!
+//! A voter keeps more than the leader asks for if a replica of its own zone lags. It may have helped to acknowledge
+//! later writes, and if its zone were the only one to survive, they could not be replayed across a gap.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hexad_model::{Commit, NodeId, Placement, Result, Shard, ShardId};
@@ -101,8 +105,12 @@ impl Voter {
     /// Starts to move this voter's snapshot up to where the leader allows.
     pub(super) fn trim(&mut self) {
         let trimmable = self.state.as_ref().map_or(0, |state| state.trimmable.min(self.applied));
+        let unneeded_in_zone = trimmable.min(self.shared.keep_entries_after.load(Ordering::Relaxed));
+        // Like a pin, the zone's need gives way well before it would cost the writers anything.
+        let kept_bytes_max = if self.is_short_of_room { 0 } else { self.shared.config.full_bytes / 2 };
         let through =
-            self.store.trim_point(trimmable, 0).filter(|&through| through > self.store.snapshot_index());
+            self.store.trim_point(unneeded_in_zone, 0).max(self.store.trim_point(trimmable, kept_bytes_max));
+        let through = through.filter(|&through| through > self.store.snapshot_index());
         let (Some(through), None) = (through, &self.trimming) else { return };
         let (store, inputs, tasks) = (self.store.clone(), self.inputs.clone(), self.shared.env.tasks.clone());
         self.trimming = Some(self.shared.env.tasks.spawn(async move {

@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::{NodeConfig, initial_placement};
 
 pub(crate) const FILE: &str = "identity.json";
+/// The same bytes, and then a checksum of them all. Only a recovery reads it, when no peer is left to rebuild the folder.
+pub(crate) const COPY_FILE: &str = "identity.copy";
 /// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
 const SUPERSEDED_FILE: &str = "superseded.json";
 /// The version of everything in the folder. A node reads only its own.
@@ -73,30 +75,53 @@ impl Identity {
 
     /// `None` if no node has used the folder.
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
+        disk.read(FILE)?.map(|bytes| Ok(Self::parse(&bytes)?.identity)).transpose()
+    }
+
+    /// As [`Identity::read`], but if the file is damaged and its copy is not, this gives the copy and `true`.
+    pub(crate) fn read_or_copy(disk: &Disk) -> Result<Option<(Self, bool)>> {
+        let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
+        let (read, sealed) = (Self::parse(&bytes), disk.read(COPY_FILE)?.unwrap_or_default());
+        let copied =
+            sealed.split_last_chunk().filter(|(copied, sum)| xxh3_128(copied).to_le_bytes() == **sum);
+        if let Some((copied, _)) = copied.filter(|(copied, _)| *copied != bytes)
+            && let Ok(copy) = Self::parse(copied)
+        {
+            // The file's own checksum leaves out the format and the name. If only those differ, they are damaged.
+            let has_same_checksum = String::from_utf8_lossy(&bytes).contains(&copy.checksum);
+            if has_same_checksum || matches!(read, Err(Error::Corrupt(_))) {
+                return Ok(Some((copy.identity, true)));
+            }
+        }
+        Ok(Some((read?.identity, false)))
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Stored> {
         #[derive(Deserialize)]
         struct Header {
             format: u32,
         }
-        let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
         let damaged = |why: &dyn std::fmt::Display| {
             Error::Corrupt(format!("{FILE}: {why}; move the folder aside, and the node rebuilds it"))
         };
-        let Header { format } = serde_json::from_slice(&bytes).map_err(|error| damaged(&error))?;
+        let Header { format } = serde_json::from_slice(bytes).map_err(|error| damaged(&error))?;
         if format != FORMAT {
             return Err(Error::UnknownFormat(format!(
                 "this folder is in format {format}, and this version of hexad reads only format {FORMAT}"
             )));
         }
-        let stored: Stored = serde_json::from_slice(&bytes).map_err(|error| damaged(&error))?;
+        let stored: Stored = serde_json::from_slice(bytes).map_err(|error| damaged(&error))?;
         if stored.checksum != stored.identity.checksum() {
             return Err(damaged(&"its checksum is wrong"));
         }
-        Ok(Some(stored.identity))
+        Ok(stored)
     }
 
     pub(crate) fn write(&self, disk: &Disk) -> Result<()> {
         let stored = Stored { format: FORMAT, identity: self.clone(), checksum: self.checksum() };
-        disk.write_atomically(FILE, &serde_json::to_vec_pretty(&stored).expect("it is plain data"))
+        let bytes = serde_json::to_vec_pretty(&stored).expect("it is plain data");
+        disk.write_atomically(FILE, &bytes)?;
+        disk.write_atomically(COPY_FILE, &[&bytes[..], &xxh3_128(&bytes).to_le_bytes()].concat())
     }
 
     /// Covers all but the cluster's name, which both a node and `hexad recover` compare with the configuration.

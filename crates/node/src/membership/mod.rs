@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::discovery::{AskFounding, AskPresence, Census};
 use self::founding::Found;
-pub(crate) use self::identity::FILE as IDENTITY_FILE;
+pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
 pub use self::identity::{Founding, Identity};
 pub(crate) use self::resumption::FILE as RESUMPTIONS_FILE;
 pub use self::resumption::Resumed;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::{Outcome, Record};
-use hexad_model::{NodeId, Placement};
+use hexad_model::{Commit, NodeId, Placement};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::review::{Observation, Review};
+use crate::replicas::recovery_points;
 use crate::status::AskStatus;
 use crate::{Node, NodeState, NodeStatus};
 
@@ -46,6 +47,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         }
         std::future::ready(Ok(()))
     });
+    let mut points = BTreeMap::new();
     loop {
         let (began, term) = (Instant::now(), node.log().status().term);
         sleep(node.settings().review_interval).await;
@@ -53,7 +55,7 @@ pub(crate) async fn control(node: Arc<Node>) {
             continue;
         }
         let layout = node.log().layout();
-        let statuses = ask_statuses(&node, &layout.placement).await;
+        let statuses = ask_statuses(&node, &layout.placement, &points).await;
         // One that has lost the lead meanwhile may itself be what is cut off.
         if !node.log().status().is_leader {
             continue;
@@ -70,21 +72,40 @@ pub(crate) async fn control(node: Arc<Node>) {
             shard_bytes_max: node.settings().shard_bytes_max,
             splits_from: layout.allows_splits().then_some(layout.version),
         };
-        let Some(next) = review.next(&layout.placement) else { continue };
-        let next = Arc::new(next);
-        let record = Record::SetPlacement { layout_version: layout.version, placement: next.clone() };
-        match node.log().append(record, Instant::now() + APPEND_TIMEOUT).await {
-            Ok(Outcome::Committed { commit, .. }) => announce(commit, &layout.placement, &next),
-            outcome => tracing::debug!(?outcome, "the placement was not changed"),
+        points = recovery_points(&layout.placement, |node| review.status(node));
+
+        // A vote goes in a record of its own, so that the log's refusing it holds up no repair. It is changed in the
+        // same review, because writes may be waiting for it while the repairs go on for hours.
+        let (mut version, mut placement) = (layout.version, layout.placement.clone());
+        for step in [Review::next_replicas, Review::next_voters] {
+            let Some(next) = step(&review, &placement).map(Arc::new) else { continue };
+            let record = Record::SetPlacement { layout_version: version, placement: next.clone() };
+            match node.log().append(record, Instant::now() + APPEND_TIMEOUT).await {
+                Ok(Outcome::Committed { commit, .. }) => {
+                    announce(commit, &placement, &next);
+                    (version, placement) = (commit, next);
+                }
+                outcome => {
+                    tracing::debug!(?outcome, "the placement was not changed");
+                    break;
+                }
+            }
         }
     }
 }
 
 /// A node that cannot reach the log is of no more use than one that is down, so neither has a status.
-async fn ask_statuses(node: &Node, placement: &Placement) -> Vec<(NodeId, Option<NodeStatus>)> {
+///
+/// Each is told of its zone's recovery point, as of the last review.
+async fn ask_statuses(
+    node: &Node,
+    placement: &Placement,
+    recovery_points: &BTreeMap<String, Commit>,
+) -> Vec<(NodeId, Option<NodeStatus>)> {
     let calls = (0..).zip(placement.members()).map(|(turn, member)| async move {
         sleep(STATUS_GAP * turn).await;
-        let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member.id, AskStatus)).await;
+        let question = AskStatus { recovery_point: recovery_points.get(&member.zone).copied().unwrap_or(0) };
+        let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member.id, question)).await;
         (member.id, answer.ok().and_then(Result::ok).filter(|status| status.state != NodeState::Unreachable))
     });
     join_all(calls).await
@@ -111,7 +132,7 @@ impl Silences {
     }
 }
 
-fn announce(commit: hexad_model::Commit, before: &Placement, after: &Placement) {
+fn announce(commit: Commit, before: &Placement, after: &Placement) {
     for shard in after.shards().iter().filter(|&shard| before.shard(shard.id) != Some(shard)) {
         tracing::info!(commit, shard = %shard.id, replicas = ?shard.replicas, "placed");
     }

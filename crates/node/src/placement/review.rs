@@ -37,8 +37,8 @@ pub struct Review<'a> {
 }
 
 impl Review<'_> {
-    /// `None` if there is nothing to change now.
-    pub fn next(&self, placement: &Placement) -> Option<Placement> {
+    /// The placement with its replicas and members changed, but not its voters. `None` if there is nothing to do now.
+    pub fn next_replicas(&self, placement: &Placement) -> Option<Placement> {
         let mut draft = Draft::of(placement);
         self.finish_moves(&mut draft);
         self.drop_leaving_zones(&mut draft);
@@ -51,13 +51,14 @@ impl Review<'_> {
         }
         self.split_large_shards(&mut draft);
         self.remove_drained(&mut draft, placement);
-        let changed = |draft: Draft| Some(draft.finish()).filter(|next| next != placement);
-        // A vote goes in a record of its own, so that the log's refusing it holds up no repair.
-        changed(draft).or_else(|| {
-            let mut draft = Draft::of(placement);
-            self.change_a_voter(&mut draft);
-            changed(draft)
-        })
+        Some(draft.finish()).filter(|next| next != placement)
+    }
+
+    /// The placement with one vote changed. `None` if there is none to change now.
+    pub fn next_voters(&self, placement: &Placement) -> Option<Placement> {
+        let mut draft = Draft::of(placement);
+        self.change_a_voter(&mut draft);
+        Some(draft.finish()).filter(|next| next != placement)
     }
 
     fn is_dead(&self, node: NodeId) -> bool {
@@ -68,7 +69,8 @@ impl Review<'_> {
         self.is_dead(node) || draft.draining.contains(&node)
     }
 
-    fn status(&self, node: NodeId) -> Option<&NodeStatus> {
+    /// What the node has said of itself, if it has answered.
+    pub fn status(&self, node: NodeId) -> Option<&NodeStatus> {
         match self.observations.get(&node) {
             Some(Observation::Answered(status)) => Some(status),
             _ => None,

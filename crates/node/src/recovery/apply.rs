@@ -11,14 +11,15 @@
 //! go on from. A node refuses a folder whose recovery has not finished.
 
 use hexad_log::recovery as log;
-use hexad_model::{Error, NodeId, RaftTerms, Result};
+use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
 
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::{IDENTITY_FILE, RESUMPTIONS_FILE};
+use crate::membership::{IDENTITY_COPY_FILE, IDENTITY_FILE, RESUMPTIONS_FILE};
+use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
 const KEPT_FOLDER: &str = "before-recovery";
@@ -125,16 +126,33 @@ impl Plan {
             |path: &str| env.disk.hard_link_all(format!("{source}/{path}"), format!("{WORK_FOLDER}/{path}"));
         let work = &Env { disk: env.disk.within(WORK_FOLDER), ..env.clone() };
         work.disk.create_dir(folders::FOLDER)?;
-        for &(_, folder, durable) in self.stores.iter().filter(|&&(holder, ..)| holder == node) {
+        for holder in self.holders.iter().filter(|holder| holder.node == node) {
+            let Some(folder) = holder.folder else { continue };
             link(&folder.path())?;
-            if durable > self.commit {
+            if holder.durable > self.commit {
                 self.roll_back(work, folder)?;
+            } else if let Some(through) = holder.bridged_through {
+                self.replay_own_log(env, source, folder, through)?;
             }
         }
         if node == self.restart.voter && self.restart.keeps_entries {
             link(log::VOTER_FOLDER)?;
         }
         log::restart(&work.disk, node, &self.restart)
+    }
+
+    /// Brings a store in the work folder up to `through`, from the log in `source`, which is not kept.
+    fn replay_own_log(&self, env: &Env, source: &str, folder: Folder, through: Commit) -> Result<()> {
+        // It is opened from the node's own folder, since that is where it looks for the files of bulk loads.
+        let path = format!("{WORK_FOLDER}/{}", folder.path());
+        let store = ShardStore::open_existing(env, &path, folder.shard, &Cache::new(&env.memory))?;
+        store.remove_leftovers()?;
+        let (commits, hubs) = (store.durable() + 1..=through, &self.restart.layout.hubs);
+        log::replay(&env.disk.within(source), folder.shard, commits, hubs, |tick| {
+            apply_tick(&store, &tick).map_err(|(_, error)| error)
+        })?;
+        store.flush()?;
+        store.verify()
     }
 
     /// Replaces a store with one that ends at the plan's commit.
@@ -160,7 +178,9 @@ impl Plan {
 fn keep_original(disk: &Disk) -> Result<String> {
     let unfinished = format!("{WORK_FOLDER}/original");
     disk.create_dir(&unfinished)?;
-    for name in REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE, RESUMPTIONS_FILE]) {
+    for name in
+        REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE, IDENTITY_COPY_FILE, RESUMPTIONS_FILE])
+    {
         if disk.exists(name)? {
             disk.hard_link_all(name, format!("{unfinished}/{name}"))?;
         }

@@ -11,6 +11,7 @@
 
 mod apply;
 mod history;
+mod holders;
 mod plan;
 mod report;
 

@@ -3,22 +3,21 @@
 //! It is the newest commit that *every* shard can reach, so each write is either there whole or not at all. Nearly
 //! always that is the end of a surviving voter's log, which the replicas replay. If that log is missing, or behind
 //! the replicas, it is the newest commit that all shards have synced. A replica that is further on holds parts of
-//! writes, and is rolled back.
+//! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::recovery_point`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_log::recovery::{Entries, Restart};
 use hexad_model::{
     Commit, Epoch, Error, Hub, Hubs, Layout, Member, NodeId, Placement, RaftTerms, Replica, Result, Shard,
-    ShardId,
 };
 
 use super::history::{Usable, committed_histories, usable_part};
+use super::holders::{Holder, Target};
 use super::report::{Report, StoreReport};
 use crate::Identity;
-use crate::replicas::folders::Folder;
 
 /// A cluster's first layout has this version. No node saves it, since it follows from the identity.
 const FOUNDING_VERSION: Commit = 1;
@@ -35,8 +34,8 @@ pub struct Plan {
     /// The epoch that the recovery begins.
     pub epoch: Epoch,
     pub(super) reports: BTreeMap<NodeId, Report>,
-    /// The stores that are kept, each with the commit that it has synced.
-    pub(super) stores: Vec<(NodeId, Folder, Commit)>,
+    /// The replicas that are kept.
+    pub(super) holders: Vec<Holder>,
     pub(super) restart: Restart,
 }
 
@@ -57,25 +56,6 @@ enum Source<'a> {
     Store(&'a StoreReport),
 }
 
-impl Cut<'_> {
-    fn is_reached_by(self, store: &StoreReport, report: &Report) -> bool {
-        let Source::Log(_, entries) = self.source else {
-            return (store.horizon..=store.durable).contains(&self.commit);
-        };
-        let replayed = store.durable + 1..=self.commit;
-        let mut adoptions = entries
-            .adoptions
-            .iter()
-            .filter(|adoption| replayed.contains(&adoption.commit) && adoption.shard.overlaps(store.shard));
-        let has_staged_files = adoptions.all(|adoption| {
-            let is_staged =
-                |file: &String| report.staged.contains(&(adoption.load, store.shard, file.clone()));
-            adoption.shard == store.shard && adoption.files.iter().all(is_staged)
-        });
-        store.durable >= entries.trimmed_through && store.horizon <= self.commit && has_staged_files
-    }
-}
-
 /// The reports, and what follows from all of them together.
 struct Survivors<'a> {
     reports: &'a BTreeMap<NodeId, Report>,
@@ -83,8 +63,8 @@ struct Survivors<'a> {
     founding: Layout,
 }
 
-/// The first layout after a cut, and the stores that it names.
-type Outcome = (Layout, Vec<(NodeId, Folder, Commit)>);
+/// The first layout after a cut, and the replicas that it names.
+type Outcome = (Layout, Vec<Holder>);
 
 impl Plan {
     /// Fails if the reports contradict each other, or if there is no commit that every shard can reach.
@@ -95,25 +75,32 @@ impl Plan {
         let histories = committed_histories(reports.values())?;
         let logs = reports.iter().filter_map(|(&node, report)| {
             let entries = report.log.entries.as_ref()?;
-            Some((node, entries, usable_part(entries, &histories)))
+            let usable = usable_part(entries, &histories);
+            let confirmed = usable.confirmed.max(report.log.known_committed.min(usable.last));
+            Some((node, entries, Usable { confirmed, ..usable }))
         });
         let survivors = Survivors { reports: &reports, logs: logs.collect(), founding };
 
         let cuts = survivors.cuts();
-        let mut attempts = cuts.iter().map(|&cut| Ok((cut, survivors.outcome_of(cut)?)));
-        let nothing = || Err(Error::Unavailable("the folders hold neither a log nor a shard".into()));
-        // If none will do, the newest says best what is missing.
-        let newest = attempts.next().unwrap_or_else(nothing);
-        let (cut, (layout, stores)) = newest.or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
-
         let mut doubts = Vec::new();
-        if (cuts[0].term, cuts[0].commit) > (cut.term, cut.commit) {
-            doubts.push(format!("not every shard can reach commit {}", cuts[0].commit));
-        }
         for (node, report) in &reports {
             let damage = report.log.damage.iter().chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
         }
+        let newest =
+            *cuts.first().ok_or_else(|| refusal("the folders hold neither a log nor a shard", &doubts))?;
+        let (cut, (layout, holders)) = match survivors.outcome_of(newest) {
+            Ok(outcome) => (newest, outcome),
+            // What keeps the shards from the newest commit says best what is missing.
+            Err(missing) => {
+                let older = cuts[1..].iter().find_map(|&cut| Some((cut, survivors.outcome_of(cut).ok()?)));
+                let (cut, outcome) = older.ok_or_else(|| refusal(&missing.to_string(), &doubts))?;
+                if (newest.term, newest.commit) > (cut.term, cut.commit) {
+                    doubts.insert(0, missing.to_string());
+                }
+                (cut, outcome)
+            }
+        };
         let committed = histories.iter().map(|history| history.through);
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));
@@ -127,16 +114,12 @@ impl Plan {
             voter,
             keeps_entries: matches!(cut.source, Source::Log(..)),
             term: newest_term + 1,
-            rolled_back: stores
-                .iter()
-                .filter(|it| it.2 > cut.commit)
-                .map(|(_, folder, _)| folder.shard)
-                .collect(),
+            rolled_back: holders.iter().filter(|it| it.durable > cut.commit).map(|it| it.shard).collect(),
             layout: Arc::new(layout),
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().collect(),
         };
         let (commit, newest_seen) = (cut.commit, committed.fold(cut.commit, Commit::max));
-        Ok(Self { commit, newest_seen, doubts, epoch, reports, stores, restart })
+        Ok(Self { commit, newest_seen, doubts, epoch, reports, holders, restart })
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.
@@ -153,6 +136,12 @@ impl Plan {
     pub fn voter(&self) -> NodeId {
         self.restart.voter
     }
+}
+
+/// Says that there is no commit to go on from, and names the damage that may be the cause.
+fn refusal(missing: &str, damage: &[String]) -> Error {
+    let damage: String = damage.iter().map(|damage| format!("\n  {damage}")).collect();
+    Error::Unavailable(format!("there is no commit that every shard can reach\n  {missing}{damage}"))
 }
 
 fn by_node(reports: &[Report]) -> Result<BTreeMap<NodeId, Report>> {
@@ -175,8 +164,16 @@ impl<'a> Survivors<'a> {
             commit,
             source,
         };
-        let of_logs =
-            self.logs.iter().map(|&(node, log, usable)| cut(&log.terms, usable.last, Source::Log(node, log)));
+        let of_logs = self.logs.iter().flat_map(|&(node, log, usable)| {
+            // A replica that lacks the files of a bulk load can still replay all that came before it.
+            let loads = log.adoptions.iter().filter(|adoption| {
+                adoption.commit <= usable.last
+                    && log.layouts.iter().any(|it| it.loads.contains(&adoption.load))
+            });
+            let ends: BTreeSet<Commit> =
+                loads.map(|it| it.commit - 1).chain([usable.confirmed, usable.last]).collect();
+            ends.into_iter().map(move |end| cut(&log.terms, end, Source::Log(node, log)))
+        });
         let stores =
             self.reports.values().flat_map(|report| &report.stores).filter(|store| store.durable > 0);
         let of_stores = stores.map(|store| cut(&store.lineage.terms, store.durable, Source::Store(store)));
@@ -218,13 +215,21 @@ impl<'a> Survivors<'a> {
         let newest = layouts[0];
         let members = self.members(cut, &[&layouts[..], &committed[..]].concat())?;
         let old = layouts.iter().find(|layout| layout.version <= cut.commit).unwrap_or(&newest);
-        let (mut shards, mut stores) = (Vec::new(), Vec::new());
-        for id in old.placement.shards().iter().map(|shard| shard.id) {
-            let holders = self.holders(cut, id, &members)?;
-            let replicas = holders.iter().map(|&(node, ..)| Replica { node, serving: true }).collect();
-            shards.push(Shard { id, replicas });
-            stores.extend(holders);
-        }
+        let log = match cut.source {
+            Source::Log(node, entries) => Some((node, entries)),
+            Source::Store(_) => None,
+        };
+        let is_confirmed = log.is_none_or(|(voter, _)| {
+            self.logs.iter().any(|it| it.0 == voter && cut.commit <= it.2.confirmed)
+        });
+        let target =
+            Target { commit: cut.commit, log, is_confirmed, members: &members, reports: self.reports };
+        let holders = target.holders(old.placement.shards())?;
+        let shard = |holders: &[Holder]| Shard {
+            id: holders[0].shard,
+            replicas: holders.iter().map(|holder| Replica { node: holder.node, serving: true }).collect(),
+        };
+        let shards = holders.chunk_by(|a, b| a.shard == b.shard).map(shard).collect();
 
         // A hub's history is in every later layout.
         let mut hubs = Hubs::default();
@@ -242,7 +247,7 @@ impl<'a> Survivors<'a> {
             // A token that was revoked stays so, even if that commit is dropped.
             ..if committed[0].version > newest.version { committed[0].clone() } else { newest.clone() }
         };
-        Ok((layout, stores))
+        Ok((layout, holders))
     }
 
     /// The survivors that are members, one of them as the voter.
@@ -258,37 +263,5 @@ impl<'a> Survivors<'a> {
             return Err(Error::Unavailable("the folders are not those of the cluster's members".into()));
         }
         Ok(members)
-    }
-
-    /// The stores of one shard that are kept: at most one in each zone.
-    fn holders(
-        &self,
-        cut: Cut<'_>,
-        shard: ShardId,
-        members: &[Member],
-    ) -> Result<Vec<(NodeId, Folder, Commit)>> {
-        let mut holders: Vec<(&Member, &StoreReport)> = Vec::new();
-        for member in members {
-            let report = &self.reports[&member.id];
-            let stores = report.stores.iter().filter(|it| it.shard == shard && cut.is_reached_by(it, report));
-            holders.extend(stores.map(|store| (member, store)));
-        }
-        // A store that is rolled back keeps its later terms. Its dictionary would then differ from any other's, and
-        // a term could get two ids. So it is used only if there is no other, and then alone.
-        if holders.iter().any(|(_, store)| store.durable <= cut.commit) {
-            holders.retain(|(_, store)| store.durable <= cut.commit);
-        } else {
-            holders.truncate(1);
-        }
-        holders.sort_by_key(|&(member, store)| (&member.zone, Reverse(store.durable)));
-        holders.dedup_by_key(|(member, _)| &member.zone);
-        if holders.is_empty() {
-            let commit = cut.commit;
-            return Err(Error::Unavailable(format!(
-                "no surviving replica of shard {shard} can reach commit {commit}"
-            )));
-        }
-        let folder = |store: &StoreReport| Folder { shard, generation: store.generation };
-        Ok(holders.into_iter().map(|(member, store)| (member.id, folder(store), store.durable)).collect())
     }
 }

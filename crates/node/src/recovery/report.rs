@@ -20,7 +20,9 @@ pub struct Report {
     pub(super) log: LogReport,
     /// The stores that pass every check.
     pub(super) stores: Vec<StoreReport>,
-    /// What is wrong with the others, and any other reason to doubt the folder.
+    /// The others, each with its lineage and durable commit if those can still be read.
+    pub(super) damaged_stores: Vec<(ShardId, Option<(Lineage, Commit)>)>,
+    /// What is wrong with them, and any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
     /// The staged files of bulk loads that pass every check.
     pub(super) staged: Vec<(LoadId, ShardId, String)>,
@@ -53,23 +55,39 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
     let original = original_files(&env.disk)?.unwrap_or_default();
     let root = &env.disk.read_only();
     let env = &Env { disk: env.disk.within(original).read_only(), ..env.clone() };
-    let Some(identity) = Identity::read(&env.disk)? else {
+    let Some((identity, is_from_copy)) = Identity::read_or_copy(&env.disk)? else {
         if env.disk.exists(folders::FOLDER)? || env.disk.exists(log::VOTER_FOLDER)? {
             return Err(Error::Invalid("this folder holds data, but no identity.json to say whose".into()));
         }
         return Ok(None);
     };
-    let (mut stores, mut damage) = (Vec::new(), Vec::new());
+    let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());
+    damage.extend(is_from_copy.then(|| "identity.json is damaged, so its copy is used".to_owned()));
     for folder in folders::list(&env.disk)? {
         match inspect_store(env, folder) {
-            Err(error @ Error::Corrupt(_)) => damage.push(error.to_string()),
+            Err(error @ Error::Corrupt(_)) => {
+                damage.push(error.to_string());
+                let lineage = match Lineage::read(&env.disk, &folder.path()) {
+                    Err(Error::Corrupt(_)) => None,
+                    lineage => lineage?,
+                };
+                damaged_stores.push((folder.shard, lineage));
+            }
             store => stores.push(store?),
         }
     }
     let later = identity.superseded_by(root)?;
     damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
-    Ok(Some(Report { identity, nonce: RandomId(env.random.u128()), log, stores, damage, staged }))
+    Ok(Some(Report {
+        identity,
+        nonce: RandomId(env.random.u128()),
+        log,
+        stores,
+        damaged_stores,
+        damage,
+        staged,
+    }))
 }
 
 fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {

@@ -73,10 +73,10 @@ async fn apply_patiently(
     let has_room = || memory.used(Pool::Memtable) < memory.limit(Pool::Memtable) / 4 * 3;
     loop {
         let applied = if tick.events.is_empty() || is_small(&tick) && has_room() {
-            apply(store, &tick)
+            apply_tick(store, &tick)
         } else {
             let (store, tick) = (store.clone(), tick.clone());
-            shared.env.tasks.blocking(move || apply(&store, &tick)).await
+            shared.env.tasks.blocking(move || apply_tick(&store, &tick)).await
         };
         let is_adoption = |at| {
             tick.events
@@ -103,7 +103,8 @@ fn is_small(tick: &Tick) -> bool {
     entries.sum::<Option<usize>>().is_some_and(|entries| entries <= INLINE_ENTRIES_MAX)
 }
 
-fn apply(store: &ShardStore, tick: &Tick) -> Applied {
+/// Applies those of the tick's commits that the store lacks. This may block.
+pub(crate) fn apply_tick(store: &ShardStore, tick: &Tick) -> Applied {
     store.note_lineage(&tick.terms, tick.layout_version);
     for (commit, event) in tick.events.iter().filter(|(commit, _)| *commit > store.applied()) {
         let applied = match event {

@@ -37,7 +37,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
     loop {
         if let Some(folder) = next.take() {
             match shared.open(folder).await {
-                Ok(store) => stores.publish(&shared, &replica, folder, store).await,
+                Ok(store) => stores.publish(&replica, folder, store),
                 Err(error) => shared.quarantine(&replica, &error),
             }
         }
@@ -72,18 +72,10 @@ struct Stores {
 
 impl Stores {
     /// Puts `store` into service.
-    async fn publish(&mut self, shared: &Shared, replica: &Replica, folder: Folder, store: Arc<ShardStore>) {
-        // One that is intact, and merely behind the new one, holds nothing more.
-        let is_overtaken = replica.store().is_some_and(|old| old.applied() <= store.durable());
-        let overtaken = self.opened.last().map(|&(old, _)| old).filter(|_| is_overtaken);
+    fn publish(&mut self, replica: &Replica, folder: Folder, store: Arc<ShardStore>) {
         self.opened.retain(|(_, store)| store.strong_count() > 0);
         self.opened.push((folder, Arc::downgrade(&store)));
         replica.publish(store);
-        if let Some(old) = overtaken {
-            // If this fails, the folder goes with those that were set aside.
-            let disk = shared.env.disk.clone();
-            let _ = shared.env.tasks.blocking(move || old.remove(&disk)).await;
-        }
     }
 
     /// The newest folder that is not in use, holds `at_least`, and passes every check.
@@ -132,7 +124,8 @@ async fn serve(shared: &Shared, replica: &Replica, folder: Folder, store: &Arc<S
     }
 }
 
-/// Removes the shard's other folders, once `store` has synced every commit that they can hold.
+/// Removes the shard's other folders, once `store` has synced every commit that they can hold, and the zone's other
+/// shards have too. Until then, an old folder may be the only one that has a commit in common with them.
 async fn remove_set_aside(
     shared: &Shared,
     replica: &Replica,
@@ -148,7 +141,7 @@ async fn remove_set_aside(
             sleep(RETRY_GAP_MIN).await;
         }
         replica.flush_wanted.notify_one();
-        while store.durable() < point.commit {
+        while store.durable().min(shared.recovery_point()) < point.commit {
             sleep(RETRY_GAP_MIN).await;
         }
         if let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {

@@ -8,7 +8,8 @@
 //! corrupt, or without the files of a bulk load gets a whole checkpoint from a peer (`copy`), and follows the
 //! feed from there. The halves of a split get theirs from the whole, on the same disk (`split`).
 //!
-//! `assignment` starts and retires replicas as the placement changes.
+//! `assignment` starts and retires replicas as the placement changes. Nothing is discarded that the zone would need
+//! to recover by itself (`recovery_point`).
 
 mod assignment;
 mod copy;
@@ -17,6 +18,7 @@ mod follow;
 mod lend;
 mod life;
 mod pace;
+mod recovery_point;
 mod replica;
 mod split;
 mod upkeep;
@@ -31,11 +33,14 @@ use hexad_model::{Commit, Error, Id, Result, ShardId};
 use hexad_runtime::{Env, Task};
 use hexad_scheduler::Peers;
 use hexad_store::{Cache, ShardStore, Snapshot};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 pub(crate) use self::folders::FOLDER;
+pub(crate) use self::follow::apply_tick;
+use self::recovery_point::RecoveryPoint;
+pub(crate) use self::recovery_point::recovery_points;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
 
@@ -62,6 +67,7 @@ struct Shared {
     cache: Cache,
     held: RwLock<BTreeMap<ShardId, Held>>,
     next_generation: AtomicU64,
+    recovery_point: Mutex<RecoveryPoint>,
     compactions: Semaphore,
     builds: Semaphore,
     scrub_pace: pace::Pace,
@@ -92,6 +98,7 @@ impl Replicas {
             cache: Cache::new(&env.memory),
             held: RwLock::default(),
             next_generation: AtomicU64::new(generation),
+            recovery_point: Mutex::new(RecoveryPoint::unknown()),
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
@@ -156,6 +163,11 @@ impl Replicas {
     pub(crate) fn is_outrun(&self, shard: ShardId) -> bool {
         let is_behind = |replica: Arc<Replica>| replica.problem().is_none() && !replica.strain().is_zero();
         self.0.log.status().is_in_touch && self.0.replica(shard).is_some_and(is_behind)
+    }
+
+    /// Says that every shard of this node's zone can be read at `commit`, so older history may be discarded.
+    pub(crate) fn note_recovery_point(&self, commit: Commit) {
+        self.0.note_recovery_point(commit);
     }
 
     /// Every replica on this node, including halves of splits and those that it has given up but still keeps.

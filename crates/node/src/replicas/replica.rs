@@ -209,6 +209,7 @@ impl Replica {
             },
             applied: of_store(ShardStore::applied),
             durable: of_store(ShardStore::durable),
+            horizon: of_store(ShardStore::horizon),
             disk_bytes: of_store(ShardStore::disk_bytes),
             problem: self.problem(),
         }

@@ -109,7 +109,8 @@ async fn compact(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) ->
 
 /// A query that starts after a commit was applied here reads that commit or a later one. So once the longest
 /// query's time has passed since, nobody can need anything older. Only this node's own clock is involved, and
-/// if that jumps, the worst outcome is a query that fails.
+/// if that jumps, the worst outcome is a query that fails. A recovery may need more: see
+/// [`recovery_point`](super::recovery_point).
 async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardStore) -> Infallible {
     let kept = shared.settings.query_time_max;
     let mut history: VecDeque<(Instant, Commit)> = VecDeque::new();
@@ -117,6 +118,7 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
         history.push_back((Instant::now(), store.applied()));
         sleep(kept / HORIZON_STEPS).await;
         while let Some((_, commit)) = history.pop_front_if(|(when, _)| when.elapsed() >= kept) {
+            let commit = commit.min(shared.recovery_point());
             // A dump reads the snapshot at which it opened its load, for as long as it takes.
             store.set_horizon(shared.log.layout().loads.iter().copied().fold(commit, Commit::min));
             replica.compaction_wanted.notify_one();

@@ -8,6 +8,7 @@
 
 mod audit;
 mod failover;
+mod lagging_zone;
 mod leftovers;
 mod membership;
 mod moves;

@@ -18,7 +18,7 @@ use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
 
 /// Enough triples to be on every shard.
-fn triples(name: &str) -> Vec<Triple> {
+pub fn triples(name: &str) -> Vec<Triple> {
     (0..20).map(|number| [format!("<{name}{number}"), "<p".into(), format!("<of/{name}{number}")]).collect()
 }
 

@@ -58,6 +58,7 @@ impl Model {
                 state: ReplicaState::Current,
                 applied: 0,
                 durable: 0,
+                horizon: 0,
                 disk_bytes: buckets(&[shard]) as u64 * self.bytes_per_bucket,
                 problem: None,
             });
@@ -68,6 +69,7 @@ impl Model {
                 leader: false,
                 state: crate::NodeState::Ready,
                 is_current: true,
+                can_vote: true,
                 commit: 0,
                 layout_version: 0,
                 free_bytes: if self.full.contains(&id) { 0 } else { u64::MAX },
@@ -80,14 +82,14 @@ impl Model {
     }
 
     fn review(&self, observations: &BTreeMap<NodeId, Observation>) -> Option<Placement> {
-        Review {
+        let review = Review {
             observations,
             founders: &self.founders,
             voters_max: self.voters_max,
             shard_bytes_max: SHARD_BYTES_MAX,
             splits_from: Some(0),
-        }
-        .next(&self.placement)
+        };
+        review.next_replicas(&self.placement).or_else(|| review.next_voters(&self.placement))
     }
 
     /// One review, checked for what must hold at every step. False if it changed nothing.
@@ -247,6 +249,7 @@ fn a_drained_node_stays_until_the_only_replica_has_synced_what_it_had() {
     let mut observations = model.observe();
     let Some(Observation::Answered(status)) = observations.get_mut(&1) else { panic!("it answers") };
     status.replicas.push(ReplicaStatus {
+        horizon: 0,
         shard: given_up,
         state: ReplicaState::Retired,
         applied: 9,

@@ -88,13 +88,21 @@ impl Review<'_> {
         spare.find(|&voter| is_balanced(draft, voters, &without(voters, voter))).map(|it| vec![(it, false)])
     }
 
-    /// A node that has not yet heard that it was given a vote calls itself ready, but has no log.
+    /// A node that has not yet heard that it was given a vote says that it can vote, but has no log.
     fn is_voting(&self, node: NodeId) -> bool {
-        self.is_ready(node) && self.status(node).is_some_and(|status| status.voter)
+        self.status(node).is_some_and(|status| status.can_vote && status.voter)
     }
 
+    /// The members of `zone` that could be given a vote. A voter needs only the log, so they may still be copying
+    /// their replicas, which can take hours. Those that are not come first.
     fn heirs(&self, draft: &Draft, zone: &str) -> impl Iterator<Item = NodeId> {
-        self.takers(draft, zone).into_iter().filter(|node| !draft.members[node].voter)
+        let in_zone = draft.members.values().filter(|member| member.zone == zone && !member.voter);
+        let mut heirs: Vec<NodeId> = in_zone.map(|member| member.id).collect();
+        heirs.retain(|node| {
+            !draft.draining.contains(node) && self.status(*node).is_some_and(|it| it.can_vote)
+        });
+        heirs.sort_by_key(|&node| !self.is_ready(node));
+        heirs.into_iter()
     }
 }
 

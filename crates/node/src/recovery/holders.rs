@@ -1,0 +1,173 @@
+//! Finding, for every bucket, a surviving store that can be brought to a given commit.
+//!
+//! A store can be read at any commit from its horizon to the last that it synced. It gets further by replaying the
+//! log that the recovery keeps. If that log begins too late, an older log on the store's own node may bridge the gap.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hexad_log::recovery::Entries;
+use hexad_model::{BUCKETS, Commit, Error, Member, NodeId, Result, Shard, ShardId};
+
+use super::report::{Report, StoreReport};
+use crate::replicas::folders::Folder;
+
+/// A replica that the recovered cluster starts with.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Holder {
+    pub node: NodeId,
+    pub shard: ShardId,
+    /// `None` if it starts empty, and replays the log from the cluster's first commit.
+    pub folder: Option<Folder>,
+    /// The last commit that the store has synced.
+    pub durable: Commit,
+    /// The recovery replays the node's own log into the store up to this commit, where the kept log begins.
+    pub bridged_through: Option<Commit>,
+}
+
+/// A commit that all shards are to be brought to.
+pub(super) struct Target<'a> {
+    pub commit: Commit,
+    /// The log that leads up to it and is kept, and the node that has it.
+    pub log: Option<(NodeId, &'a Entries)>,
+    /// Whether the commit is known to have been made, rather than only not contradicted.
+    pub is_confirmed: bool,
+    pub members: &'a [Member],
+    pub reports: &'a BTreeMap<NodeId, Report>,
+}
+
+impl Target<'_> {
+    /// The replicas of shards that cover all buckets, in order. The error says what each of `shards` lacks.
+    ///
+    /// Those shards are used if they can be. Otherwise any will do that the stores hold, such as one that has since
+    /// been split, or the halves of one that was splitting.
+    pub fn holders(&self, shards: &[Shard]) -> Result<Vec<Holder>> {
+        let (mut holders, mut missing) = (Vec::new(), Vec::new());
+        for shard in shards {
+            let empty = |reasons| self.empty_holder(shard).map(|holder| vec![holder]).ok_or(reasons);
+            match self.holders_of(shard.id).or_else(empty) {
+                Ok(found) => holders.extend(found),
+                Err(reasons) => missing.push(format!(
+                    "no surviving replica of shard {} can reach commit {}: {}",
+                    shard.id,
+                    self.commit,
+                    if reasons.is_empty() {
+                        "the folders hold no intact one".into()
+                    } else {
+                        reasons.join(", and ")
+                    }
+                )),
+            }
+        }
+        if missing.is_empty() {
+            return Ok(holders);
+        }
+        self.holders_of_any_shards().ok_or_else(|| Error::Unavailable(missing.join("; ")))
+    }
+
+    /// Two shards are either disjoint or nested, so taking the widest at each bucket finds a cover if there is one.
+    fn holders_of_any_shards(&self) -> Option<Vec<Holder>> {
+        let stores = self.reports.values().flat_map(|report| &report.stores);
+        let shards: BTreeSet<_> = stores.map(|store| (store.shard.start, Reverse(store.shard.end))).collect();
+        let (mut holders, mut covered) = (Vec::new(), 0);
+        for (start, Reverse(end)) in shards {
+            if start == covered
+                && let Ok(found) = self.holders_of(ShardId { start, end })
+            {
+                holders.extend(found);
+                covered = end;
+            }
+        }
+        (usize::from(covered) == BUCKETS).then_some(holders)
+    }
+
+    /// The replicas of one shard that are kept, at most one in each zone. If there is none, why each store falls short.
+    fn holders_of(&self, shard: ShardId) -> Result<Vec<Holder>, Vec<String>> {
+        let (mut holders, mut reasons): (Vec<(&Member, Holder)>, _) = (Vec::new(), Vec::new());
+        for member in self.members {
+            let report = &self.reports[&member.id];
+            for store in report.stores.iter().filter(|store| store.shard == shard) {
+                match self.bring_up(store, report) {
+                    Ok(holder) => holders.push((member, holder)),
+                    Err(reason) => reasons.push(format!("that of node {} {reason}", member.id)),
+                }
+            }
+        }
+        if holders.is_empty() {
+            return Err(reasons);
+        }
+        // A store that is rolled back keeps its later terms. Its dictionary would then differ from any other's, and
+        // a term could get two ids. So it is used only if there is no other, and then alone.
+        if holders.iter().any(|(_, holder)| holder.durable <= self.commit) {
+            holders.retain(|(_, holder)| holder.durable <= self.commit);
+        } else {
+            holders.truncate(1);
+        }
+        holders.sort_by_key(|&(member, holder)| (&member.zone, Reverse(holder.durable)));
+        holders.dedup_by_key(|(member, _)| &member.zone);
+        Ok(holders.into_iter().map(|(_, holder)| holder).collect())
+    }
+
+    /// A log that has never been trimmed holds the whole shard, unless a bulk load went around it.
+    fn empty_holder(&self, shard: &Shard) -> Option<Holder> {
+        let (voter, log) = self.log.filter(|(_, log)| log.trimmed_through == 0)?;
+        // The lost store may have been the only witness that the log's last entries are a deposed leader's.
+        let mut damaged = self.reports.values().flat_map(|report| &report.damaged_stores);
+        if !self.is_confirmed && damaged.any(|(id, lineage)| id.overlaps(shard.id) && lineage.is_none()) {
+            return None;
+        }
+        let can_replay = |node: &NodeId| {
+            self.members.iter().any(|member| member.id == *node)
+                && check_staged_files(&self.reports[node], shard.id, log, 0, self.commit).is_ok()
+        };
+        let node = shard.serving().chain([voter]).find(can_replay)?;
+        Some(Holder { node, shard: shard.id, folder: None, durable: 0, bridged_through: None })
+    }
+
+    /// How `store` gets to the commit, or the rest of a sentence about it that says why it cannot.
+    fn bring_up(&self, store: &StoreReport, report: &Report) -> Result<Holder, String> {
+        let &StoreReport { shard, generation, durable, horizon, .. } = store;
+        let (node, folder) = (report.identity.node, Some(Folder { shard, generation }));
+        let holder = Holder { node, shard, folder, durable, bridged_through: None };
+        if self.commit < horizon {
+            return Err(format!("can be read only at commits {horizon} to {durable}"));
+        }
+        if self.commit <= durable {
+            return Ok(holder);
+        }
+        let Some((_, log)) = self.log else { return Err(format!("ends at commit {durable}")) };
+        check_staged_files(report, shard, log, durable, self.commit)?;
+        let gap_end = log.trimmed_through;
+        if gap_end <= durable {
+            return Ok(holder);
+        }
+        // Two logs that have the same term at one commit agree on all before it.
+        let bridge = report.log.entries.as_ref().filter(|own| {
+            own.trimmed_through <= durable
+                && gap_end <= own.last
+                && own.terms.term_at(gap_end) == log.terms.term_at(gap_end)
+        });
+        let bridge = bridge.ok_or_else(|| format!("lacks the commits from {} to {gap_end}", durable + 1))?;
+        check_staged_files(report, shard, bridge, durable, gap_end)?;
+        Ok(Holder { bridged_through: Some(gap_end), ..holder })
+    }
+}
+
+/// Fails unless the node has the shard's files of every bulk load that `log` commits after `after` and up to `through`.
+fn check_staged_files(
+    report: &Report,
+    shard: ShardId,
+    log: &Entries,
+    after: Commit,
+    through: Commit,
+) -> Result<(), String> {
+    for adoption in log.adoptions.iter().filter(|it| (after + 1..=through).contains(&it.commit)) {
+        let is_staged = |file: &String| report.staged.contains(&(adoption.load, shard, file.clone()));
+        if adoption.shard.overlaps(shard)
+            && !(adoption.shard == shard && adoption.files.iter().all(is_staged))
+        {
+            return Err(format!("lacks the files of the bulk load of commit {}", adoption.commit));
+        }
+    }
+    Ok(())
+}

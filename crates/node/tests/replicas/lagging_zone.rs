@@ -1,0 +1,256 @@
+//! Recovering a zone in which some node had fallen behind, and growing back from one zone.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use hexad_model::{NodeId, Result};
+use hexad_node::recovery::{Plan, Report, inspect};
+use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::{PlacementOrder, ReplicaState};
+use tokio::time::{Instant, sleep};
+
+use crate::audit::{Triple, read_graph};
+use crate::for_each_seed;
+use crate::recovery::triples;
+
+/// The first zone of six nodes. Node 1 has the first shard, and node 4 the second.
+const ZONE: [NodeId; 2] = [1, 4];
+
+/// Old versions are forgotten, and the log is trimmed, within seconds. No node is ever replaced.
+fn forgetful(mut config: TestConfig) -> TestConfig {
+    config.settings.query_time_max = Duration::from_secs(2);
+    config.settings.dead_after = Duration::from_secs(3600);
+    config
+}
+
+fn written(rounds: Range<u32>) -> BTreeSet<Triple> {
+    rounds.flat_map(|round| triples(&format!("r{round}/"))).collect()
+}
+
+/// Makes one write for each round, and waits until the replicas that can have synced them all.
+async fn write(cluster: &TestCluster, rounds: Range<u32>) {
+    for round in rounds {
+        cluster.insert(2, &Vec::from_iter(written(round..round + 1))).await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+}
+
+fn reports(cluster: &TestCluster, survivors: &[NodeId]) -> Result<Vec<Report>> {
+    let report = |&node: &NodeId| Ok(inspect(&cluster.world.start(node))?.expect("the folder was used"));
+    survivors.iter().map(report).collect()
+}
+
+/// Cuts the power of every node, and recovers from `survivors`.
+fn recover(cluster: &TestCluster, survivors: &[NodeId]) -> Plan {
+    (1..=cluster.config.nodes).for_each(|node| cluster.world.crash(node));
+    cluster.world.heal();
+    let reports = reports(cluster, survivors).unwrap();
+    let plan = Plan::new(&reports).unwrap();
+    for report in &reports {
+        plan.apply(&cluster.world.start(report.identity.node), report).unwrap();
+    }
+    plan
+}
+
+async fn start_and_read(cluster: &TestCluster, survivors: &[NodeId]) -> BTreeSet<Triple> {
+    let nodes = try_join_all(survivors.iter().map(|&node| cluster.restart(node))).await.unwrap();
+    cluster.wait_ready().await;
+    let (layout, at) = (cluster.layout(), nodes[0].log().read_commit().await.unwrap().commit);
+    let mut snapshots = Vec::new();
+    for shard in layout.placement.shards() {
+        let holder = cluster.node(shard.serving().next().unwrap());
+        snapshots.push(holder.replicas().snapshot(shard.id, at).await.unwrap());
+    }
+    read_graph(&layout, at, &snapshots).unwrap()
+}
+
+#[test]
+fn a_zone_whose_only_voter_was_cut_off_for_long_goes_back_to_where_it_stopped() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
+        write(&cluster, 0..10).await;
+        world.isolate(1);
+        write(&cluster, 10..100).await;
+
+        let plan = recover(&cluster, &ZONE);
+        let missing =
+            format!("shard 0000-2048 can reach commit {}: that of node 1 ends at", plan.newest_seen);
+        assert!(plan.doubts[0].contains(&missing), "{:?}", plan.doubts);
+        assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
+    });
+}
+
+#[test]
+fn a_voter_keeps_the_log_for_a_node_of_its_zone_that_was_cut_off_for_long() {
+    for config in [TestConfig::with_three_voters(6), TestConfig::new(6)] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, forgetful(config.clone())).await;
+            write(&cluster, 0..10).await;
+            world.isolate(4);
+            write(&cluster, 10..100).await;
+            let log_bytes = |node| cluster.node(node).log().status().disk_bytes;
+            assert!(log_bytes(2) * 2 < log_bytes(1), "the other zones have trimmed their logs");
+
+            assert!(recover(&cluster, &ZONE).keeps_everything());
+            assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..100));
+        });
+    }
+}
+
+/// The zone comes back from a long outage, and only one of its two shards is copied before the others are lost.
+#[test]
+fn a_replica_that_is_copied_afresh_keeps_its_old_folder_while_its_zone_lags() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::new(6))).await;
+        write(&cluster, 0..10).await;
+        ZONE.into_iter().for_each(|node| world.isolate(node));
+        write(&cluster, 10..100).await;
+        world.rejoin(1);
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.node(1).is_ready());
+
+        recover(&cluster, &ZONE);
+        assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
+    });
+}
+
+#[test]
+fn a_shard_that_splits_is_kept_whole_while_its_zone_lags() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
+        write(&cluster, 0..10).await;
+        world.isolate(1);
+        let (shard, deadline) =
+            (cluster.layout().placement.shards()[1].id, Instant::now() + Duration::from_secs(30));
+        cluster.node(2).order(&PlacementOrder::Split(shard), deadline).await.unwrap();
+        write(&cluster, 10..100).await;
+        assert!(cluster.layout().placement.shard(shard).is_none());
+
+        recover(&cluster, &ZONE);
+        assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
+    });
+}
+
+#[test]
+fn history_goes_once_the_lagging_node_is_back_or_the_disk_is_nearly_full() {
+    for is_back in [true, false] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, forgetful(TestConfig::new(6))).await;
+            write(&cluster, 0..10).await;
+            world.isolate(4);
+            write(&cluster, 10..100).await;
+            let (voter, lagging) = (cluster.node(1), cluster.node(4).status().replicas[0].durable);
+            let horizon = || voter.status().replicas[0].horizon;
+            assert!(horizon() <= lagging);
+
+            let kept_bytes = voter.log().status().disk_bytes;
+            if is_back {
+                world.heal();
+            } else {
+                world.disk(1).set_capacity(Some(world.disk(1).used_bytes()));
+            }
+            cluster.wait_until("old versions are given up", || horizon() > lagging).await;
+            world.disk(1).set_capacity(None);
+            cluster
+                .wait_until("the log is trimmed", || voter.log().status().disk_bytes * 2 < kept_bytes)
+                .await;
+        });
+    }
+}
+
+/// Node 1 has stopped with writes in its log that its replica had not synced. Node 4 has since been given a log that
+/// begins among those writes.
+#[test]
+fn an_older_log_brings_its_nodes_replica_to_where_the_newest_log_begins() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::new(6))).await;
+        write(&cluster, 0..10).await;
+        let old_stores = world.disk(1).contents().into_iter().filter(|(file, _)| file.starts_with("shards/"));
+        let old_stores: Vec<_> = old_stores.collect();
+        // While node 4 is away, node 1 keeps its log from here on. Node 4 then gets the leader's, which is shorter.
+        world.kill(4);
+        write(&cluster, 10..100).await;
+        world.kill(1);
+        cluster.wait_until("another zone leads", || cluster.leader().is_some()).await;
+        cluster.restart(4).await.unwrap();
+        cluster.wait_ready().await;
+        write(&cluster, 100..110).await;
+
+        let disk = world.start(1).disk;
+        disk.remove_dir("shards").unwrap();
+        for (file, bytes) in old_stores {
+            disk.create_dir(file.rsplit_once('/').unwrap().0).unwrap();
+            disk.write_atomically(file, &bytes).unwrap();
+        }
+        assert!(recover(&cluster, &ZONE).keeps_everything());
+        assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..110));
+    });
+}
+
+#[test]
+fn a_shard_that_the_zone_lacks_is_replayed_from_a_whole_log_or_else_named() {
+    for (rounds, is_log_whole) in [(1, true), (100, false)] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, forgetful(TestConfig::new(6))).await;
+            write(&cluster, 0..rounds).await;
+            if is_log_whole {
+                assert!(recover(&cluster, &[1]).keeps_everything());
+                assert_eq!(start_and_read(&cluster, &[1]).await, written(0..rounds));
+            } else {
+                let refusal = Plan::new(&reports(&cluster, &[1]).unwrap()).unwrap_err().to_string();
+                assert!(
+                    refusal.contains("shard 2048-4096") && refusal.contains("no intact one"),
+                    "{refusal}"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn a_damaged_identity_costs_a_recovery_nothing() {
+    for (sound, damaged) in
+        [("\"node\"", "\"mode\""), ("\"format\": ", "\"format\":1"), ("\"cluster\": \"", "\"cluster\":\"x")]
+    {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            write(&cluster, 0..3).await;
+            let damage = |bytes: &mut Vec<u8>| {
+                *bytes = String::from_utf8_lossy(bytes).replacen(sound, damaged, 1).into_bytes();
+            };
+            assert!(world.disk(1).edit("identity.json", damage));
+            assert!(recover(&cluster, &[1]).doubts[0].contains("identity.json"));
+            assert_eq!(start_and_read(&cluster, &[1]).await, written(0..3));
+        });
+    }
+}
+
+#[test]
+fn after_a_recovery_writes_are_in_two_zones_before_any_replica_has_been_copied() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { shards: Some(4), ..forgetful(TestConfig::new(3)) };
+        config.settings.copy_bytes_per_second = 500;
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 0..100).await;
+        recover(&cluster, &[1]);
+        assert_eq!(start_and_read(&cluster, &[1]).await, written(0..100));
+        for node in [2, 3] {
+            world.disk(node).wipe();
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_until("all have joined", || cluster.layout().placement.members().len() == 3).await;
+
+        let commit = cluster.insert(1, &triples("new")).await.unwrap();
+        let mut replicas = [2, 3].into_iter().flat_map(|node| cluster.node(node).status().replicas);
+        assert!(replicas.all(|replica| replica.state != ReplicaState::Current));
+        (1..=3).for_each(|node| world.crash(node));
+        let has_synced = |&node: &NodeId| {
+            let log = hexad_log::recovery::inspect(&world.start(node).disk).unwrap();
+            log.entries.is_some_and(|entries| entries.last >= commit)
+        };
+        assert!((1..=3).filter(has_synced).count() >= 2);
+    });
+}
