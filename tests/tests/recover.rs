@@ -118,15 +118,23 @@ fn without_a_log_it_goes_on_from_what_every_shard_has_synced() {
 
 #[test]
 fn a_zone_that_lacks_a_shard_is_refused() {
-    let cluster = Cluster::builder().nodes(6).set("voters_max", "3").start();
-    write(&cluster, 1, 0);
-    let (survivors, _) = zones(&cluster);
+    refuse_a_zone_that_lacks_a_shard(&Cluster::builder().nodes(6).set("voters_max", "3").start(), false);
+}
+
+#[test]
+fn a_zone_that_lacks_a_shard_and_one_of_its_two_voters_is_refused() {
+    refuse_a_zone_that_lacks_a_shard(&Cluster::builder().nodes(6).start(), true);
+}
+
+fn refuse_a_zone_that_lacks_a_shard(cluster: &Cluster, is_voter_lost: bool) {
+    write(cluster, 1, 0);
+    let (survivors, _) = zones(cluster);
     cluster.down();
-    fs::remove_dir_all(&survivors.iter().find(|node| !node.voter).unwrap().data_dir).unwrap();
-    let refusal = recover(&cluster, &["--zone", &survivors[0].zone]).unwrap_err();
+    fs::remove_dir_all(&survivors.iter().find(|node| node.voter == is_voter_lost).unwrap().data_dir).unwrap();
+    let refusal = recover(cluster, &["--zone", &survivors[0].zone]).unwrap_err();
     assert!(refusal.contains("no surviving replica of shard"), "{refusal}");
     cluster.up();
-    assert_eq!(writes(&cluster, 1), [0]);
+    assert_eq!(writes(cluster, 1), [0]);
 }
 
 /// The contents of every file in a folder and below it.

@@ -4,6 +4,7 @@
 //! log/voter/base                 the Raft snapshot: the state at the commit just before the first entry
 //! log/voter/ballot               Raft's hard state: term and vote
 //! log/voter/committed            the commit index, noted when the log falls idle
+//! log/voter/synced               the last entry that was synced, noted after every sync
 //! log/voter/<name>.<n>.damaged   a file that is set aside until the voter has caught up
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys
@@ -20,6 +21,7 @@ mod key_files;
 mod open;
 mod scan;
 mod segment;
+mod synced;
 mod writer;
 
 use std::collections::VecDeque;
@@ -65,6 +67,8 @@ pub(crate) fn node_id(raft_id: u64) -> Option<NodeId> {
 pub(crate) struct Store {
     disk: Disk,
     pub key_files: KeyFiles,
+    /// The last entry that had been synced when the store was opened. If the log ends before it, it was damaged.
+    pub synced_at_start: Position,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
     /// Held while the Raft snapshot is being replaced.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE};
 use super::scan::{Scan, ScanOptions, Scanned};
+use super::synced::SyncedNote;
 use super::{FOLDER, HardState, Store};
 use crate::state::State;
 
@@ -47,7 +48,7 @@ pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
     let last = scan.tail.last;
     let has_lost_snapshot =
         scan.state.is_none() && (!scan.segments.is_empty() || disk.exists(SNAPSHOT_FILE)?);
-    if scan.known_committed > last || has_lost_snapshot {
+    if scan.known_committed > last || has_lost_snapshot || scan.has_lost_synced_entries() {
         let details: String = scan.damage.iter().map(|damage| format!(" ({damage})")).collect();
         let damage = format!("the commit log is damaged from commit {} on{details}", last + 1);
         if on_damage == OnDamage::Refuse {
@@ -83,7 +84,7 @@ pub(crate) fn open_through(disk: &Disk, through: Commit) -> Result<Opened> {
         .map(String::as_str)
         .chain([COMMIT_INDEX_FILE])
         .try_for_each(|path| disk.remove(path))?;
-    disk.sync_dir(FOLDER)?;
+    SyncedNote::default().remove(disk)?;
     Ok(opened)
 }
 
@@ -110,7 +111,7 @@ fn set_aside(disk: &Disk, path: &str) -> Result<()> {
 
 /// Removes whatever is not part of the log that `scan` found.
 fn finish(disk: &Disk, scan: Scan) -> Result<Opened> {
-    let Scan { mut hard_state, state, applied, tail, key_files, segments, .. } = scan;
+    let Scan { mut hard_state, state, applied, tail, key_files, segments, synced, .. } = scan;
     // Files are about to be removed on the word of the Raft snapshot, and of the names that were set aside.
     disk.sync_dir(FOLDER)?;
     let mut set_aside = Vec::new();
@@ -140,6 +141,7 @@ fn finish(disk: &Disk, scan: Scan) -> Result<Opened> {
     let store = Store {
         disk: disk.clone(),
         key_files,
+        synced_at_start: synced,
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
         snapshot_file: Mutex::new(()),

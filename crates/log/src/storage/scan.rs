@@ -1,7 +1,7 @@
 //! Reading a voter's files from beginning to end, without changing them.
 //!
 //! The log ends at the first frame that fails its checksum. Usually that is a write that a crash cut short. If it
-//! is damage instead, the intact frames behind it and the noted commit index tell how far the log went, so that
+//! is damage instead, the intact frames behind it and the notes of what was synced and committed tell how far the log went, so that
 //! voters who have *all* lost an entry stop, rather than go on without it.
 
 use std::sync::Arc;
@@ -13,7 +13,8 @@ use raft::prelude::Entry;
 
 use super::files::HARD_STATE_FILE;
 use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
-use super::{FOLDER, HardState, KeyFiles, RaftSnapshot, Tail, read_commit_index};
+use super::synced::SyncedNote;
+use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
 use crate::state::{Generation, State};
 
@@ -26,6 +27,8 @@ pub(crate) struct Scan {
     pub applied: Commit,
     /// The last commit that the files show to have been committed, whether or not its entry can still be read.
     pub known_committed: Commit,
+    /// The last entry that is known to have been synced, whether or not it can still be read.
+    pub synced: Position,
     /// What was found damaged. A last write that was plainly never finished does not count.
     pub damage: Vec<String>,
     pub(super) tail: Tail,
@@ -72,6 +75,7 @@ impl Scan {
             state: None,
             applied: 0,
             known_committed: 0,
+            synced: Position::default(),
             damage: Vec::new(),
             tail: Tail::default(),
             key_files: KeyFiles::new(disk),
@@ -86,6 +90,7 @@ impl Scan {
             scan.damaged_files.push(HARD_STATE_FILE.into());
         }
         scan.known_committed = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
+        scan.synced = scan.unless_damaged(SyncedNote::read(disk).map(Some))?.unwrap_or_default();
         if let Some((snapshot, key_files)) = scan.unless_damaged(read_snapshot(disk))? {
             observe(Scanned::Snapshot(&snapshot))?;
             let position = snapshot.position;
@@ -100,7 +105,16 @@ impl Scan {
             }
             scan.segments.push(segment);
         }
+        if scan.has_lost_synced_entries() && scan.tail.last < options.through {
+            let (synced, last) = (scan.synced.index, scan.tail.last);
+            scan.damage.push(format!("the commit log was synced up to entry {synced}, but ends at {last}"));
+        }
         Ok(scan)
+    }
+
+    /// Whether the log ends before an entry that was synced, and so may have been acknowledged.
+    pub fn has_lost_synced_entries(&self) -> bool {
+        self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
     }
 
     /// The entries that are not known to be committed.

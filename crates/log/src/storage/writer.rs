@@ -7,7 +7,8 @@ use hexad_runtime::File;
 use raft::prelude::Entry;
 
 use super::segment::{Segment, write_frame};
-use super::{FOLDER, HardState, RaftSnapshot, Store};
+use super::synced::SyncedNote;
+use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 
 /// Doing it again does no harm, so a failed job is retried whole.
 #[derive(Default)]
@@ -50,11 +51,12 @@ pub(crate) struct Writer {
     segment_bytes: u64,
     /// The last segment's file, unless it may hold more than the segment says.
     file: Option<File>,
+    note: SyncedNote,
 }
 
 impl Writer {
     pub fn new(store: Arc<Store>, segment_bytes: u64) -> Self {
-        Self { store, segment_bytes, file: None }
+        Self { store, segment_bytes, file: None, note: SyncedNote::default() }
     }
 
     /// Returns once all of the job is durable. This blocks.
@@ -96,6 +98,7 @@ impl Writer {
         let disk = &self.store.disk;
         while let Some(last) = self.last_segment().filter(|last| last.last >= index || last.first > index) {
             self.file = None;
+            self.note.remove(disk)?;
             if last.first >= index {
                 disk.remove(last.path())?;
                 disk.sync_dir(FOLDER)?;
@@ -122,6 +125,8 @@ impl Writer {
         file.sync()?;
         *self.store.segments.lock().back_mut().expect("a segment is open") = segment;
         self.file = Some(file);
+        let last = entries.last().expect("there is a first entry");
+        self.note.write(&self.store.disk, Position { term: last.term, index: last.index });
         Ok(())
     }
 

@@ -65,6 +65,7 @@ impl Voter {
             term,
             last: self.last(),
             lost_through: self.hard_state.lost_through,
+            lost_entry: Some(self.store.synced_at_start).filter(|&synced| synced > self.last()),
             is_blank: self.last().index == 0 && self.shared.is_folder_new.load(Ordering::Relaxed),
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),

@@ -196,6 +196,8 @@ pub(crate) struct SurveyReply {
     pub term: u64,
     pub last: Position,
     pub lost_through: Commit,
+    /// An entry that it had synced, and then lost to damage. It may or may not have been committed.
+    pub lost_entry: Option<Position>,
     /// Whether its folder is new and its log empty, so that it says nothing of what this voter once acknowledged.
     pub is_blank: bool,
     pub is_abstaining: bool,

@@ -17,6 +17,7 @@ use hexad_model::{NodeId, Placement};
 
 use super::messages::SurveyReply;
 use crate::state::{majority, voters_of};
+use crate::storage::Position;
 
 /// The fewest disks that are allowed for as being old, however small the zones are.
 const OLD_DISKS_MIN: usize = 2;
@@ -102,6 +103,21 @@ fn may_hide_resumption(placement: &Placement, replies: &BTreeMap<NodeId, SurveyR
         count += 1;
     }
     count * 2 >= placement.voters().count() && (missing_zones.len() > 1 || empty_zones.len() > 1)
+}
+
+/// Whether an entry after `newest`, which some voter has lost to damage, may have been committed.
+///
+/// It was not if too many voters have sound logs without it, as when a deposed leader alone had it. This is the rule
+/// of protocol-aware recovery (Alagappan and others, FAST 2018).
+pub(super) fn may_have_lost_a_commit(
+    replies: &[SurveyReply],
+    newest: Position,
+    missing: usize,
+    voters: usize,
+) -> bool {
+    let has_lost_it = |reply: &SurveyReply| reply.lost_entry.is_some_and(|lost| lost > newest);
+    let may_have_had_it = replies.iter().filter(|reply| has_lost_it(reply) || reply.last.index == 0).count();
+    replies.iter().any(has_lost_it) && missing + may_have_had_it >= majority(voters)
 }
 
 pub(super) fn has_confirmed_leader(replies: &[SurveyReply], voters: usize) -> bool {

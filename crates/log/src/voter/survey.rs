@@ -28,7 +28,7 @@ use hexad_model::{Commit, NodeId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Canvass, Seen, Survey, SurveyReply};
-use super::quorum::{Basis, basis, has_confirmed_leader};
+use super::quorum::{Basis, basis, has_confirmed_leader, may_have_lost_a_commit};
 use super::{Handle, Input};
 use crate::client::Shared;
 use crate::state::{FOUNDING_COMMIT, majority};
@@ -114,6 +114,18 @@ impl Surveyor<'_> {
             return None;
         }
         let blank = more.iter().filter(|reply| reply.is_blank).count();
+        // With a waiver, an operator has accepted that the missing voters may hold more.
+        let missing = if second_basis == Basis::Waiver { 0 } else { voters.len() - more.len() };
+        let newest = replies.iter().chain(&more).map(|reply| reply.last).max().unwrap_or_default();
+        if may_have_lost_a_commit(&more, newest, missing, voters.len()) {
+            let problem = format!(
+                "the entries from {} on may have been acknowledged, and are damaged on every voter that answers and had \
+                 them; see `hexad recover`",
+                newest.index + 1
+            );
+            tracing::error!("{problem}");
+            return Some(Finding::Lost(problem));
+        }
         replies.extend(more);
 
         let floor = replies.iter().map(|reply| reply.last).max().unwrap_or_default();

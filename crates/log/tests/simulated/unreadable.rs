@@ -1,6 +1,6 @@
 //! Nothing is deleted because it could not be read: I/O errors, bad checksums and unknown formats.
 
-use hexad_log::LogConfig;
+use hexad_log::{LogConfig, Record};
 use hexad_model::{Error, NodeId};
 use hexad_runtime::sim::{self, ReadFaults};
 use protobuf::Message as _;
@@ -123,6 +123,64 @@ fn a_lone_voter_does_not_take_a_damaged_last_entry_for_a_torn_write() {
         let before = cluster.world.disk(0).contents();
         assert!(matches!(cluster.try_restart(0).await, Err(Error::Corrupt(_))));
         assert_eq!(cluster.world.disk(0).contents(), before);
+    });
+}
+
+/// A cluster whose nodes were all killed at the moment that its last write was acknowledged.
+async fn cluster_killed_in_mid_stride(world: sim::World, voters: u32) -> Cluster {
+    let cluster = Cluster::start_with(world, LogConfig::new(placement(voters, voters)), 128 << 20).await;
+    for number in 0..WRITES {
+        cluster.write(0, insert(number)).await;
+    }
+    (0..voters).for_each(|node| cluster.world.kill(node));
+    cluster
+}
+
+/// One flips a bit of the last frame, and the other cuts it short just as a crash would.
+const DAMAGES: [fn(&mut Vec<u8>); 2] = [|bytes| *bytes.last_mut().unwrap() ^= 1, |bytes| _ = bytes.pop()];
+
+#[test]
+fn a_lone_voter_notices_damage_to_an_entry_that_it_had_only_just_acknowledged() {
+    for damage in DAMAGES {
+        sim::run(1, async |world| {
+            let mut cluster = cluster_killed_in_mid_stride(world, 1).await;
+            cluster.world.disk(0).edit(last_segment(&cluster, 0), damage);
+            assert!(matches!(cluster.try_restart(0).await, Err(Error::Corrupt(_))));
+            let report = hexad_log::recovery::inspect(&cluster.world.start(0).disk).unwrap();
+            assert!(!report.damage.is_empty(), "a recovery must warn of it");
+        });
+    }
+}
+
+#[test]
+fn voters_stop_if_every_copy_of_an_entry_that_was_only_just_acknowledged_is_damaged() {
+    for damage in DAMAGES {
+        sim::run(1, async |world| {
+            let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
+            (0..3).for_each(|node| _ = cluster.world.disk(node).edit(last_segment(&cluster, node), damage));
+            // A new start must not make them forget it.
+            for _ in 0..2 {
+                restart_all(&mut cluster).await;
+                assert_only_errors(&cluster, &[0]).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn damage_to_an_entry_that_was_never_committed_stops_nothing() {
+    sim::run(1, async |world| {
+        let mut cluster = stopped_cluster(world, 3).await;
+        restart_all(&mut cluster).await;
+        cluster.settle().await;
+        let leader = cluster.leader();
+        (0..3).filter(|&node| node != leader).for_each(|node| cluster.world.kill(node));
+        let deadline = tokio::time::Instant::now() + SECOND / 10;
+        assert!(cluster.log(leader).append(Record::Write(insert(WRITES)), deadline).await.is_err());
+        cluster.world.kill(leader);
+        cluster.world.disk(leader).edit(last_segment(&cluster, leader), DAMAGES[0]);
+        restart_all(&mut cluster).await;
+        assert_nothing_is_lost(&cluster).await;
     });
 }
 

@@ -101,6 +101,10 @@ impl Plan {
                 (cut, outcome)
             }
         };
+        // The folder that held such a shard may only have been left out, and may know of later commits.
+        doubts.extend(holders.iter().filter(|holder| holder.folder.is_none()).map(|holder| {
+            format!("there is no surviving replica of shard {}, so it is rebuilt from the log", holder.shard)
+        }));
         let committed = histories.iter().map(|history| history.through);
         let committed =
             committed.chain(reports.values().map(|it| it.log.known_committed.max(it.identity.known_commit)));

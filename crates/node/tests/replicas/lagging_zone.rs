@@ -197,7 +197,7 @@ fn a_shard_that_the_zone_lacks_is_replayed_from_a_whole_log_or_else_named() {
             let cluster = TestCluster::start_with(world, forgetful(TestConfig::new(6))).await;
             write(&cluster, 0..rounds).await;
             if is_log_whole {
-                assert!(recover(&cluster, &[1]).keeps_everything());
+                assert!(recover(&cluster, &[1]).doubts[0].contains("shard 2048-4096"));
                 assert_eq!(start_and_read(&cluster, &[1]).await, written(0..rounds));
             } else {
                 let refusal = Plan::new(&reports(&cluster, &[1]).unwrap()).unwrap_err().to_string();

@@ -75,16 +75,19 @@ fn a_replica_that_moved_away_while_it_was_too_far_behind_is_scrubbed_too() {
 
 #[test]
 fn staged_files_wait_for_a_lagging_replica_that_has_moved_away() {
-    for_each_seed(async |world| move_away_behind_a_load(world, false).await);
+    for config in [TestConfig::with_three_voters(6), TestConfig::new(6)] {
+        for_each_seed(async |world| move_away_behind_a_load(world, config.clone(), false).await);
+    }
 }
 
 #[test]
 fn staged_files_do_not_wait_for_a_replica_that_the_log_has_left_behind() {
-    for_each_seed(async |world| move_away_behind_a_load(world, true).await);
+    for config in [TestConfig::with_three_voters(6), TestConfig::new(6)] {
+        for_each_seed(async |world| move_away_behind_a_load(world, config.clone(), true).await);
+    }
 }
 
-async fn move_away_behind_a_load(world: &World, is_trimmed: bool) {
-    let mut config = TestConfig::with_three_voters(6);
+async fn move_away_behind_a_load(world: &World, mut config: TestConfig, is_trimmed: bool) {
     config.settings.query_time_max = Duration::from_secs(600);
     if !is_trimmed {
         config.settings.log_retained_bytes = 64 << 20;

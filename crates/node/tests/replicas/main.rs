@@ -19,7 +19,16 @@ mod traffic;
 mod unreadable;
 mod writes;
 
+use hexad_model::NodeId;
+use hexad_node::testing::TestConfig;
 use hexad_runtime::sim::{self, World};
+
+/// Runs a test on clusters of three voters and of six, in which the last three nodes hold the last shard and have no
+/// vote. All three can therefore fail while the log goes on. The test is given their ids.
+fn with_a_shard_off_the_voters(test: impl AsyncFn(&World, TestConfig, [NodeId; 3])) {
+    for_each_seed(async |world| test(world, TestConfig::with_three_voters(6), [4, 5, 6]).await);
+    for_each_seed(async |world| test(world, TestConfig::new(9), [7, 8, 9]).await);
+}
 
 fn for_each_seed(test: impl AsyncFn(&World)) {
     if std::env::var_os("RUST_LOG").is_some() {

@@ -9,8 +9,8 @@ use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
-use crate::for_each_seed;
 use crate::traffic::{Failures, Traffic};
+use crate::{for_each_seed, with_a_shard_off_the_voters};
 
 async fn impatient_cluster(world: &World, nodes: u32) -> TestCluster {
     impatient_cluster_with(world, TestConfig::new(nodes)).await
@@ -124,21 +124,20 @@ fn every_founder_can_be_drained_onto_newcomers_without_a_failed_call() {
 
 #[test]
 fn the_last_replica_serves_throughout_its_move_and_is_kept_until_two_zones_have_synced() {
-    for_each_seed(async |world| {
-        let mut config = TestConfig::with_three_voters(6);
+    with_a_shard_off_the_voters(async |world, mut config, [last, second, third]| {
         config.settings.query_time_max = Duration::from_secs(8);
         config.settings.copy_bytes_per_second = 10_000;
         let cluster = TestCluster::start_with(world, config).await;
         let traffic = Traffic::start(&cluster);
         traffic.writes(300).await;
-        traffic.kill([5, 6]).await;
-        order(&cluster, PlacementOrder::Drain(4)).await;
-        cluster.wait_until("it has left", || cluster.layout().placement.member(4).is_none()).await;
+        traffic.kill([second, third]).await;
+        order(&cluster, PlacementOrder::Drain(last)).await;
+        cluster.wait_until("it has left", || cluster.layout().placement.member(last).is_none()).await;
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(cluster.node(4).status().replicas.len(), 1);
+        assert_eq!(cluster.node(last).status().replicas.len(), 1);
 
-        cluster.restart(5).await.unwrap();
-        cluster.wait_until("it is deleted", || cluster.node(4).status().replicas.is_empty()).await;
+        cluster.restart(second).await.unwrap();
+        cluster.wait_until("it is deleted", || cluster.node(last).status().replicas.is_empty()).await;
         assert_eq!(traffic.check().await, Failures::default());
     });
 }

@@ -1,5 +1,6 @@
 //! Going on from the folders of one zone.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -41,6 +42,30 @@ fn a_copy_tells_a_replica_of_a_term_that_it_missed() {
     for_each_seed(async |world| {
         recover_from_a_deposed_leaders_zone(world, Twist::MissedTerm { is_trimmed: true }).await
     });
+}
+
+/// A store that held commits of a term without knowing of it would be taken to agree with the deposed leader.
+#[test]
+fn a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved() {
+    let kept = BTreeSet::from_iter(triples("kept"));
+    // If no survivor holds anything of the next term, the old leader's entries are a history like any other.
+    let with_strays = BTreeSet::from_iter(["kept", "a", "b", "c"].into_iter().flat_map(triples));
+    let outcomes = RefCell::new(BTreeSet::new());
+    for writes in 0..60 {
+        for_each_seed(async |world| {
+            let zone = deposed_leaders_zone(world, Twist::NeighbourStopsAfter { writes }).await;
+            let plan = zone.plan().unwrap();
+            zone.apply(&plan).unwrap();
+            let graph = zone.start_and_read().await;
+            assert_eq!(&graph, if plan.newest_seen > plan.commit { &kept } else { &with_strays }, "{writes}");
+            outcomes.borrow_mut().insert(graph == kept);
+        });
+    }
+    assert_eq!(
+        outcomes.into_inner().len(),
+        2,
+        "it must stop both before and after its first flush of that term"
+    );
 }
 
 /// The deposed leader's entries are told apart by the neighbour's store alone.
@@ -235,6 +260,10 @@ enum Twist {
     MissedTerm {
         is_trimmed: bool,
     },
+    /// The neighbour loses power at this write to its disk, counted from when the leader is cut off.
+    NeighbourStopsAfter {
+        writes: u64,
+    },
 }
 
 /// The stopped nodes of the only zone that is left, the voter first.
@@ -293,8 +322,10 @@ async fn deposed_leaders_zone(world: &World, twist: Twist) -> Zone {
     let overtake = async {
         sleep(Duration::from_millis(200)).await;
         world.isolate(leader);
-        if twist != Twist::None {
-            world.kill(neighbour);
+        match twist {
+            Twist::None => {}
+            Twist::MissedTerm { .. } => world.kill(neighbour),
+            Twist::NeighbourStopsAfter { writes } => world.disk(neighbour).stop_process_after(writes),
         }
         for name in ["x", "y", "z", "w"] {
             cluster.insert(outsider, &triples(name)).await.unwrap();

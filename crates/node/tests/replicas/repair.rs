@@ -8,8 +8,8 @@ use hexad_node::{Node, ReplicaState};
 use hexad_runtime::sim::World;
 use tokio::time::sleep;
 
-use crate::for_each_seed;
 use crate::traffic::Traffic;
+use crate::{for_each_seed, with_a_shard_off_the_voters};
 
 fn shard_files(world: &World, node: NodeId) -> Vec<String> {
     world.disk(node).files().into_iter().filter(|path| path.starts_with("shards/")).collect()
@@ -263,22 +263,23 @@ fn break_half_of_the_disks(config: &TestConfig) {
 
 #[test]
 fn the_log_keeps_what_no_replica_of_a_shard_could_sync() {
-    for_each_seed(async |world| {
-        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+    with_a_shard_off_the_voters(async |world, config, holders| {
+        let cluster = TestCluster::start_with(world, config).await;
         let traffic = Traffic::start(&cluster);
         traffic.writes(50).await;
-        (4..=6).for_each(|node| world.disk(node).fail_syncs(true));
+        holders.into_iter().for_each(|node| world.disk(node).fail_syncs(true));
         // The other shard still takes writes, and they fill the log. These delete what was never there.
+        let end = cluster.layout().placement.shards()[0].id.end;
         let terms = (0..).map(|number| format!("<{number:0100}"));
-        for term in terms.filter(|term| TermRef::from_encoded(term).bucket() < 2048).take(300) {
+        for term in terms.filter(|term| TermRef::from_encoded(term).bucket() < end).take(300) {
             cluster.change(1, &[[&term, &term, &term]], &[]).await.unwrap();
             sleep(Duration::from_millis(30)).await;
         }
-        for node in 4..=6 {
+        for node in holders {
             world.crash(node);
             world.disk(node).fail_syncs(false);
         }
-        for node in 4..=6 {
+        for node in holders {
             cluster.restart(node).await.unwrap();
         }
         traffic.check().await;

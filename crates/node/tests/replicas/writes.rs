@@ -8,8 +8,8 @@ use hexad_model::{Error, HubState, Term, TermList, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
 use tokio::time::{Instant, sleep};
 
-use crate::for_each_seed;
 use crate::traffic::{Failures, Traffic};
+use crate::{for_each_seed, with_a_shard_off_the_voters};
 
 fn soon() -> Instant {
     Instant::now() + Duration::from_secs(10)
@@ -136,12 +136,11 @@ fn popular_objects_become_hubs_while_their_entries_are_written_and_deleted() {
 /// The replica that moves a hub's entries is rebuilt meanwhile, from a peer that has never seen them.
 #[test]
 fn a_replica_that_goes_back_in_time_leaves_no_entry_of_a_hub_behind() {
-    for_each_seed(async |world| {
-        let mut config = TestConfig::with_three_voters(6);
+    with_a_shard_off_the_voters(async |world, mut config, [behind, other, mover]| {
         config.settings.hub_entries_min = Some(u64::MAX);
         let cluster = TestCluster::start_with(world, config).await;
-        let (voters, [behind, other, mover]) = (1..=3, [4, 5, 6]);
-        let shard = cluster.layout().placement.shards()[1].id;
+        let voters = 1..behind;
+        let shard = cluster.layout().placement.shards().last().unwrap().id;
         let hub = (0..)
             .map(|number| format!("<o{number}"))
             .find(|it| shard.contains(TermRef::from_encoded(it).bucket()));
@@ -174,7 +173,7 @@ fn a_replica_that_goes_back_in_time_leaves_no_entry_of_a_hub_behind() {
         cluster.wait_ready().await;
         let (layout, at) = (cluster.layout(), node.log().read_commit().await.unwrap().commit);
         let mut snapshots = Vec::new();
-        for (shard, holder) in layout.placement.shards().iter().zip([3, mover]) {
+        for (shard, holder) in layout.placement.shards().iter().zip((3..=mover).step_by(3)) {
             snapshots.push(cluster.node(holder).replicas().snapshot(shard.id, at).await.unwrap());
         }
         assert_eq!(crate::audit::read_graph(&layout, at, &snapshots).unwrap().len(), triples.len());
