@@ -13,6 +13,7 @@ figures come from a machine that was busy with other work, or from single runs o
 **Commits**
 - [The commit path](commit-path.md), and [which Raft](consensus-library.md)
 - [Files that cannot be read](unreadable-files.md), and a recovery that gives whole writes or refuses
+- [Recovering a zone in which a node lags](lagging-zones.md), votes that do not wait for copies, and the last entry of a log
 - [Old copies of a lone voter](old-copies-and-forgotten-resumptions.md), and resumptions that are forgotten
 - [Restarts](restarts.md): a voter that cannot trust its disk
 - [A voter that stays away](absent-voters.md): six voters, and the command for when waiting is the only safe thing

@@ -44,7 +44,8 @@ fault tests then failed. Its longer handshake seems only to have shifted their s
   until all its replicas are copied. That grows with the data. Votes should not wait for copies. In seed 125 a recovery from sound folders is refused, probably for the reason below.
 - `at_three_times_its_capacity_…` refused three look-ups beside 2,571 chains, and allows none.
 
-The simulation also found that [a zone whose shards share no commit](simulation.md) cannot be recovered alone, though its disks are sound.
+The simulation also found that [a zone whose shards share no commit](simulation.md) could not be recovered alone, though its disks were sound. That and the votes
+are [mended](lagging-zones.md).
 
 The limits that [the promises](../docs/promises.md) state were not counted, though several of them lose writes too.
 

@@ -85,9 +85,9 @@ In seed 92 a deposed leader is cut off while its zone's other node goes on. Two 
 that was never committed. The third shard has merged its history, and can be read at 65 to 99. So those disks hold no state of whole writes, and refusing is right.
 That zone alone cannot be recovered, even with `--roll-back`. To prevent it, a node would have to keep old versions for as long as any other node of its zone is away.
 
-**That is an open defect,** since it was the store's own merging that left those disks so. 0353c19 excused it in the test, and the excuse was taken out again after a review.
-The test reads the stores and logs itself (`remains.rs`). It excuses a refusal only if it names a shard whose store the storm damaged, and the other shards have a commit in common. It cannot tell whether the damaged store would have reached that commit.
-After the deliberate damage that two seeds in five get, any refusal is still excused, which is broader than it should be.
+**That was a defect,** since it was the store's own merging that left those disks so. 0353c19 excused it in the test, and the excuse was taken out again after a review.
+It has since been [mended](lagging-zones.md). The test reads the stores and logs itself (`remains.rs`), and requires every commit that they can be brought to. It excuses a refusal
+only if that names a shard whose store is damaged, no commit is common to all shards, and one is common to the others. It cannot tell whether the damaged store would have reached that commit.
 
 Seed 41 then flipped a bit of the cluster's name in `identity.json`, and the recovered node refused to start. `hexad recover` compares that name with the cluster's file first,
 and the simulation had left that step out. But nothing at all checked the node's id and zone before a recovery, so the file's checksum now covers them.

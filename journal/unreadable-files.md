@@ -34,7 +34,7 @@ quorum confirmed afterwards. A voter keeps hard links to the files that it cuts 
 voter dropped an acknowledged write. A second sync for every commit would settle it, at twice the cost. A marker appended to the segment would have
 to be synced before the next segment began. So the commit index goes into a small file of its own, never synced, whenever the log has been idle for
 20 ms. A busy log writes nothing more. Damage to the last frame within those 20 ms, or after a power cut that lost the file, still passes for a torn write,
-unless a replica or another voter has the commit. We did not measure these options.
+unless a replica or another voter has the commit. We did not measure these options. A [second note](lagging-zones.md#the-last-entry-of-a-log) has since closed those 20 ms.
 
 ## Recovery
 
