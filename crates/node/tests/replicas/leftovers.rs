@@ -12,8 +12,8 @@ use hexad_runtime::sim::World;
 use hexad_store::RunWriter;
 use tokio::time::{Instant, sleep};
 
-use crate::for_each_seed;
 use crate::traffic::{Failures, Traffic};
+use crate::{for_each_seed, with_a_shard_off_the_voters};
 
 fn leftover_files(world: &World, node: NodeId) -> Vec<String> {
     world.disk(node).files().into_iter().filter(|file| file.starts_with("shards/0000-4096")).collect()
@@ -75,19 +75,24 @@ fn a_replica_that_moved_away_while_it_was_too_far_behind_is_scrubbed_too() {
 
 #[test]
 fn staged_files_wait_for_a_lagging_replica_that_has_moved_away() {
-    for config in [TestConfig::with_three_voters(6), TestConfig::new(6)] {
-        for_each_seed(async |world| move_away_behind_a_load(world, config.clone(), false).await);
-    }
+    with_a_shard_off_the_voters(async |world, config, holders| {
+        move_away_behind_a_load(world, config, holders, false).await;
+    });
 }
 
 #[test]
 fn staged_files_do_not_wait_for_a_replica_that_the_log_has_left_behind() {
-    for config in [TestConfig::with_three_voters(6), TestConfig::new(6)] {
-        for_each_seed(async |world| move_away_behind_a_load(world, config.clone(), true).await);
-    }
+    with_a_shard_off_the_voters(async |world, config, holders| {
+        move_away_behind_a_load(world, config, holders, true).await;
+    });
 }
 
-async fn move_away_behind_a_load(world: &World, mut config: TestConfig, is_trimmed: bool) {
+async fn move_away_behind_a_load(
+    world: &World,
+    mut config: TestConfig,
+    [slow, peer, _]: [NodeId; 3],
+    is_trimmed: bool,
+) {
     config.settings.query_time_max = Duration::from_secs(600);
     if !is_trimmed {
         config.settings.log_retained_bytes = 64 << 20;
@@ -98,11 +103,11 @@ async fn move_away_behind_a_load(world: &World, mut config: TestConfig, is_trimm
             (0..200).map(|it| [format!("<s{round}/{it}"), "<p".into(), format!("<o{it}")]).collect();
         cluster.insert(2, &triples).await.unwrap();
     };
-    let (laggard, shard) = (cluster.node(4), cluster.layout().placement.shards()[1].id);
+    let (laggard, shard) = (cluster.node(slow), cluster.layout().placement.shards().last().unwrap().id);
     let opened = LoadRecord::Open { token: 1 }.answer(&laggard).await;
     let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
     let run = RunWriter::new(Vec::new(), Order::Spo).finish().unwrap();
-    for node in [4, 5] {
+    for node in [slow, peer] {
         let mut upload = Upload::begin(&cluster.node(node), load, shard, "run", 0).await.unwrap();
         upload.append(run.clone().into()).await.unwrap();
         upload.finish().await.unwrap();
@@ -110,7 +115,7 @@ async fn move_away_behind_a_load(world: &World, mut config: TestConfig, is_trimm
 
     // With no memory for memtables and no disk to flush them to, it stops at a write.
     let memory = &laggard.env().memory;
-    world.disk(4).fail_syncs(true);
+    world.disk(slow).fail_syncs(true);
     write(0).await;
     sleep(Duration::from_secs(1)).await;
     let hoard: Vec<_> = std::iter::from_fn(|| memory.try_reserve(Pool::Memtable, 1 << 10)).collect();
@@ -119,19 +124,26 @@ async fn move_away_behind_a_load(world: &World, mut config: TestConfig, is_trimm
     let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(2)).await.unwrap();
     step(LoadStep::PinHubs(Vec::new())).await;
     let outcome =
-        step(LoadStep::Commit(vec![Staged { shard, files: vec!["run".into()], holders: vec![4, 5] }])).await;
+        step(LoadStep::Commit(vec![Staged { shard, files: vec!["run".into()], holders: vec![slow, peer] }]))
+            .await;
     let LoadOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
-    cluster.node(2).order(&PlacementOrder::Drain(4), Instant::now() + Duration::from_secs(30)).await.unwrap();
-    cluster.wait_until("it has moved", || laggard.log().layout().placement.shards_of(4).count() == 0).await;
+    cluster
+        .node(2)
+        .order(&PlacementOrder::Drain(slow), Instant::now() + Duration::from_secs(30))
+        .await
+        .unwrap();
+    cluster
+        .wait_until("it has moved", || laggard.log().layout().placement.shards_of(slow).count() == 0)
+        .await;
     for round in 2..30 {
         sleep(Duration::from_secs(1)).await;
         write(round).await;
     }
 
     let has_adopted = || laggard.replicas().applied(shard).unwrap() >= commit;
-    let has_staged = || world.disk(4).files().iter().any(|file| file.starts_with("loads/"));
+    let has_staged = || world.disk(slow).files().iter().any(|file| file.starts_with("loads/"));
     assert!(!has_adopted());
-    world.disk(4).fail_syncs(false);
+    world.disk(slow).fail_syncs(false);
     drop(hoard);
     cluster.wait_until("the staged files have gone", || !has_staged()).await;
     assert_eq!(has_adopted(), !is_trimmed);
