@@ -30,8 +30,9 @@ largest store, or when old `CLEAR`s take a quarter of the memtables' memory. A v
 
 ## The planner
 
-- A node's own older log is replayed into its stores, up to where the newest log begins. Reports cross machines and entries do not, so a log cannot bridge the gap
-  for a store on a third node. With the recovery point, that takes two nodes that lag and a voter that was replaced.
+- Older logs are replayed into the stores, up to where the newest log begins. At first only a node's own log was, since reports cross machines and entries do not, and we took
+  the other case for too rare to matter. The simulation found it twice in its first 2,200 seeds (101897 and 102104). So the command now asks for a copy of the other
+  machine's log. Putting entries into the reports would have made them gigabytes long, and serving old logs after the start would have added a second kind of feed.
 - A replica that lacks a bulk load's files is brought to the commit just before the load. It used to go back to its last flush.
 - Any stores that cover the buckets will do, such as a shard that has since been split.
 - A shard with no intact store is rebuilt from a log that was never trimmed. The first version of this replayed a deposed leader's entries, because the damaged store
@@ -54,7 +55,7 @@ A damaged last frame looks like a torn write. The note of the commit index told 
 | --- | --- |
 | A second sync for each write. | It is the only complete answer, and doubles the time of a write. |
 | Take a frame of full length for damaged, and a short one for torn. | Pages reach the disk in any order, so a power cut would then stop a lone voter. A file can also lose its end. |
-| Append the synced position to a note, unsynced, before answering. | Chosen. It is one 24-byte write to the page cache for each sync. |
+| Append the synced position to a note, unsynced, before answering. | Chosen. It is one 24-byte write to the page cache for each sync, about 14 µs on a busy machine. Its effect on the sync itself was lost in that machine's noise. |
 
 An entry that was synced need not have been committed, and a deposed leader's damaged entry must not stop the log. So the voters stop only if those that lost it, are empty or are
 missing could have been a majority. What remains is a power cut that takes the note, together with damage to that very entry on every voter that had it.

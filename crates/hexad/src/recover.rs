@@ -47,6 +47,9 @@ pub struct Args {
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
+    /// A folder with a copy of another machine's `log`, if the command has asked for one
+    #[arg(long, value_name = "DIR")]
+    log_from: Vec<PathBuf>,
     /// The reports of all the machines that survive, this one included
     reports: Vec<PathBuf>,
 }
@@ -90,9 +93,19 @@ pub fn run(args: Args) -> Result<()> {
         losses(&plan)
     );
 
+    let mut logs: Vec<Disk> = survivors.iter().map(|survivor| survivor.env.disk.read_only()).collect();
+    for path in &args.log_from {
+        ensure!(path.join("log").is_dir(), "there is no folder `log` in {}", path.display());
+        logs.push(Disk::new(path)?.read_only());
+    }
+    for Survivor { env, report, .. } in &survivors {
+        plan.check_logs(report.identity.node, &env.disk, &logs).context("nothing was changed")?;
+    }
+
     for Survivor { path, env, report } in &survivors {
-        let kept =
-            plan.apply(env, report).with_context(|| format!("in {}; run this again", path.display()))?;
+        let kept = plan
+            .apply_with_logs(env, report, &logs)
+            .with_context(|| format!("in {}; run this again", path.display()))?;
         eprintln!("The former files are in {}, which can be deleted.", path.join(kept).display());
     }
     lost.iter().try_for_each(|path| set_aside(path, plan.epoch))?;

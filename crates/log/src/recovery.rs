@@ -135,7 +135,8 @@ pub fn replay(
     hubs: &Hubs,
     mut apply: impl FnMut(Tick) -> Result<()>,
 ) -> Result<()> {
-    let mut next = *commits.start();
+    // The founding commit has no entry.
+    let mut next = (FOUNDING_COMMIT + 1).max(*commits.start());
     let options = ScanOptions { is_unreadable_damaged: false, through: *commits.end() };
     Scan::run(&disk.read_only(), options, |scanned| match scanned {
         Scanned::Entry(entry) if entry.index == next => {

@@ -56,7 +56,10 @@ pub fn apply(world: &World, plan: &Plan, ids: &[NodeId], cut_short: Option<(Node
         if let Some((_, writes)) = cut_short.filter(|&(victim, _)| victim == id) {
             world.disk(id).stop_process_after(writes);
         }
-        let applied = plan.apply(&env, report);
+        let lenders = plan.logs_needed_by(id);
+        let logs = Vec::from_iter(lenders.iter().map(|&lender| world.start(lender).disk.read_only()));
+        let applied = plan.apply_with_logs(&env, report, &logs);
+        lenders.into_iter().for_each(|lender| world.kill(lender));
         world.crash(id);
         applied.map(drop)
     })

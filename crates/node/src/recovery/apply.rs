@@ -10,12 +10,15 @@
 //! `recovery.json` is there, any recovery starts over from the files that it names, so there is no half-done state to
 //! go on from. A node refuses a folder whose recovery has not finished.
 
+use std::collections::BTreeSet;
+
 use hexad_log::recovery as log;
-use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
+use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
 
+use super::holders::Holder;
 use super::{Plan, Report};
 use crate::load;
 use crate::membership::{IDENTITY_COPY_FILE, IDENTITY_FILE, RESUMPTIONS_FILE};
@@ -93,15 +96,33 @@ impl Plan {
         }
     }
 
+    /// The other nodes whose logs the replicas of `node` have to replay. Nearly always there are none.
+    pub fn logs_needed_by(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let bridges = self.holders.iter().filter(|it| it.node == node).flat_map(|it| &it.bridges);
+        bridges.map(|bridge| bridge.voter).filter(|&voter| voter != node).collect()
+    }
+
+    /// Fails unless `other_folders` hold [the logs that `node` needs](Self::logs_needed_by). This blocks.
+    pub fn check_logs(&self, node: NodeId, own: &Disk, other_folders: &[Disk]) -> Result<()> {
+        self.logs_needed_by(node)
+            .into_iter()
+            .try_for_each(|voter| self.find_log(voter, own, other_folders).map(drop))
+    }
+
     /// Rewrites one survivor's folder, of which `current` is a report made since it was locked. Returns the folder
     /// within it that keeps the former files. If it fails or is cut short, it can be run again. This blocks.
     pub fn apply(&self, env: &Env, current: &Report) -> Result<String> {
+        self.apply_with_logs(env, current, &[])
+    }
+
+    /// As [`Plan::apply`], for a node that [needs the logs](Self::logs_needed_by) in `other_folders`. Those are only read.
+    pub fn apply_with_logs(&self, env: &Env, current: &Report, other_folders: &[Disk]) -> Result<String> {
         self.check(current)?;
         let disk = &env.disk;
         disk.remove_dir(WORK_FOLDER)?;
         disk.create_dir(WORK_FOLDER)?;
         let original = original_files(disk)?;
-        self.build(env, current, original.as_deref().unwrap_or("."))?;
+        self.build(env, current, original.as_deref().unwrap_or("."), other_folders)?;
         let original = original.map_or_else(|| keep_original(disk), Ok)?;
 
         let progress =
@@ -120,19 +141,21 @@ impl Plan {
     }
 
     /// Builds the node's new log and stores in the work folder, from the files in `source`.
-    fn build(&self, env: &Env, report: &Report, source: &str) -> Result<()> {
+    fn build(&self, env: &Env, report: &Report, source: &str, other_folders: &[Disk]) -> Result<()> {
         let node = report.identity.node;
         let link =
             |path: &str| env.disk.hard_link_all(format!("{source}/{path}"), format!("{WORK_FOLDER}/{path}"));
         let work = &Env { disk: env.disk.within(WORK_FOLDER), ..env.clone() };
         work.disk.create_dir(folders::FOLDER)?;
         for holder in self.holders.iter().filter(|holder| holder.node == node) {
-            let Some(folder) = holder.folder else { continue };
-            link(&folder.path())?;
-            if holder.durable > self.commit {
-                self.roll_back(work, folder)?;
-            } else if let Some(through) = holder.bridged_through {
-                self.replay_own_log(env, source, folder, through)?;
+            if let Some(folder) = holder.folder {
+                link(&folder.path())?;
+                if holder.durable > self.commit {
+                    self.roll_back(work, folder)?;
+                }
+            }
+            if !holder.bridges.is_empty() {
+                self.replay_older_logs(env, holder, other_folders)?;
             }
         }
         if node == self.restart.voter && self.restart.keeps_entries {
@@ -141,18 +164,35 @@ impl Plan {
         log::restart(&work.disk, node, &self.restart)
     }
 
-    /// Brings a store in the work folder up to `through`, from the log in `source`, which is not kept.
-    fn replay_own_log(&self, env: &Env, source: &str, folder: Folder, through: Commit) -> Result<()> {
+    /// Brings a store in the work folder up to where the kept log begins.
+    fn replay_older_logs(&self, env: &Env, holder: &Holder, other_folders: &[Disk]) -> Result<()> {
+        let folder = holder.folder.unwrap_or(Folder { shard: holder.shard, generation: 0 });
         // It is opened from the node's own folder, since that is where it looks for the files of bulk loads.
         let path = format!("{WORK_FOLDER}/{}", folder.path());
-        let store = ShardStore::open_existing(env, &path, folder.shard, &Cache::new(&env.memory))?;
-        store.remove_leftovers()?;
-        let (commits, hubs) = (store.durable() + 1..=through, &self.restart.layout.hubs);
-        log::replay(&env.disk.within(source), folder.shard, commits, hubs, |tick| {
-            apply_tick(&store, &tick).map_err(|(_, error)| error)
-        })?;
+        let store = ShardStore::open(env, &path, holder.shard, &Cache::new(&env.memory))?;
+        for bridge in &holder.bridges {
+            let source = self.find_log(bridge.voter, &env.disk, other_folders)?;
+            let (commits, hubs) = (store.applied() + 1..=bridge.through, &self.restart.layout.hubs);
+            log::replay(&source, holder.shard, commits, hubs, |tick| {
+                apply_tick(&store, &tick).map_err(|(_, error)| error)
+            })?;
+        }
         store.flush()?;
         store.verify()
+    }
+
+    /// The folder that holds the log of `voter`, as it was reported.
+    fn find_log(&self, voter: NodeId, own: &Disk, other_folders: &[Disk]) -> Result<Disk> {
+        for folder in [own].into_iter().chain(other_folders) {
+            let original = folder.within(original_files(folder)?.unwrap_or_default());
+            if log::inspect(&original)?.entries == self.reports[&voter].log.entries {
+                return Ok(original);
+            }
+        }
+        Err(Error::Invalid(format!(
+            "a replica on this machine needs commits that only the log of node {voter} holds. Copy `log` from that \
+             node's folder (or from its `before-recovery/N`) into an empty folder here, and name that with --log-from"
+        )))
     }
 
     /// Replaces a store with one that ends at the plan's commit.

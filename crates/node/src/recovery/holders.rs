@@ -1,7 +1,7 @@
 //! Finding, for every bucket, a surviving store that can be brought to a given commit.
 //!
 //! A store can be read at any commit from its horizon to the last that it synced. It gets further by replaying the
-//! log that the recovery keeps. If that log begins too late, an older log on the store's own node may bridge the gap.
+//! log that the recovery keeps. If that log begins too late, the older logs of other voters may bridge the gap.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use super::report::{Report, StoreReport};
 use crate::replicas::folders::Folder;
 
 /// A replica that the recovered cluster starts with.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub(super) struct Holder {
     pub node: NodeId,
     pub shard: ShardId,
@@ -21,8 +21,16 @@ pub(super) struct Holder {
     pub folder: Option<Folder>,
     /// The last commit that the store has synced.
     pub durable: Commit,
-    /// The recovery replays the node's own log into the store up to this commit, where the kept log begins.
-    pub bridged_through: Option<Commit>,
+    /// What the recovery replays into the store, in order, to bring it to where the kept log begins.
+    pub bridges: Vec<Bridge>,
+}
+
+/// A stretch of a log that is not kept.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Bridge {
+    /// The node whose folder holds that log.
+    pub voter: NodeId,
+    pub through: Commit,
 }
 
 /// A commit that all shards are to be brought to.
@@ -103,53 +111,62 @@ impl Target<'_> {
         } else {
             holders.truncate(1);
         }
-        holders.sort_by_key(|&(member, holder)| (&member.zone, Reverse(holder.durable)));
+        holders.sort_by_key(|&(member, ref holder)| (&member.zone, Reverse(holder.durable)));
         holders.dedup_by_key(|(member, _)| &member.zone);
         Ok(holders.into_iter().map(|(_, holder)| holder).collect())
     }
 
     /// A log that has never been trimmed holds the whole shard, unless a bulk load went around it.
     fn empty_holder(&self, shard: &Shard) -> Option<Holder> {
-        let (voter, log) = self.log.filter(|(_, log)| log.trimmed_through == 0)?;
+        let (voter, _) = self.log?;
         // The lost store may have been the only witness that the log's last entries are a deposed leader's.
         let mut damaged = self.reports.values().flat_map(|report| &report.damaged_stores);
         if !self.is_confirmed && damaged.any(|(id, lineage)| id.overlaps(shard.id) && lineage.is_none()) {
             return None;
         }
-        let can_replay = |node: &NodeId| {
-            self.members.iter().any(|member| member.id == *node)
-                && check_staged_files(&self.reports[node], shard.id, log, 0, self.commit).is_ok()
-        };
-        let node = shard.serving().chain([voter]).find(can_replay)?;
-        Some(Holder { node, shard: shard.id, folder: None, durable: 0, bridged_through: None })
+        let nodes = shard.serving().chain([voter]);
+        nodes.filter(|&node| self.members.iter().any(|member| member.id == node)).find_map(|node| {
+            let bridges = self.replay_from(0, shard.id, &self.reports[&node]).ok()?;
+            Some(Holder { node, shard: shard.id, folder: None, durable: 0, bridges })
+        })
     }
 
     /// How `store` gets to the commit, or the rest of a sentence about it that says why it cannot.
     fn bring_up(&self, store: &StoreReport, report: &Report) -> Result<Holder, String> {
         let &StoreReport { shard, generation, durable, horizon, .. } = store;
         let (node, folder) = (report.identity.node, Some(Folder { shard, generation }));
-        let holder = Holder { node, shard, folder, durable, bridged_through: None };
         if self.commit < horizon {
             return Err(format!("can be read only at commits {horizon} to {durable}"));
         }
-        if self.commit <= durable {
-            return Ok(holder);
-        }
-        let Some((_, log)) = self.log else { return Err(format!("ends at commit {durable}")) };
+        let bridges =
+            if self.commit <= durable { Vec::new() } else { self.replay_from(durable, shard, report)? };
+        Ok(Holder { node, shard, folder, durable, bridges })
+    }
+
+    /// The older logs that a store at `durable` must replay before the kept one. It works backwards from that.
+    fn replay_from(&self, durable: Commit, shard: ShardId, report: &Report) -> Result<Vec<Bridge>, String> {
+        let Some((_, mut log)) = self.log else { return Err(format!("ends at commit {durable}")) };
         check_staged_files(report, shard, log, durable, self.commit)?;
-        let gap_end = log.trimmed_through;
-        if gap_end <= durable {
-            return Ok(holder);
+        let mut bridges = Vec::new();
+        while log.trimmed_through > durable {
+            let through = log.trimmed_through;
+            let logs = self.reports.iter().filter_map(|(&voter, it)| Some((voter, it.log.entries.as_ref()?)));
+            // Two logs that have the same term at one commit agree on all before it.
+            let leading_up = logs.filter(|(_, older)| {
+                (older.trimmed_through + 1..=older.last).contains(&through)
+                    && older.terms.term_at(through) == log.terms.term_at(through)
+            });
+            // If it reaches as far back, the node's own log is best, since nobody has to bring it.
+            let (voter, older) = leading_up
+                .min_by_key(|&(voter, older)| {
+                    (older.trimmed_through.max(durable), voter != report.identity.node)
+                })
+                .ok_or_else(|| format!("lacks the commits from {} to {through}", durable + 1))?;
+            check_staged_files(report, shard, older, durable, through)?;
+            bridges.insert(0, Bridge { voter, through });
+            log = older;
         }
-        // Two logs that have the same term at one commit agree on all before it.
-        let bridge = report.log.entries.as_ref().filter(|own| {
-            own.trimmed_through <= durable
-                && gap_end <= own.last
-                && own.terms.term_at(gap_end) == log.terms.term_at(gap_end)
-        });
-        let bridge = bridge.ok_or_else(|| format!("lacks the commits from {} to {gap_end}", durable + 1))?;
-        check_staged_files(report, shard, bridge, durable, gap_end)?;
-        Ok(Holder { bridged_through: Some(gap_end), ..holder })
+        Ok(bridges)
     }
 }
 

@@ -50,7 +50,11 @@ fn recover(cluster: &TestCluster, survivors: &[NodeId]) -> Plan {
     let reports = reports(cluster, survivors).unwrap();
     let plan = Plan::new(&reports).unwrap();
     for report in &reports {
-        plan.apply(&cluster.world.start(report.identity.node), report).unwrap();
+        let (env, lenders) =
+            (cluster.world.start(report.identity.node), plan.logs_needed_by(report.identity.node));
+        assert_eq!(plan.check_logs(env.node, &env.disk, &[]).is_ok(), lenders.is_empty());
+        let logs = Vec::from_iter(lenders.into_iter().map(|lender| cluster.world.start(lender).disk));
+        plan.apply_with_logs(&env, report, &logs).unwrap();
     }
     plan
 }
@@ -187,6 +191,27 @@ fn an_older_log_brings_its_nodes_replica_to_where_the_newest_log_begins() {
         }
         assert!(recover(&cluster, &ZONE).keeps_everything());
         assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..110));
+    });
+}
+
+/// Node 7 has no vote and is far behind. Node 1 has kept the log for it, and stopped. Node 4 has the later writes, in
+/// a log that it has had to fetch afresh.
+#[test]
+fn the_logs_of_two_voters_bring_a_third_nodes_replica_up_to_date() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::new(9))).await;
+        write(&cluster, 0..10).await;
+        [4, 7].into_iter().for_each(|node| world.kill(node));
+        write(&cluster, 10..100).await;
+        world.kill(1);
+        cluster.wait_until("another zone leads", || cluster.leader().is_some()).await;
+        cluster.restart(4).await.unwrap();
+        cluster.wait_ready().await;
+        write(&cluster, 100..110).await;
+
+        let plan = recover(&cluster, &[1, 4, 7]);
+        assert!(plan.keeps_everything() && plan.logs_needed_by(7).contains(&1));
+        assert_eq!(start_and_read(&cluster, &[1, 4, 7]).await, written(0..110));
     });
 }
 
