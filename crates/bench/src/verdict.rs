@@ -20,6 +20,9 @@ pub struct Verdict {
     /// How many answers the oracle checked, for each shape.
     #[serde(skip)]
     pub checked_by_shape: FxHashMap<Shape, usize>,
+    /// How many of those were wrong.
+    #[serde(skip)]
+    pub wrong_by_shape: FxHashMap<Shape, usize>,
     pub checked: usize,
     pub wrong: usize,
     /// The first few, in words.
@@ -85,6 +88,7 @@ impl Verdict {
             };
             let when = if names_commits { format!(" at commit {}", at.commit) } else { String::new() };
             let (shape, rows) = (query.shape(), expected.rows);
+            *self.wrong_by_shape.entry(shape).or_default() += 1;
             self.fault(format!(
                 "{shape}{when} should have {rows} rows, and has {found}:\n{}",
                 query.text(graph)

@@ -229,6 +229,7 @@ fn a_sample_has_every_template_that_ran_and_a_wrong_ask_voids_the_run() {
     for template in report["templates"].as_array().unwrap() {
         assert_eq!(number(template, "/checked"), number(template, "/count").min(20.0));
     }
+    assert_eq!(number(&report, "/classes/0/wrong"), number(&report, "/verdict/wrong"));
 }
 
 #[test]

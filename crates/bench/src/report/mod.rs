@@ -108,6 +108,8 @@ pub struct ClassFigures {
     pub within_limit: bool,
     pub mean_answer_bytes: u64,
     pub checked: usize,
+    /// Of the answers checked, those with the wrong rows.
+    pub wrong: usize,
 }
 
 #[derive(Debug, Serialize)]
@@ -233,6 +235,7 @@ impl Measured {
                 within_limit: waits.errors == 0 && waits.p99_ms <= first.limit_ms(),
                 mean_answer_bytes: bytes / (waits.count - waits.errors).max(1) as u64,
                 checked: shapes().filter_map(|shape| self.verdict.checked_by_shape.get(&shape)).sum(),
+                wrong: shapes().filter_map(|shape| self.verdict.wrong_by_shape.get(&shape)).sum(),
                 waits,
             })
         };
