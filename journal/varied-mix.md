@@ -39,6 +39,11 @@ The oracle computes forward edges but must stream the generator for backward one
 We considered working that out from each template beforehand, as the main mix does by hand. That would be a second interpreter,
 and it could not use the filters. Instead a query is evaluated with what has been gathered, reports the edges that it missed,
 and is tried again after one pass has gathered them for all queries. Checking 2,000 answers at 30 million triples takes about 25 CPU seconds.
+At 2 billion, 3,000 answers take 367 in the dev profile (`cargo test -p hexad-bench --test varied -- --ignored two_billion`).
+
+On seeds 1 to 99 at 2 million triples, with writes during every fifth, 04a5ad8 gave 39,428 answers and none was wrong. Virtuoso 7.2.5 ran seeds 1 to 8
+without an error, and answered 0 to 5 templates of each wrongly, all with `rdfs:subClassOf+` or `*`. We left those templates in: a grammar
+that avoided one store's mistakes would be tuned to it.
 
 ## Writes that keep the graph's size
 
