@@ -24,6 +24,7 @@ mod client;
 mod config;
 mod entry;
 mod feed;
+mod incarnation;
 mod loads;
 mod packed;
 mod record;
@@ -33,6 +34,7 @@ mod state;
 mod storage;
 mod voter;
 
+pub use self::client::outage::HALF_MISSING_ADVICE;
 pub use client::{Log, LogStatus, saved_layout};
 pub use config::LogConfig;
 pub use feed::Feed;

@@ -1,7 +1,7 @@
 //! The bundle of seams that one node runs on.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use hexad_model::{Error, NodeId, Result};
 use tokio::sync::watch;
@@ -21,6 +21,8 @@ pub struct Env {
     pub cpu: Cpu,
     pub tasks: Tasks,
     pub random: Random,
+    /// When this process started, in microseconds since 1970 by a clock that may be wrong.
+    pub started_at: u64,
     /// Why the node has stopped itself, if it has. See [`Env::halt`].
     pub fatal: watch::Sender<Option<Error>>,
 }
@@ -52,6 +54,7 @@ impl Env {
             cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),
+            started_at: micros_now(),
             fatal: watch::Sender::default(),
         })
     }
@@ -68,6 +71,7 @@ impl Env {
             cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),
+            started_at: micros_now(),
             fatal: watch::Sender::default(),
         })
     }
@@ -114,4 +118,8 @@ impl Env {
         self.tasks.shutdown();
         self.net.stop_handling();
     }
+}
+
+fn micros_now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::NodeId;
-use hexad_node::Node;
+use hexad_node::{Node, ResumeOptions};
 use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
@@ -98,8 +98,9 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
 
         let any_other = || *random.choose(&others).expect("there are nodes");
         if voter_count == 3 {
-            let resume =
-                async move |node: Arc<Node>| node.resume(&[away], false, Instant::now() + 20 * SECOND).await;
+            let resume = async move |node: Arc<Node>| {
+                node.resume(&[away], ResumeOptions::default(), Instant::now() + 20 * SECOND).await
+            };
             let resumes = async || cluster.on(any_other(), 30 * SECOND, resume).await.is_ok();
             eventually(cluster, "resume at an operator's word", resumes).await?;
         }

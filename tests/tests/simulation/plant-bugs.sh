@@ -71,12 +71,19 @@ found_on_an_empty_folder() {
         'if !silent.is_empty() && config.founders.len() > 1 {'
     replace crates/node/src/membership/founding.rs 'RandomId(self.env().random.u128())' \
         'RandomId(if config.founders.len() > 1 { self.env().random.u128() } else { 1 })'
-    replace crates/node/src/membership/discovery.rs 'if identity.epoch.is_recovered() ||' 'if true ||'
+    replace crates/node/src/membership/discovery.rs 'was_alone && seed.zone' 'false && seed.zone'
 }
 
 # Voters whose disks are unmounted count as if they had never held anything.
 trust_empty_folders() {
     replace crates/log/src/voter/survey.rs 'if blank >= majority(voters.len()) &&' 'if false &&'
+}
+
+# A voter is known by its number alone, and a process that has been replaced goes on.
+count_a_replaced_process() {
+    replace crates/log/src/incarnation/mod.rs 'if latest <= known.own {' 'if true {'
+    replace crates/log/src/incarnation/mod.rs 'vector.get(&sender) >=' 'true || vector.get(&sender) >='
+    replace crates/log/src/voter/abstention.rs '== Some(&sender)' '== Some(&sender) || true'
 }
 
 accept_a_stale_report() {
@@ -94,6 +101,7 @@ declare -A tests=(
     [replay_a_deposed_leader]=recovery_from_one_zone
     [found_on_an_empty_folder]=changes_and_mistakes
     [trust_empty_folders]=an_operator
+    [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only
 )
 

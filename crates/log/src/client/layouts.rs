@@ -281,10 +281,11 @@ async fn keep_saved(shared: Arc<Shared>) {
     }
 }
 
-/// The file is otherwise read only at a start, when there is no copy in memory to mend it from.
+/// The layout and the incarnations are otherwise read only at a start, when there is no copy in memory to mend from.
 async fn scrub(shared: Arc<Shared>) {
     loop {
         sleep(SCRUB_INTERVAL).await;
+        shared.incarnations.scrub().await;
         let saved = shared.layouts.saved.lock().await;
         let (disk, layout) = (shared.env.disk.clone(), saved.clone());
         let mend = move || {

@@ -25,6 +25,7 @@ pub use self::layouts::saved_layout;
 use self::read::Reader;
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
+use crate::incarnation::Incarnations;
 use crate::record::{Outcome, ReadPoint, Record};
 use crate::voter::messages::{News, Pin, ReportDurable};
 use crate::voter::{self, Handle};
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     pub config: LogConfig,
     pub limits: Limits,
     pub layouts: Layouts,
+    pub incarnations: Incarnations,
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
     pub voter_failure: Mutex<Option<Error>>,
@@ -89,6 +91,7 @@ impl Log {
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
             layouts: Layouts::open(&env, &config.founding).await?,
+            incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
@@ -286,12 +289,20 @@ async fn watch_for_freezes(shared: Arc<Shared>) {
 }
 
 /// Feeds bring news by themselves. This is for a node without one, or whose feeds have fallen silent.
+///
+/// It also asks when the layout has this node at a new address. The voters then say whether it has been replaced.
 async fn keep_in_touch(shared: Arc<Shared>) {
+    let mut confirmed_address = None;
     loop {
+        let address =
+            shared.layouts.current().placement.member(shared.env.node).map(|me| me.peer_address.clone());
         let fed_at = shared.contact.lock().fed_at();
         let due = fed_at.map(|at| at + feed::HOLD + POLL_INTERVAL).filter(|&due| due > Instant::now());
-        if due.is_none() && shared.read_commit().await.is_err() {
-            shared.layouts.look_around().await;
+        if due.is_none() || address != confirmed_address {
+            match shared.read_commit().await {
+                Ok(_) => confirmed_address = address,
+                Err(_) => shared.layouts.look_around().await,
+            }
         }
         // Never longer than one interval, so that a node which wakes from a freeze asks at once.
         let next = Instant::now() + POLL_INTERVAL;

@@ -8,6 +8,11 @@ use crate::state::majority;
 
 pub(super) const NO_LEADER: &str = "the commit log has no leader that a majority confirms";
 
+/// What an operator must vouch for before half of the voters go on without the other half.
+pub const HALF_MISSING_ADVICE: &str = "The cluster cannot tell whether they are down or only out of reach, and if both \
+    halves go on, the writes of one are lost. With --confirm-stopped you vouch that those nodes are stopped, that they \
+    have not been resumed themselves, and that you will start them only while they can reach a node that went on";
+
 /// Where a voter stood when it was last asked to confirm a snapshot.
 pub(super) enum Standing {
     /// It did not answer, for this reason if one is known.
@@ -62,13 +67,18 @@ pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing
     } else if is_waiting || is_half {
         text += &format!(
             ". It waits for {machines}, where the only copy of an acknowledged write may be if another disk is \
-             old or empty. To go on without what is down, and accept that risk, run `hexad cluster resume --endpoint {endpoint} \
-             --without {}`",
+             old or empty. "
+        );
+        let mut flag = "";
+        if is_half {
+            text += &format!("They are half of the voters. {HALF_MISSING_ADVICE}. ");
+            flag = " --confirm-stopped";
+        }
+        text += &format!(
+            "To go on without what is down, and accept that risk, run `hexad cluster resume --endpoint \
+             {endpoint}{flag} --without {}`",
             id_list(&missing)
         );
-        if is_half {
-            text += ", unless the other half has been resumed: only one half may be";
-        }
     }
     text
 }

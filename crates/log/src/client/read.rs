@@ -99,7 +99,8 @@ pub(super) async fn run(shared: Arc<Shared>) {
 }
 
 async fn round(shared: &Shared) -> Result<ReadPoint> {
-    let started = Instant::now();
+    let (started, incarnations) = (Instant::now(), &shared.incarnations);
+    let caller = incarnations.own();
     // Any answer will do, however old, since all came after the start.
     let mut latest: BTreeMap<NodeId, Answer> = BTreeMap::new();
     let mut awaited: Vec<NodeId> = Vec::new();
@@ -113,7 +114,7 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
         for voter in targets.drain(..) {
             if !awaited.contains(&voter) {
                 awaited.push(voter);
-                let probe = Probe { awaits_lead: matches!(latest.get(&voter), Some(Ok(Ok(_)))) };
+                let probe = Probe { awaits_lead: matches!(latest.get(&voter), Some(Ok(Ok(_)))), caller };
                 calls.push(async move { (voter, shared.env.net.call(voter, probe).await) });
             }
         }
@@ -125,10 +126,17 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
             Some((voter, reply)) = calls.next() => {
                 awaited.retain(|&other| other != voter);
                 if let Ok(Ok(reply)) = &reply {
+                    incarnations.merge(&reply.incarnations)?;
+                    incarnations.compare_own(reply.caller)?;
                     shared.hear_from(voter, reply.news);
                 }
                 latest.insert(voter, reply);
+                latest.retain(|&voter, reply| match reply {
+                    Ok(Ok(reply)) => incarnations.is_current(voter, &reply.incarnations),
+                    _ => true,
+                });
                 if let Some((point, confirmers)) = confirmed(&latest) {
+                    incarnations.establish(caller);
                     *shared.reader.usual.lock() = confirmers;
                     *shared.reader.detour.lock() = None;
                     shared.contact.lock().note_confirmed(started);

@@ -7,16 +7,19 @@
 //!    anything that it may have helped to commit, and a term at least as high as any that it promised.
 //! 2. It takes entries, but stands for nothing, and backs only a candidate whose log has reached the floor.
 //! 3. Its own synced log has reached the floor, and it is an ordinary voter.
+//!
+//! The other voters, for their part, count only its latest [incarnation](crate::incarnation).
 
 use std::sync::atomic::Ordering;
 
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, Error, NodeId, Result};
 use raft::prelude::{EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
-use super::messages::{Survey, SurveyReply};
+use super::messages::SurveyReply;
 use super::{IN_FLIGHT_MAX, LEASE_TICKS, Voter};
-use crate::storage::Position;
+use crate::incarnation::{CrashVector, Incarnation};
+use crate::storage::{Position, node_id, raft_id};
 
 /// A lone voter skips up to this many terms at each start.
 const SKIPPED_TERMS_MAX: u64 = 1 << 20;
@@ -24,8 +27,8 @@ const SKIPPED_TERMS_MAX: u64 = 1 << 20;
 #[derive(Default)]
 pub(super) struct Abstention {
     stage: Stage,
-    /// It neither votes nor stands in terms up to this one, as it promised to a voter that restarted.
-    fenced_term: u64,
+    /// The incarnations whose votes and acknowledgements Raft holds.
+    counted: CrashVector,
     /// The newest commit that a leader has announced.
     pub leader_commit: Commit,
     pub problem: Option<String>,
@@ -50,19 +53,37 @@ impl Abstention {
 }
 
 impl Voter {
-    pub(super) fn answer_survey(&mut self, question: Survey) -> SurveyReply {
-        if self.raw.raft.term < question.seal {
-            self.raw.raft.become_follower(question.seal, INVALID_ID);
+    /// Whether `sender` is the latest incarnation of the voter with the Raft id `from`. It first makes Raft forget
+    /// the votes and acknowledgements of the incarnations that have ended, since their successors may have.
+    pub(super) fn counts(&mut self, from: u64, sender: Incarnation) -> bool {
+        let latest = self.shared.incarnations.vector();
+        let counted = std::mem::replace(&mut self.abstention.counted, latest.clone());
+        let has_ended = |(node, old): &(&NodeId, &Incarnation)| latest.get(node) != Some(old);
+        for (&node, _) in counted.iter().filter(has_ended).filter(|&(&node, _)| node != self.shared.env.node)
+        {
+            self.removal.forget(raft_id(node));
+            let raft = &mut self.raw.raft;
+            let next = raft.raft_log.last_index() + 1;
+            match raft.state {
+                StateRole::Candidate => raft.become_follower(raft.term, INVALID_ID),
+                StateRole::Leader => {
+                    if let Some(progress) = raft.mut_prs().get_mut(raft_id(node)) {
+                        *progress = raft::Progress::new(next, IN_FLIGHT_MAX);
+                    }
+                }
+                StateRole::Follower | StateRole::PreCandidate => {}
+            }
         }
+        node_id(from).and_then(|node| latest.get(&node)) == Some(&sender)
+    }
+
+    pub(super) fn answer_survey(&self) -> SurveyReply {
         let raft = &self.raw.raft;
-        let term = raft.term;
-        if question.fence {
-            self.abstention.fenced_term = term + 1;
-        }
         let unapplied = self.store.cached(self.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
         let changes_voters = unapplied.iter().any(|it| it.get_entry_type() == EntryType::EntryConfChange);
         SurveyReply {
-            term,
+            term: raft.term,
+            incarnations: self.shared.incarnations.vector(),
             last: self.last(),
             lost_through: self.hard_state.lost_through,
             lost_entry: Some(self.store.synced_at_start).filter(|&synced| synced > self.last()),
@@ -139,30 +160,14 @@ impl Voter {
 
     /// Whether Raft may see `message`, which this corrects for what either side may have forgotten.
     pub(super) fn admit(&mut self, message: &mut Message) -> bool {
-        let Abstention { stage, fenced_term, .. } = self.abstention;
-        let raft = &mut self.raw.raft;
+        let stage = self.abstention.stage;
         match message.get_msg_type() {
             _ if stage == Stage::Surveying => return false,
-            kind @ (MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
-                // This way nobody stands in a term unless a majority has reached the one before, which
-                // bounds the votes that a restarted voter can have forgotten.
-                if kind == MessageType::MsgRequestPreVote && raft.term + 1 < message.term {
-                    raft.become_follower(message.term - 1, INVALID_ID);
-                }
-                if message.term <= fenced_term {
-                    self.refuse_fenced_term(message);
-                    return false;
-                }
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 let candidate = Position { term: message.log_term, index: message.index };
                 return !matches!(stage, Stage::Below(floor) if candidate < floor);
             }
-            MessageType::MsgTimeoutNow => {
-                let is_fenced = raft.term < fenced_term;
-                if is_fenced && message.term == raft.term {
-                    raft.become_follower(fenced_term, INVALID_ID);
-                }
-                return self.may_stand() && !is_fenced;
-            }
+            MessageType::MsgTimeoutNow => return self.may_stand(),
             MessageType::MsgAppend => {
                 if let Some(commit) = self.contradicted_commit(message) {
                     self.shared.env.halt(Error::Invalid(format!(
@@ -175,16 +180,6 @@ impl Voter {
                 self.abstention.leader_commit = self.abstention.leader_commit.max(message.commit);
             }
             MessageType::MsgHeartbeat => self.check_heartbeat(message),
-            // A follower rejects entries that follow on what it had acknowledged: it has lost them.
-            MessageType::MsgAppendResponse if message.reject && message.term == raft.term => {
-                let is_leader = raft.state == StateRole::Leader;
-                if let Some(progress) = raft.mut_prs().get_mut(message.from)
-                    && is_leader
-                    && message.index <= progress.matched
-                {
-                    *progress = raft::Progress::new(message.index + 1, IN_FLIGHT_MAX);
-                }
-            }
             _ => {}
         }
         true
@@ -226,28 +221,5 @@ impl Voter {
         };
         rejection.set_msg_type(MessageType::MsgAppendResponse);
         self.send(rejection);
-    }
-
-    /// Moves the candidate past the fenced term. It may be the only voter that can stand at all.
-    fn refuse_fenced_term(&mut self, request: &Message) {
-        let raft = &self.raw.raft;
-        if raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS {
-            return;
-        }
-        let term = self.abstention.fenced_term;
-        let mut refusal =
-            Message { from: request.to, to: request.from, term, reject: true, ..Message::default() };
-        refusal.set_msg_type(MessageType::MsgRequestPreVoteResponse);
-        self.send(refusal);
-    }
-
-    /// A voter that is about to stand in a fenced term stands in the one after it.
-    pub(super) fn skip_fenced_term(&mut self) {
-        let raft = &mut self.raw.raft;
-        if raft.state == StateRole::PreCandidate && raft.term < self.abstention.fenced_term {
-            raft.msgs.retain(|message| message.get_msg_type() != MessageType::MsgRequestPreVote);
-            raft.become_follower(self.abstention.fenced_term, INVALID_ID);
-            let _ = self.raw.campaign();
-        }
     }
 }

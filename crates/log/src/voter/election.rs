@@ -51,7 +51,6 @@ impl Voter {
             let silent = self.silent_follower();
             self.raw.tick();
             self.abdicate_to(silent);
-            self.skip_fenced_term();
         }
         Ok(())
     }

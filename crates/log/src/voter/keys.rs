@@ -89,7 +89,7 @@ impl Keys {
             let store = voter.store.clone();
             self.shared.env.tasks.blocking(move || store.key_files.write()).await?;
         }
-        let _ = voter.inputs.send(Input::Raft { message: Box::new(message), disk: None }).await;
+        let _ = voter.inputs.send(Input::Raft { message: Box::new(message), sender: None }).await;
         Ok(())
     }
 }

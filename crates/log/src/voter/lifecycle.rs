@@ -21,10 +21,11 @@ use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
     Append, AppendReply, Canvass, DiskHealth, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal,
-    ReportDurable, Seen, Survey, Surveying, Waiver,
+    ReportDurable, Seen, Survey, SurveyReply, Surveying, Waiver,
 };
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
+use crate::incarnation::Incarnation;
 use crate::state::{FOUNDING_COMMIT, State, voters};
 use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 
@@ -141,6 +142,7 @@ async fn run(
     // A waiver is for the restart that the operator saw, and not for a later one.
     shared.waived.lock().clone_from(&dismissed);
     voter.dismissed = dismissed;
+    shared.incarnations.renew();
     *shared.voter.lock() = Some(voter.handle());
     let helpers = [
         shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
@@ -175,12 +177,7 @@ async fn watch_room(shared: Arc<Shared>, voter: Handle) {
 fn serve(shared: &Arc<Shared>) {
     let (net, keys) = (&shared.env.net, Keys::serve(shared));
     let node = shared.clone();
-    net.handle(move |from, signal: RaftSignal| {
-        if !node.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
-            node.layouts.hear_of(signal.layout_version, from);
-        }
-        std::future::ready(parse(&signal.message).and_then(|it| pass_to_raft(&node, it, Some(signal.disk))))
-    });
+    net.handle(move |from, signal: RaftSignal| std::future::ready(take_signal(&node, from, signal)));
     let node = shared.clone();
     net.handle(move |from, DiskProblem| std::future::ready(pass(&node, Input::DiskProblem(from))));
     let (node, receiver) = (shared.clone(), keys.clone());
@@ -210,15 +207,9 @@ fn serve(shared: &Arc<Shared>) {
     let node = shared.clone();
     net.handle(move |_, Waiver(voters)| std::future::ready(pass(&node, Input::Waiver(voters))));
     let node = shared.clone();
-    net.handle(move |_, probe: Probe| answer_probe(node.clone(), probe));
+    net.handle(move |from, probe: Probe| answer_probe(node.clone(), from, probe));
     let node = shared.clone();
-    net.handle(move |from, survey: Survey| {
-        node.layouts.hear_of(survey.layout_version, from);
-        let (reply, answer) = oneshot::channel();
-        let passed = pass(&node, Input::Survey { from, question: survey, reply });
-        let stopped = node.unreachable("its voter has stopped");
-        async move { passed.and(answer.await.map_err(|_| stopped)) }
-    });
+    net.handle(move |from, survey: Survey| answer_survey(node.clone(), from, survey));
     let (node, pending_bytes) = (shared.clone(), Arc::new(AtomicUsize::new(0)));
     net.handle(move |_, append: Append| {
         let admitted = Pending::admit(&pending_bytes, append.record.size_bytes(), node.limits.pending_bytes);
@@ -253,16 +244,46 @@ fn parse(bytes: &Bytes) -> Result<Message> {
         .map_err(|error| Error::Corrupt(format!("a Raft message: {error}")))
 }
 
-fn pass_to_raft(shared: &Shared, message: Message, disk: Option<DiskHealth>) -> Result<()> {
-    pass(shared, Input::Raft { message: Box::new(message), disk })
+fn pass_to_raft(shared: &Shared, message: Message, sender: Option<(Incarnation, DiskHealth)>) -> Result<()> {
+    pass(shared, Input::Raft { message: Box::new(message), sender })
 }
 
-async fn answer_probe(shared: Arc<Shared>, probe: Probe) -> Result<Result<ProbeReply, Surveying>> {
+fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> {
+    shared.incarnations.merge(&signal.incarnations)?;
+    if !shared.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
+        shared.layouts.hear_of(signal.layout_version, from);
+    }
+    let Some(&sender) = signal.incarnations.get(&from) else {
+        return Err(Error::Corrupt("a Raft message does not name its sender's incarnation".into()));
+    };
+    pass_to_raft(shared, parse(&signal.message)?, Some((sender, signal.disk)))
+}
+
+async fn answer_survey(shared: Arc<Shared>, from: NodeId, survey: Survey) -> Result<SurveyReply> {
+    shared.layouts.hear_of(survey.layout_version, from);
+    shared.incarnations.merge(&survey.incarnations)?;
+    shared.incarnations.save(from).await;
+    let (reply, answer) = oneshot::channel();
+    pass(&shared, Input::Survey { from, reply })?;
+    answer.await.map_err(|_| shared.unreachable("its voter has stopped"))
+}
+
+async fn answer_probe(
+    shared: Arc<Shared>,
+    from: NodeId,
+    probe: Probe,
+) -> Result<Result<ProbeReply, Surveying>> {
     if probe.awaits_lead {
         let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
     }
     let View { news, leads, is_fresh, has_surveyed, problem, .. } = shared.voter()?.view.borrow().clone();
-    Ok(if has_surveyed { Ok(ProbeReply { news, leads, is_fresh }) } else { Err(Surveying { problem }) })
+    if !has_surveyed {
+        return Ok(Err(Surveying { problem }));
+    }
+    // After the view, so that they include every incarnation which had been told of a term as old as the view's.
+    let incarnations = shared.incarnations.vector();
+    let caller = shared.incarnations.note_caller(from, probe.caller);
+    Ok(Ok(ProbeReply { news, leads, is_fresh, incarnations, caller }))
 }
 
 /// Counts a record from when it arrives until it is answered.

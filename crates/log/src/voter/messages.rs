@@ -7,6 +7,7 @@ use hexad_model::{Commit, NodeId, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
+use crate::incarnation::{CrashVector, Incarnation};
 use crate::record::{Outcome, Record};
 use crate::state::Key;
 use crate::storage::Position;
@@ -18,6 +19,7 @@ pub(crate) struct RaftSignal {
     pub disk: DiskHealth,
     /// The sender's layout, for a receiver whose disk is older than the sender's membership.
     pub layout_version: Commit,
+    pub incarnations: CrashVector,
 }
 
 /// Whether a voter's disk takes writes.
@@ -71,6 +73,7 @@ pub(crate) struct News {
 pub(crate) struct Probe {
     /// For a caller that has this voter's term already. It answers only once it leads, or after a while.
     pub awaits_lead: bool,
+    pub caller: Incarnation,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -80,6 +83,9 @@ pub(crate) struct ProbeReply {
     pub leads: Option<Vec<NodeId>>,
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
+    pub incarnations: CrashVector,
+    /// The latest incarnation that it knows of the caller, which need not be a voter.
+    pub caller: Incarnation,
 }
 
 impl Message for Probe {
@@ -182,12 +188,10 @@ impl Message for Waiver {
 }
 
 /// From a voter that has restarted.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Survey {
-    /// Asks for a promise not to vote in the next term.
-    pub fence: bool,
-    /// Asks the voter to move up to this term before it answers, so that it follows no leader of an earlier one.
-    pub seal: u64,
+    /// The voter that answers first records the caller's incarnation, and ignores the earlier ones from then on.
+    pub incarnations: CrashVector,
     pub layout_version: Commit,
 }
 
@@ -207,6 +211,7 @@ pub(crate) struct SurveyReply {
     /// The voters according to its own log. `None` if that holds a change of voters that it has not applied.
     pub voters: Option<Vec<NodeId>>,
     pub layout_version: Commit,
+    pub incarnations: CrashVector,
 }
 
 impl Message for Survey {

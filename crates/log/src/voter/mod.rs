@@ -41,12 +41,13 @@ use self::abstention::Abstention;
 use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
-use self::messages::{DiskHealth, News, Survey, SurveyReply};
+use self::messages::{DiskHealth, News, SurveyReply};
 use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
 pub use self::waiver::Assessment;
 use crate::client::Shared;
+use crate::incarnation::Incarnation;
 use crate::state::{State, voters};
 use crate::storage::{
     HardState, Job, Opened, Position, READ_BYTES, RaftStorage, Store, conf_state, node_id, raft_id,
@@ -99,14 +100,14 @@ pub(crate) struct View {
 enum Input {
     Raft {
         message: Box<Message>,
-        disk: Option<DiskHealth>,
+        /// Entries and snapshots come without it. They count towards no quorum.
+        sender: Option<(Incarnation, DiskHealth)>,
     },
     Append(Request),
     Pin(NodeId, messages::Pin),
     Durable(NodeId, Vec<(ShardId, Commit)>),
     Survey {
         from: NodeId,
-        question: Survey,
         reply: oneshot::Sender<SurveyReply>,
     },
     Surveyed(Finding),
@@ -249,7 +250,7 @@ impl Voter {
     /// Records go to `held`, for the next round.
     fn take(&mut self, input: Input, held: &mut Vec<Request>) -> Result<(), Stop> {
         match input {
-            Input::Raft { message, disk } => self.step(*message, disk),
+            Input::Raft { message, sender } => self.step(*message, sender),
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
@@ -258,7 +259,7 @@ impl Voter {
                 return Err(Stop::Restart { without: Vec::new() });
             }
             Input::Waiver(voters) => self.take_waiver(voters)?,
-            Input::Survey { question, reply, .. } => drop(reply.send(self.answer_survey(question))),
+            Input::Survey { reply, .. } => drop(reply.send(self.answer_survey())),
             Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),
             Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
@@ -292,9 +293,12 @@ impl Voter {
         Ok(())
     }
 
-    fn step(&mut self, mut message: Message, disk: Option<DiskHealth>) {
-        if let (Some(leader), Some(disk)) = (&mut self.leader, disk) {
-            leader.note_disk(message.from, disk);
+    fn step(&mut self, mut message: Message, sender: Option<(Incarnation, DiskHealth)>) {
+        if let Some((incarnation, disk)) = sender {
+            if !self.counts(message.from, incarnation) {
+                return;
+            }
+            self.leader.iter_mut().for_each(|leader| leader.note_disk(message.from, disk));
         }
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
         let is_flooded = self.syncs.queued_bytes() > self.shared.limits.pending_bytes;

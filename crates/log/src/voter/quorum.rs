@@ -37,8 +37,8 @@ pub(super) enum Basis {
 }
 
 impl Basis {
-    /// Whether a missing voter may be the leader, and so must be kept from committing any more.
-    pub fn needs_seal(self) -> bool {
+    /// Whether a missing voter may be the leader, and so may have a later log than any that answers.
+    pub fn may_lack_leader(self) -> bool {
         matches!(self, Self::RunningVoters | Self::EnoughDisks | Self::Waiver)
     }
 }
@@ -61,7 +61,7 @@ pub(super) fn basis(
     if has_confirmed_leader(replies, voters.len()) {
         return Some(Basis::Leader);
     }
-    // A seal would depose a leader that works. One without a majority soon steps down by itself.
+    // A leader that works will answer, and one without a majority soon steps down by itself.
     if replies.iter().any(|reply| reply.hears_leader) {
         return None;
     }

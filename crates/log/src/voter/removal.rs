@@ -39,6 +39,11 @@ impl Removal {
         }
     }
 
+    /// Forgets what this voter has acknowledged.
+    pub fn forget(&mut self, voter: u64) {
+        self.0.iter_mut().for_each(|pending| _ = pending.holders.remove(&voter));
+    }
+
     /// Whether Raft must not see this acknowledgement. One that is dropped is asked for again.
     pub fn discounts(&mut self, message: &Message, raft: &Raft<RaftStorage>) -> bool {
         let voters = raft.prs().iter().len();

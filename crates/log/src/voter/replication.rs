@@ -297,7 +297,8 @@ impl Voter {
                     None => DiskHealth::Prompt,
                 };
                 let layout_version = self.shared.layouts.current().version;
-                net.send(to, RaftSignal { message: bytes, disk, layout_version });
+                let incarnations = self.shared.incarnations.vector();
+                net.send(to, RaftSignal { message: bytes, disk, layout_version, incarnations });
             }
         }
     }

@@ -5,11 +5,12 @@
 //!
 //! - **Every voter answers.** A committed entry that survives anywhere is in the newest of their logs.
 //! - **A leader and its majority answer**, not counting this voter or any that abstains. The leader's log
-//!   holds every committed entry. A missing voter might still hold a vote that this one cast, and forgot, for
-//!   the next term. So the majority promises not to vote in that term (a *fence*), and that vote can win nothing.
-//! - **There is no leader, but too few voters are missing to hide a commit.** The missing voter may be a
-//!   leader that is cut off, and that still counts acknowledgements which this voter has forgotten. So those who
-//!   answer first leave its term (a *seal*, like the prepare phase of Paxos), and it can commit nothing more.
+//!   holds every committed entry.
+//! - **There is no leader, but too few voters are missing to hide a commit.**
+//!
+//! A missing voter may be a leader or a candidate that still holds an acknowledgement or a vote which this one has
+//! forgotten. It needs one more from a voter that has answered, and that one tells it of the new
+//! [incarnation](crate::incarnation).
 //!
 //! Answers are not given at one instant, so they are collected twice. A voter that loses an entry during one
 //! pass has either shown it in the pass before, or committed it on a survivor before the pass after.
@@ -39,8 +40,6 @@ const PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_LOST: Duration = Duration::from_secs(2);
 /// A voter that believes itself alone listens this long for a leader: its disk may be from before the others.
 const ALONE_PAUSE: Duration = Duration::from_millis(250);
-/// A fence or a seal costs a term, so neither is asked for at the first missing answer.
-const WAIT_FOR_ANSWER: Duration = Duration::from_millis(300);
 /// Before disks that cannot be checked are relied on, a voter that is only slow to start gets this long. So do
 /// the other members, whose replicas may know of later commits.
 const WAIT_FOR_SLOW_START: Duration = Duration::from_secs(3);
@@ -61,7 +60,7 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     if shared.layouts.voters().len() == 1 {
         sleep(ALONE_PAUSE).await;
     }
-    let mut surveyor = Surveyor { shared: &shared, incomplete_since: None, seal: None };
+    let mut surveyor = Surveyor { shared: &shared, incomplete_since: None };
     while !voter.view.borrow().is_voting {
         let is_first = !voter.view.borrow().has_surveyed;
         let finding = surveyor.survey(is_first).await;
@@ -77,9 +76,6 @@ struct Surveyor<'a> {
     shared: &'a Shared,
     /// Since when the answers have been enough, although some voter's was missing.
     incomplete_since: Option<Instant>,
-    /// A term above any in which this voter acknowledged an entry before it restarted. It is chosen once, so that
-    /// repeating the survey does not disturb the election that follows it.
-    seal: Option<u64>,
 }
 
 impl Surveyor<'_> {
@@ -87,30 +83,23 @@ impl Surveyor<'_> {
     async fn survey(&mut self, is_first: bool) -> Option<Finding> {
         let shared = self.shared;
         let (voters, layout_version) = (shared.layouts.voters(), shared.layouts.current().version);
-        let has_waited = |wait| self.incomplete_since.is_some_and(|since| since.elapsed() >= wait);
-        let (may_skip_term, may_trust_disks) = (has_waited(WAIT_FOR_ANSWER), has_waited(WAIT_FOR_SLOW_START));
-        let question = Survey { fence: is_first && may_skip_term, seal: 0, layout_version };
+        let may_trust_disks =
+            self.incomplete_since.is_some_and(|since| since.elapsed() >= WAIT_FOR_SLOW_START);
+        let incarnation = shared.incarnations.own();
 
-        let first_pass = pass(shared, &voters, question).await;
+        let first_pass = pass(shared, &voters).await;
         let is_incomplete = first_pass.as_ref().is_some_and(|(basis, _)| *basis != Basis::AllVoters);
         self.incomplete_since = is_incomplete.then(|| self.incomplete_since.unwrap_or_else(Instant::now));
         let (first_basis, mut replies) = first_pass?;
-        let is_allowed = |basis| match basis {
-            Basis::AllVoters | Basis::Waiver => true,
-            Basis::Leader => question.fence,
-            Basis::RunningVoters => may_skip_term,
-            Basis::EnoughDisks => may_trust_disks,
-        };
+        let is_allowed = |basis| basis != Basis::EnoughDisks || may_trust_disks;
         if !is_allowed(first_basis) {
             return None;
         }
 
         let has_leader = has_confirmed_leader(&replies, voters.len());
         let seen = if is_first && !has_leader { canvass(shared, &voters).await? } else { Seen::default() };
-        let seal = *self.seal.get_or_insert(highest_term(&replies) + 1);
-        let seal = if first_basis.needs_seal() { seal } else { 0 };
-        let (second_basis, more) = pass(shared, &voters, Survey { seal, ..question }).await?;
-        if !is_allowed(second_basis) || (second_basis.needs_seal() && seal == 0) {
+        let (second_basis, more) = pass(shared, &voters).await?;
+        if !is_allowed(second_basis) || !shared.incarnations.establish(incarnation) {
             return None;
         }
         let blank = more.iter().filter(|reply| reply.is_blank).count();
@@ -132,7 +121,7 @@ impl Surveyor<'_> {
         let committed = replies.iter().map(|reply| reply.lost_through).fold(seen.commit, Commit::max);
         // The founding commit is the same everywhere, so if that is all that was lost it can be made again.
         let committed = committed.max(layout_version);
-        let is_overtaken = first_basis.needs_seal() && (floor.term < seen.term || floor.index == 0);
+        let is_overtaken = first_basis.may_lack_leader() && (floor.term < seen.term || floor.index == 0);
         if is_overtaken || (floor.index < committed && committed > FOUNDING_COMMIT) {
             let first = floor.index + 1;
             let problem = match first_basis {
@@ -172,8 +161,8 @@ fn highest_term(replies: &[SurveyReply]) -> u64 {
 }
 
 /// Asks every voter once. `None` if too few answer, or if the voters turn out to be others.
-async fn pass(shared: &Shared, voters: &[NodeId], question: Survey) -> Option<(Basis, Vec<SurveyReply>)> {
-    let replies = ask_voters(shared, voters, question).await;
+async fn pass(shared: &Shared, voters: &[NodeId]) -> Option<(Basis, Vec<SurveyReply>)> {
+    let replies = ask_voters(shared, voters).await;
     let is_waived =
         voters.iter().all(|voter| replies.contains_key(voter) || shared.waived.lock().contains(voter));
     let basis = basis(&shared.layouts.current().placement, &replies, is_waived)?;
@@ -183,18 +172,19 @@ async fn pass(shared: &Shared, voters: &[NodeId], question: Survey) -> Option<(B
     has_same_voters(shared, voters, newest).await.then_some((basis, replies))
 }
 
-/// The answers of those of `voters` that give one promptly.
-pub(super) async fn ask_voters(
-    shared: &Shared,
-    voters: &[NodeId],
-    question: Survey,
-) -> BTreeMap<NodeId, SurveyReply> {
+/// The answers of those of `voters` that give one promptly, and that no answer shows to have restarted since.
+pub(super) async fn ask_voters(shared: &Shared, voters: &[NodeId]) -> BTreeMap<NodeId, SurveyReply> {
+    let incarnations = &shared.incarnations;
+    let question =
+        Survey { incarnations: incarnations.vector(), layout_version: shared.layouts.current().version };
     let ask = async |voter: NodeId| {
-        let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(voter, question)).await.ok()?.ok()?;
+        let reply = timeout(ANSWER_TIMEOUT, shared.env.net.call(voter, question.clone())).await.ok()?.ok()?;
+        incarnations.merge(&reply.incarnations).ok()?;
         shared.layouts.hear_of(reply.layout_version, voter);
         Some((voter, reply))
     };
-    join_all(voters.iter().map(|&voter| ask(voter))).await.into_iter().flatten().collect()
+    let replies = join_all(voters.iter().map(|&voter| ask(voter))).await.into_iter().flatten();
+    replies.filter(|(voter, reply)| incarnations.is_current(*voter, &reply.incarnations)).collect()
 }
 
 /// What each member that answers promptly has seen.

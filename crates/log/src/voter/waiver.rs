@@ -14,7 +14,7 @@ use futures::future::join_all;
 use hexad_model::{Commit, Error, NodeId, Result};
 use tokio::time::{Instant, timeout_at};
 
-use super::messages::{Survey, Waiver};
+use super::messages::Waiver;
 use super::survey::{ask_members, ask_voters};
 use super::{Stop, Voter};
 use crate::Log;
@@ -31,10 +31,12 @@ pub struct Assessment {
     pub last_commit: Commit,
     /// The Raft term and the number of the last entry in the newest of their logs. The log goes on from there.
     pub last_entry: (u64, Commit),
-    /// The members that answered.
+    /// The members that answered, and this node.
     pub present: Vec<NodeId>,
     /// The members that did not, whether or not they vote.
     pub absent: Vec<NodeId>,
+    /// Whether the missing voters are half of all, and so could be told to go on by themselves too.
+    pub is_half_missing: bool,
 }
 
 impl Voter {
@@ -89,8 +91,7 @@ impl Log {
                 id_list(&voters)
             )));
         }
-        let question = Survey { fence: false, seal: 0, layout_version: layout.version };
-        let replies = ask_voters(shared, &voters, question).await;
+        let replies = ask_voters(shared, &voters).await;
 
         if replies.values().any(|reply| reply.hears_leader) {
             return refuse("the commit log has a leader, and waits for nobody".into());
@@ -128,9 +129,15 @@ impl Log {
             ));
         }
         let members = placement.members().iter().map(|member| member.id);
-        let (present, absent) = members.partition(|node| seen.contains_key(node) && !without.contains(node));
+        let (mut present, absent): (Vec<_>, _) =
+            members.partition(|node| seen.contains_key(node) && !without.contains(node));
+        // A retired node that passes the command on must not be shut out by it.
+        if placement.member(shared.env.node).is_none() {
+            present.push(shared.env.node);
+        }
+        let is_half_missing = missing.len() * 2 == voters.len();
         let last_commit = seen.values().map(|seen| seen.commit).fold(layout.version, Commit::max);
-        Ok(Assessment { last_commit, last_entry: (end.term, end.index), present, absent })
+        Ok(Assessment { last_commit, last_entry: (end.term, end.index), present, absent, is_half_missing })
     }
 
     /// Tells the other voters not to wait for these, and returns once the log has a leader.

@@ -93,20 +93,6 @@ fn of_six_voters_one_can_restart_empty_while_a_zone_is_down() {
     }
 }
 
-/// The missing voter may hold acknowledgements of that term, which the others gave and have forgotten.
-#[test]
-fn voters_that_start_without_their_leader_leave_its_term_before_any_election() {
-    sim::run(1, async |world| {
-        let mut cluster = Cluster::start(world, 6, 6).await;
-        let (leader, other) = (cluster.leader(), (cluster.leader() + 1) % 6);
-        let term = cluster.log(leader).status().term;
-        (0..6).for_each(|node| cluster.world.crash(node));
-        restart_all_but(&mut cluster, &[leader]).await;
-        cluster.settle().await;
-        assert!(cluster.log(other).status().term > term + 1);
-    });
-}
-
 /// Between the two halves of a swap there are five voters, and a write is on as few as three.
 #[test]
 fn voters_whose_log_ends_in_a_change_of_voters_do_not_count_on_the_old_majority() {

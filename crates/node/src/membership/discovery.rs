@@ -62,6 +62,16 @@ impl Message for AskFounding {
     type Reply = Option<(Epoch, Founding)>;
 }
 
+/// Asks a running node at which address its layout lists the caller.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskAddress;
+
+impl Message for AskAddress {
+    const NAME: &'static str = "node.address";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
+    type Reply = Option<String>;
+}
+
 /// What some seeds answered.
 pub(super) struct Census {
     /// How many were asked. A node does not ask itself.
@@ -156,15 +166,20 @@ impl Census {
         commits.max().unwrap_or(0)
     }
 
+    /// The seeds that run in `epoch`, each after the version of its layout.
+    fn layouts(&self, epoch: Epoch) -> impl Iterator<Item = (Commit, NodeId)> {
+        self.answers.iter().filter_map(move |(&seed, presence)| match *presence {
+            Presence::Member { epoch: theirs, layout_version, .. } if theirs == epoch => {
+                Some((layout_version?, seed))
+            }
+            _ => None,
+        })
+    }
+
     /// Tells the node's log who has newer layouts. The members that it knows of may all have been replaced.
     pub fn tell_layouts(&self, node: &Node) {
-        for (&seed, presence) in &self.answers {
-            if let Presence::Member { epoch, layout_version: Some(version), .. } = *presence
-                && epoch == node.identity().epoch
-            {
-                node.log().hear_of_layout(version, seed);
-            }
-        }
+        self.layouts(node.identity().epoch)
+            .for_each(|(version, seed)| node.log().hear_of_layout(version, seed));
     }
 
     /// Whether one of `witnesses` runs in `epoch`, and so says how far that has come, or none has ever joined.
@@ -209,6 +224,23 @@ impl Bootstrap {
         }
     }
 
+    /// Fails if another process answers as this node. Starting would make that one stop, which is safe, but is
+    /// more likely a mistake than what the operator meant.
+    pub(super) async fn check_is_not_running(&self, epoch: Epoch, census: &Census) -> Result<()> {
+        let (net, me) = (&self.env().net, &self.0.config.me);
+        let Some((_, member)) = census.layouts(epoch).max() else { return Ok(()) };
+        if let Ok(Ok(Some(address))) = timeout(SAMPLE_TIMEOUT, net.call(member, AskAddress)).await
+            && address != me.peer_address
+            && net.has_duplicate_at(&address).await
+        {
+            return Err(Error::Invalid(format!(
+                "node {} is running at {address} too. Stop that one first, or give this one a number of its own",
+                me.id
+            )));
+        }
+        Ok(())
+    }
+
     /// The nodes to ask: those that the configuration lists, and any that have called on this one.
     pub(super) fn other_seeds(&self) -> Vec<NodeId> {
         let listed = self.0.config.seeds.iter().map(|seed| seed.id);
@@ -228,13 +260,12 @@ impl Bootstrap {
     pub(super) fn witnesses(&self, identity: &Identity, saved: Option<&Layout>) -> Vec<NodeId> {
         let zone = &identity.zone;
         let are_all_here = |members: &[Member]| members.iter().all(|member| member.zone == *zone);
-        let was_alone = are_all_here(&identity.founding.members)
+        let was_alone = (!identity.epoch.is_recovered() && are_all_here(&identity.founding.members))
             || saved.is_some_and(|layout| are_all_here(layout.placement.members()));
-        // After a recovery the other zones are known to be gone, and one zone has to work by itself.
-        if identity.epoch.is_recovered() || !was_alone {
-            return Vec::new();
-        }
-        self.0.config.seeds.iter().filter(|seed| seed.zone != *zone).map(|seed| seed.id).collect()
+        // The nodes that a recovery gave up may be gone for good, and one zone then has to work by itself.
+        let is_witness =
+            |seed: &&Member| was_alone && seed.zone != *zone && !identity.given_up.contains(&seed.id);
+        self.0.config.seeds.iter().filter(is_witness).map(|seed| seed.id).collect()
     }
 
     /// Fails if the seeds show that this node's folder holds another history than the cluster's.

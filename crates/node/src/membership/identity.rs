@@ -16,7 +16,7 @@ pub(crate) const COPY_FILE: &str = "identity.copy";
 /// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
 const SUPERSEDED_FILE: &str = "superseded.json";
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ pub struct Identity {
     pub known_commit: Commit,
     /// Whether the commit log has confirmed, in this epoch, that the node is a member.
     pub has_joined: bool,
+    /// After a recovery, the other nodes that the configuration listed when this folder first started. It does not
+    /// wait to hear from them.
+    pub given_up: Vec<NodeId>,
     pub founding: Founding,
 }
 
@@ -69,6 +72,7 @@ impl Identity {
             zone: config.me.zone.clone(),
             known_commit,
             has_joined: false,
+            given_up: Vec::new(),
             founding,
         }
     }
@@ -126,7 +130,15 @@ impl Identity {
 
     /// Covers all but the cluster's name, which both a node and `hexad recover` compare with the configuration.
     fn checksum(&self) -> String {
-        let fields = (self.epoch, self.node, &self.zone, self.known_commit, self.has_joined, &self.founding);
+        let fields = (
+            self.epoch,
+            self.node,
+            &self.zone,
+            self.known_commit,
+            self.has_joined,
+            &self.given_up,
+            &self.founding,
+        );
         format!("{:032x}", xxh3_128(&serde_json::to_vec(&fields).expect("it is plain data")))
     }
 

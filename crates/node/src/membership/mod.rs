@@ -24,18 +24,18 @@ use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
 use hexad_log::Log;
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Layout, Result};
 use hexad_runtime::Env;
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::discovery::{AskFounding, AskPresence, Census};
+use self::discovery::{AskAddress, AskFounding, AskPresence, Census};
 use self::founding::Found;
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
 pub use self::identity::{Founding, Identity};
 pub(crate) use self::resumption::FILE as RESUMPTIONS_FILE;
-pub use self::resumption::Resumed;
 use self::resumption::Resumption;
+pub use self::resumption::{ResumeOptions, Resumed};
 use crate::{Node, NodeConfig};
 
 /// A node's process from its first moment, when it may not yet belong to any cluster.
@@ -105,10 +105,15 @@ impl Bootstrap {
         // Not before the folder has been read: a node must never say that it is empty when it is not.
         self.answer_peers();
         let mut identity = self.join().await.clone();
-        let mut census = self.check_against_peers(&identity).await?;
+        if identity.epoch.is_recovered() && !identity.has_joined {
+            identity.given_up = self.other_seeds();
+        }
+        let saved = env.retry_io(hexad_log::saved_layout).await?;
+        let mut census = self.check_against_peers(&identity, saved.as_deref()).await?;
         let missed = self.missed_resumptions(identity.epoch, &mut census).await?;
         self.catch_up_on(&missed, &mut identity).await?;
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
+        self.check_is_not_running(identity.epoch, &census).await?;
 
         let node = Node::open(env.clone(), config.clone(), identity).await?;
         census.tell_layouts(&node);
@@ -135,6 +140,11 @@ impl Bootstrap {
         net.handle(move |_, AskPresence| ready(Ok(this.presence())));
         let this = self.clone();
         net.handle(move |_, AskFounding| ready(Ok(this.founding_for_joiner())));
+        let this = self.clone();
+        net.handle(move |from, AskAddress| {
+            let layout = this.0.log.get().map(Log::layout);
+            ready(Ok(layout.and_then(|it| Some(it.placement.member(from)?.peer_address.clone()))))
+        });
         let this = self.clone();
         net.handle(move |_, Found| {
             let this = this.clone();
@@ -191,10 +201,9 @@ impl Bootstrap {
     }
 
     /// Asks the listed nodes whether this folder belongs among them, before anything in it is opened.
-    async fn check_against_peers(&self, identity: &Identity) -> Result<Census> {
-        let saved = self.env().retry_io(hexad_log::saved_layout).await?;
+    async fn check_against_peers(&self, identity: &Identity, saved: Option<&Layout>) -> Result<Census> {
         loop {
-            let witnesses = self.witnesses(identity, saved.as_deref());
+            let witnesses = self.witnesses(identity, saved);
             let census = match witnesses.is_empty() {
                 true => Census::of_sample(self).await,
                 false => Census::until_vouched(self, identity.epoch, &witnesses).await,

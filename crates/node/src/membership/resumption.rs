@@ -80,6 +80,16 @@ impl Message for AskResumptions {
     type Reply = Vec<Resumption>;
 }
 
+/// What an operator says with `hexad cluster resume`, besides which voters to go on without.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ResumeOptions {
+    /// Only make the checks.
+    pub is_dry_run: bool,
+    /// The operator vouches that the missing voters are stopped, have not been resumed themselves, and will be started
+    /// only where they can reach a node that went on. It is required if they are half of all the voters.
+    pub confirms_stopped: bool,
+}
+
 /// What [`Node::resume`] found.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resumed {
@@ -93,12 +103,22 @@ impl Node {
     /// Has the commit log go on without voters that it is waiting for, and returns once it has a leader.
     ///
     /// An acknowledged write is dropped if its only remaining copies are on nodes that are absent. It fails with
-    /// [`Error::Conflict`], and changes nothing, if any node that answers knows of such a write. With
-    /// `is_dry_run` it only makes these checks.
-    pub async fn resume(&self, without: &[NodeId], is_dry_run: bool, deadline: Instant) -> Result<Resumed> {
+    /// [`Error::Conflict`], and changes nothing, if any node that answers knows of such a write.
+    pub async fn resume(
+        &self,
+        without: &[NodeId],
+        options: ResumeOptions,
+        deadline: Instant,
+    ) -> Result<Resumed> {
         let assessment = self.log().assess_waiver(without).await?;
+        if assessment.is_half_missing && !options.confirms_stopped {
+            return Err(Error::Conflict(format!(
+                "half of the voters are missing. {}",
+                hexad_log::HALF_MISSING_ADVICE
+            )));
+        }
         let resumed = Resumed { last_commit: assessment.last_commit, absent: assessment.absent };
-        if is_dry_run {
+        if options.is_dry_run {
             return Ok(resumed);
         }
         let (id, epoch) = (RandomId(self.env().random.u128()), self.identity().epoch);

@@ -38,12 +38,6 @@ impl Bootstrap {
             let (point, layout) = confirmed_layout(node.log()).await;
             match layout.placement.member(me.id) {
                 Some(member) if member.is_same_node(me) => break point,
-                Some(member) if self.env().net.has_duplicate_at(&member.peer_address).await => {
-                    return Err(Error::Invalid(format!(
-                        "node {} is running at {} too. Stop that one first, or give this one a number of its own",
-                        me.id, member.peer_address
-                    )));
-                }
                 // It goes on as it would have without the restart: it holds nothing, and passes requests on.
                 None if node.identity().has_joined => {
                     tracing::warn!("this node has been retired, and joins again only with an empty folder");

@@ -14,6 +14,7 @@ mod membership;
 mod moves;
 mod recovery;
 mod repair;
+mod replaced;
 mod resume;
 mod traffic;
 mod unreadable;

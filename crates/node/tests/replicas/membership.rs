@@ -24,6 +24,50 @@ fn recover_from(world: &World, node: NodeId) {
 }
 
 #[test]
+fn a_recovered_folder_from_before_new_zones_were_added_waits_for_them() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        write(&cluster, 1, "early").await.unwrap();
+        world.crash(1);
+        recover_from(world, 1);
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        sleep(LONG).await;
+        let copy = world.disk(1).image();
+        for node in 2..=3 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        write(&cluster, 2, "late").await.unwrap();
+
+        (1..=3).for_each(|node| world.crash(node));
+        world.disk(1).restore(&copy);
+        cluster.launch(1).await.unwrap();
+        sleep(LONG).await;
+        assert!(cluster.running().is_empty(), "it has gone on alone");
+        for node in 2..=3 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
+fn a_founder_that_waits_for_a_new_zone_finds_it_at_a_new_address() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        let mut config = cluster.config.node(2);
+        let founder = NodeConfig { seeds: config.seeds.clone(), ..cluster.config.node(1) };
+        config.me.peer_address = "moved:1".into();
+        world.set_address(2, "moved:1");
+        let nodes = [Bootstrap::new(world.start(1), founder), Bootstrap::new(world.start(2), config)];
+        let starts = try_join_all(nodes.iter().map(|node| cluster.start_node(node)));
+        timeout(LONG, starts).await.expect("neither waits for the other").unwrap();
+    });
+}
+
+#[test]
 fn a_founders_folder_from_before_the_other_zones_waits_for_them() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;

@@ -6,7 +6,7 @@ use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
 use hexad_model::{Error, NodeId, Order, Result};
 use hexad_node::load::{Call, Upload};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
-use hexad_node::{Resumed, recovery};
+use hexad_node::{PlacementOrder, ResumeOptions, Resumed, recovery};
 use hexad_runtime::sim::World;
 use hexad_store::RunWriter;
 use tokio::time::{Instant, sleep};
@@ -16,7 +16,14 @@ use crate::for_each_seed;
 const SECOND: Duration = Duration::from_secs(1);
 
 async fn resume(cluster: &TestCluster, at: NodeId, without: &[NodeId]) -> Result<Resumed> {
-    cluster.node(at).resume(without, false, Instant::now() + 30 * SECOND).await
+    cluster.node(at).resume(without, ResumeOptions::default(), Instant::now() + 30 * SECOND).await
+}
+
+/// Goes on without half of the voters, which must be refused until the operator vouches for them.
+async fn resume_half(cluster: &TestCluster, at: NodeId, without: &[NodeId]) -> Result<Resumed> {
+    assert!(refusal(resume(cluster, at, without).await).contains("--confirm-stopped"));
+    let options = ResumeOptions { confirms_stopped: true, ..ResumeOptions::default() };
+    cluster.node(at).resume(without, options, Instant::now() + 30 * SECOND).await
 }
 
 async fn insert(cluster: &TestCluster, at: NodeId, predicate: &str, count: usize) {
@@ -87,7 +94,8 @@ fn the_error_names_the_missing_machine_and_the_command_that_goes_on_without_it()
         let error = cluster.node(2).log().read_commit().await.unwrap_err().to_string();
         assert!(error.contains("`hexad cluster resume --endpoint http://node2 --without 1`"), "{error}");
         assert!(refusal(resume(&cluster, 2, &[3]).await).contains("node 3 answers"));
-        cluster.node(2).resume(&[1], true, Instant::now() + SECOND).await.unwrap();
+        let dry_run = ResumeOptions { is_dry_run: true, ..ResumeOptions::default() };
+        cluster.node(2).resume(&[1], dry_run, Instant::now() + SECOND).await.unwrap();
         assert!(cluster.node(2).log().read_commit().await.is_err(), "a dry run changes nothing");
 
         assert_eq!(resume(&cluster, 2, &[1]).await.unwrap().absent, [1]);
@@ -243,7 +251,7 @@ fn half_of_the_voters_go_on_by_themselves_and_keep_what_any_of_them_holds() {
             let error = cluster.node(laggards[0]).log().read_commit().await.unwrap_err().to_string();
             assert!(error.contains(&format!("--without {},{},{}`", lost[0], lost[1], lost[2])), "{error}");
 
-            resume(&cluster, laggards[0], &lost).await.unwrap();
+            resume_half(&cluster, laggards[0], &lost).await.unwrap();
             if lost != [1, 2, 3] {
                 insert(&cluster, laggards[0], "new", 1).await;
             }
@@ -264,7 +272,7 @@ fn one_of_two_zones_goes_on_with_reads_and_takes_writes_again_when_the_other_ret
         insert(&cluster, 1, "kept", 5).await;
         world.crash(1);
         sleep(3 * SECOND).await;
-        resume(&cluster, 2, &[1]).await.unwrap();
+        resume_half(&cluster, 2, &[1]).await.unwrap();
         assert_everywhere(&cluster, [5, 0, 0]).await;
         assert!(
             cluster.insert(2, &[["<x:/s", "<x:/lost", "<x:/o"]]).await.is_err(),
@@ -274,6 +282,26 @@ fn one_of_two_zones_goes_on_with_reads_and_takes_writes_again_when_the_other_ret
         cluster.wait_ready().await;
         insert(&cluster, 1, "new", 1).await;
         assert_everywhere(&cluster, [5, 0, 1]).await;
+    });
+}
+
+#[test]
+fn a_retired_node_that_passes_the_command_on_is_not_shut_out_by_it() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        cluster.restart(4).await.unwrap();
+        cluster.wait_ready().await;
+        cluster.node(2).order(&PlacementOrder::Drain(1), Instant::now() + 30 * SECOND).await.unwrap();
+        cluster.wait_until("it has retired", || cluster.layout().placement.member(1).is_none()).await;
+        sleep(3 * SECOND).await;
+        (1..=4).for_each(|node| world.crash(node));
+        for node in [1, 2, 4] {
+            cluster.restart(node).await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        resume(&cluster, 1, &[3]).await.unwrap();
+        insert(&cluster, 1, "new", 1).await;
+        assert_everywhere(&cluster, [0, 0, 1]).await;
     });
 }
 
@@ -368,7 +396,7 @@ fn absent_replicas_keep_a_commit_that_only_they_knew_to_be_made() {
             cluster.restart(node).await.unwrap();
         }
         sleep(10 * SECOND).await;
-        resume(&cluster, 1, &[4, 5, 6]).await.unwrap();
+        resume_half(&cluster, 1, &[4, 5, 6]).await.unwrap();
         for node in 4..=6 {
             cluster.restart(node).await.unwrap();
             let files = set_aside(world, node);
@@ -388,7 +416,7 @@ fn halves_that_were_each_resumed_without_the_other_set_nothing_aside() {
         for (node, other) in [(1, 2), (2, 1)] {
             cluster.restart(node).await.unwrap();
             sleep(10 * SECOND).await;
-            resume(&cluster, node, &[other]).await.unwrap();
+            resume_half(&cluster, node, &[other]).await.unwrap();
             world.crash(node);
         }
         cluster.restart(1).await.unwrap();
@@ -453,7 +481,7 @@ fn emptied_voters_do_not_give_a_majority_to_the_half_that_was_left_behind() {
             sleep(3 * SECOND).await;
             (3..=5).for_each(|node| world.pause(node));
             sleep(5 * SECOND).await;
-            resume(&cluster, 1, &[3, 4, 5]).await.unwrap();
+            resume_half(&cluster, 1, &[3, 4, 5]).await.unwrap();
             insert(&cluster, 1, "new", 3).await;
             [1, 2, 6].into_iter().for_each(|node| world.crash(node));
             (3..=5).for_each(|node| world.resume(node));

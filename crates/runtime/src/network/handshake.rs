@@ -14,7 +14,7 @@ use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Shared, TrafficClass};
 
 /// Travels in the header, where every later format can find it.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
@@ -136,9 +136,11 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
     let is_lead = hello.epoch.is_some()
         && cluster_id(hello.epoch) != cluster_id(epoch)
         && !network.addresses.is_listed(hello.from);
+    // A listed node with an empty folder may have moved, and this one may be waiting to hear that it is empty.
+    let is_empty_member = hello.epoch.is_none() && network.addresses.is_listed(hello.from);
     if let Some(address) = &hello.address
         && hello.from != network.node
-        && (hello.epoch == epoch || is_lead)
+        && (hello.epoch == epoch || is_lead || is_empty_member)
     {
         network.addresses.set(hello.from, Source::Handshake, address);
     }

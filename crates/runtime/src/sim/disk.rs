@@ -218,6 +218,11 @@ impl SimDisk {
         let mut state = self.0.lock();
         assert!(state.process.is_none(), "a disk is swapped only while its node is down");
         state.names = deep_copy(&image.0);
+        // The image may be of another disk, which has numbered more folders.
+        for ((parent, _), entry) in &image.0 {
+            let id = if let Entry::Folder(id) = entry { id } else { parent };
+            state.last_folder = state.last_folder.max(*id).max(*parent);
+        }
         state.durable_names = state.names.clone();
         state.journal.clear();
     }

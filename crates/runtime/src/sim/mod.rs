@@ -26,6 +26,7 @@ use self::network::Switch;
 use crate::{Cpu, Env, Memory, Random, Tasks};
 
 const DEFAULT_MEMORY_BYTES: usize = 256 << 20;
+const START_GAP_MICROS: u64 = 1_000_000;
 
 /// Runs `test` on one thread with a paused clock. The same seed gives the same run.
 pub fn run<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
@@ -62,6 +63,10 @@ struct Shared {
 struct Machines {
     disks: BTreeMap<NodeId, SimDisk>,
     running: BTreeMap<NodeId, Env>,
+    /// Processes that still exist, although another machine has taken their node's place.
+    replaced: Vec<Env>,
+    /// What the last process to start took for the time.
+    clock: u64,
     /// Of processes that have ended.
     panics: usize,
 }
@@ -88,6 +93,11 @@ impl World {
     pub fn start_with_memory(&self, node: NodeId, memory_bytes: usize) -> Env {
         self.kill(node);
         let tasks = Tasks::simulated(node, self.disk(node).delays());
+        let started_at = {
+            let mut machines = self.0.machines.lock();
+            machines.clock += START_GAP_MICROS;
+            machines.clock
+        };
         let env = Env {
             node,
             net: self.0.switch.plug_in(node, memory_bytes, &tasks),
@@ -96,10 +106,27 @@ impl World {
             cpu: Cpu::simulated(),
             tasks,
             random: self.0.random.fork(),
+            started_at,
             fatal: Default::default(),
         };
         self.0.machines.lock().running.insert(node, env.clone());
         env
+    }
+
+    /// Gives the node a new machine with an empty disk, and returns the process on the old one. That stays as it is,
+    /// paused or not, and is reached at the address that it was last [given](World::set_address), if any.
+    pub fn replace_machine(&self, node: NodeId) -> ReplacedProcess {
+        self.0.switch.keep_at_old_address(node);
+        let mut machines = self.0.machines.lock();
+        let env = machines.running.remove(&node).expect("the node runs");
+        machines.disks.remove(&node);
+        machines.replaced.push(env.clone());
+        ReplacedProcess(env)
+    }
+
+    /// Processes that start from now on take the time to be earlier than the ones before them did.
+    pub fn turn_back_clocks(&self) {
+        self.0.machines.lock().clock = 0;
     }
 
     pub fn is_running(&self, node: NodeId) -> bool {
@@ -183,7 +210,8 @@ impl World {
     /// How many tasks have panicked, in all processes so far.
     pub fn panics(&self) -> usize {
         let machines = self.0.machines.lock();
-        machines.panics + machines.running.values().map(|env| env.tasks.panics()).sum::<usize>()
+        machines.panics
+            + machines.running.values().chain(&machines.replaced).map(|env| env.tasks.panics()).sum::<usize>()
     }
 
     fn set_paused(&self, node: NodeId, paused: bool) {
@@ -193,9 +221,28 @@ impl World {
     }
 }
 
+/// A process on a machine that has been [replaced](World::replace_machine).
+pub struct ReplacedProcess(Env);
+
+impl ReplacedProcess {
+    pub fn set_paused(&self, is_paused: bool) {
+        self.0.tasks.set_paused(is_paused);
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.0.tasks.is_shut_down()
+    }
+
+    pub fn kill(self) {
+        self.0.shutdown();
+    }
+}
+
 impl Drop for Shared {
     /// Handlers keep their nodes alive, and would leak them.
     fn drop(&mut self) {
+        self.switch.unplug_replaced();
+        self.machines.get_mut().replaced.iter().for_each(Env::shutdown);
         for (&node, env) in &self.machines.get_mut().running {
             self.switch.unplug(node);
             env.shutdown();

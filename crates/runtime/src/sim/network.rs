@@ -33,6 +33,8 @@ struct State {
     listeners: BTreeMap<NodeId, Network>,
     /// Of the nodes that must be dialled at the right address.
     addresses: BTreeMap<NodeId, String>,
+    /// Processes on machines that have been replaced, by their addresses.
+    replaced: BTreeMap<String, Network>,
     cuts: BTreeSet<(NodeId, NodeId)>,
     isolated: BTreeSet<NodeId>,
     /// Readers whose bytes are behind a cut.
@@ -59,6 +61,7 @@ impl Switch {
             random,
             listeners: BTreeMap::new(),
             addresses: BTreeMap::new(),
+            replaced: BTreeMap::new(),
             cuts: BTreeSet::new(),
             isolated: BTreeSet::new(),
             held_up: Vec::new(),
@@ -77,6 +80,17 @@ impl Switch {
 
     pub fn unplug(&self, node: NodeId) {
         let _listener = self.0.lock().listeners.remove(&node);
+    }
+
+    pub fn keep_at_old_address(&self, node: NodeId) {
+        let mut state = self.0.lock();
+        let listener = state.listeners.remove(&node);
+        let address = state.addresses.get(&node).cloned();
+        state.replaced.extend(address.zip(listener));
+    }
+
+    pub fn unplug_replaced(&self) {
+        let _listeners = std::mem::take(&mut self.0.lock().replaced);
     }
 
     pub fn set_address(&self, node: NodeId, address: &str) {
@@ -146,7 +160,10 @@ impl Dialer for Port {
                 let is_there = state.addresses.get(&to).is_none_or(|real| Some(real) == address.as_ref());
                 (
                     state.is_cut(self.node, to) || state.is_cut(to, self.node),
-                    state.listeners.get(&to).filter(|_| is_there).cloned(),
+                    match is_there {
+                        true => state.listeners.get(&to).cloned(),
+                        false => address.and_then(|address| state.replaced.get(&address)).cloned(),
+                    },
                 )
             };
             if is_cut {

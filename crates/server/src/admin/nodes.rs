@@ -12,7 +12,7 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
 use hexad_model::{Error, Member, NodeId};
-use hexad_node::{NodeStatus, PlacementOrder, Resumed};
+use hexad_node::{NodeStatus, PlacementOrder, ResumeOptions, Resumed};
 use hexad_runtime::{Message, Pool, TrafficClass};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -98,10 +98,13 @@ async fn resume(State(server): State<Arc<Server>>, head: Parts) -> Result<Json<R
     let without =
         without.ok_or_else(|| Problem::bad_request("name the missing voters, as in without=3,6"))?;
     let without: Vec<NodeId> = without.split(',').map(node_id).collect::<Result<_, _>>()?;
-    let is_dry_run = parameters.take_flag("dry-run")?.unwrap_or(false);
+    let options = ResumeOptions {
+        is_dry_run: parameters.take_flag("dry-run")?.unwrap_or(false),
+        confirms_stopped: parameters.take_flag("confirm-stopped")?.unwrap_or(false),
+    };
     let deadline = server.deadline(Instant::now(), parameters.take_timeout()?);
     parameters.refuse_unknown("a request to resume")?;
-    Ok(Json(server.node.resume(&without, is_dry_run, deadline).await?))
+    Ok(Json(server.node.resume(&without, options, deadline).await?))
 }
 
 /// A node that does not answer has a `report` of null.

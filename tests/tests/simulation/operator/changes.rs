@@ -34,7 +34,7 @@ impl Operator<'_> {
         self.cluster.start(id);
     }
 
-    fn set_address(&self, id: NodeId) {
+    pub(super) fn set_address(&self, id: NodeId) {
         let address = format!("host{:08x}:1", self.cluster.random.below(1 << 32));
         self.cluster.world.set_address(id, &address);
         self.cluster.site.borrow_mut().addresses.insert(id, address);

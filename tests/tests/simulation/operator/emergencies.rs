@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use hexad_model::{Commit, Error, NodeId};
 use hexad_node::recovery::{Plan, Report};
-use hexad_node::{Node, ReplicaState};
+use hexad_node::{Node, ReplicaState, ResumeOptions};
 use hexad_runtime::sim::DiskImage;
 use tokio::time::{Instant, sleep};
 
@@ -84,7 +84,9 @@ impl Operator<'_> {
         let run = async |is_dry_run| {
             let without = without.clone();
             let resume = async move |node: Arc<Node>| {
-                node.resume(&without, is_dry_run, Instant::now() + 8 * SECOND).await
+                // The machines that are away have no power.
+                let options = ResumeOptions { is_dry_run, confirms_stopped: true };
+                node.resume(&without, options, Instant::now() + 8 * SECOND).await
             };
             self.cluster.on(id, 20 * SECOND, resume).await
         };

@@ -1,4 +1,4 @@
-//! Starting nodes on the wrong folders. The right ones still exist, so nothing may be lost.
+//! Starting nodes on the wrong folders, or beside their old processes. Nothing may be lost.
 
 use std::collections::BTreeMap;
 
@@ -142,6 +142,50 @@ impl Operator<'_> {
         }
         swap();
         self.switch_on(&pair).await;
+        Ok(())
+    }
+
+    /// A node is frozen and taken for dead, and a new machine takes its number. Then the old process wakes. The two
+    /// processes take turns to run, each with a part of the other nodes, as if each were that node.
+    pub(super) async fn replace_frozen_node(&self) -> Verdict {
+        let cluster @ Cluster { world, random, .. } = self.cluster;
+        self.wait(2000).await;
+        let id = cluster.leader().filter(|_| random.chance(0.5)).unwrap_or_else(|| cluster.any_id());
+        if cluster.node(id).is_err() {
+            return Ok(());
+        }
+        world.pause(id);
+        let copy = if random.chance(0.3) { world.disk(id).image() } else { DiskImage::default() };
+        let old = world.replace_machine(id);
+        world.disk(id).restore(&copy);
+        tracing::info!(id, "replacing a frozen node");
+        self.install(id);
+        self.wait(12_000).await;
+
+        let mut others = self.all_but(&[id]);
+        random.shuffle(&mut others);
+        let (with_old, with_new) = others.split_at(others.len().div_ceil(2));
+        let with_new = [with_new, &[id]].concat();
+        // Nodes that restart must remember which of the two processes is the later.
+        for &other in with_old.iter().filter(|_| random.chance(0.2)) {
+            world.crash(other);
+            cluster.start(other);
+        }
+        for is_old_ones_turn in [true, false] {
+            let (running, frozen) =
+                if is_old_ones_turn { (with_old, &with_new[..]) } else { (&with_new[..], with_old) };
+            tracing::info!(?running, is_old_ones_turn, "some nodes run");
+            frozen.iter().for_each(|&id| world.pause(id));
+            running.iter().for_each(|&id| world.resume(id));
+            old.set_paused(!is_old_ones_turn);
+            sleep(random.duration(8 * SECOND, 16 * SECOND)).await;
+        }
+        others.iter().for_each(|&id| world.resume(id));
+        old.set_paused(false);
+        // Whichever of the two has stopped, the operator keeps the new machine.
+        sleep(5 * SECOND).await;
+        cluster.count("replaced processes that stopped by themselves", usize::from(!old.is_running()));
+        old.kill();
         Ok(())
     }
 

@@ -51,6 +51,7 @@ enum Round {
     UnmountAllDisks,
     SwapFolders,
     MountForeignFolders,
+    ReplaceFrozenNode,
     Resume,
     Recover,
 }
@@ -147,6 +148,7 @@ impl Operator<'_> {
             (UnmountAllDisks, 2),
             (SwapFolders, usize::from(nodes > 1)),
             (MountForeignFolders, 2 * usize::from(zones > 2 && !self.foreign_folders.borrow().is_empty())),
+            (ReplaceFrozenNode, 3 * usize::from(zones > 2)),
             (Resume, 2 * usize::from(zones > 2)),
             (Recover, 3 * usize::from(self.workload == Workload::Ledger)),
         ];
@@ -172,6 +174,7 @@ impl Operator<'_> {
             Round::UnmountAllDisks => self.under_load(faults(), self.unmount_all_disks()).await,
             Round::SwapFolders => self.under_load(None, self.swap_folders()).await,
             Round::MountForeignFolders => self.under_load(faults(), self.mount_foreign_folders()).await,
+            Round::ReplaceFrozenNode => self.under_load(faults(), self.replace_frozen_node()).await,
             Round::Resume => self.under_load(faults(), self.go_on_without_voters()).await,
             Round::Recover => self.recover().await,
         }

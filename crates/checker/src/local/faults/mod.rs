@@ -290,7 +290,9 @@ impl Nemesis<'_> {
         self.cluster.kill(&struck)?;
         if resumes {
             sleep(HOLD);
-            run(&mut self.resume_command(spared.first().context("a node is spared")?, &struck))?;
+            run(self
+                .resume_command(spared.first().context("a node is spared")?, &struck)
+                .arg("--confirm-stopped"))?;
         }
         let blow = Blow { struck, spared, all: Vec::new(), fault: blow.fault };
         self.window(&blow, due, || {
