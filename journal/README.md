@@ -17,6 +17,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Old copies of a lone voter](old-copies-and-forgotten-resumptions.md), and resumptions that are forgotten
 - [Restarts](restarts.md): a voter that cannot trust its disk
 - [A voter that stays away](absent-voters.md): six voters, and the command for when waiting is the only safe thing
+- [Incarnations](incarnations.md): which of two processes is the voter
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
 - [What a write costs among 325 shards](write-look-ups.md)
 - [What an update has read](update-conflicts.md), [one copy of its earlier changes](overlays.md), and [idempotency keys](idempotency-keys.md)

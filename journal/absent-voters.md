@@ -53,7 +53,7 @@ is in [the promises](../docs/promises.md#the-faults).
 
 **The missing voter may be the leader, and running.** It may hold acknowledgements that two restarted voters have forgotten,
 and need one more. So the voters that answer first move to a later term, as in Paxos's prepare phase. The term is chosen once for each
-start: a voter surveys again and again until it has caught up, and would otherwise depose every leader that the others elected.
+start: a voter surveys again and again until it has caught up, and would otherwise depose every leader that the others elected. [Incarnations](incarnations.md) have since replaced this *seal*.
 
 **A swap of voters passes through five,** where a write is on only three. So the count is used only if the newest log holds no
 change of voters that it has not applied, and a leader proposes nothing while such a change is on its way.

@@ -27,15 +27,15 @@ should happen once (a `LIMIT`, `NOW()`, the naming of a blank node) happened onc
 **Membership is not converging, and the cause is one design.** Most of its findings are a process or a folder that was left
 behind, and later counts as a voter again: after `hexad cluster resume`, after a recovery, or after its node was replaced.
 Each fix has added a case. A voter is known by its node's number, and we expect that it must be known by its *folder* instead, as in
-Kafka's directory ids: an emptied node would then be a new voter, which only the log can admit.
+Kafka's directory ids: an emptied node would then be a new voter, which only the log can admit. (That guess was [not quite right](incarnations.md#the-options): a copy of a folder has the same id.)
 
 **The third pass** found four things, and none needed a damaged disk.
 
-1. *Loses writes; partly mended.* Of six nodes, freeze 3, 4 and 5, resume without them, and write. Kill 1, 2 and 6, empty 6, wake the three, and start 6.
-   Four of the former six voters served a second history. They now wait, but [two relatives](../docs/promises.md#the-faults) still lose writes.
-2. *Loses writes; open.* Of three nodes, freeze node 1, start it at a new address with an empty folder, and wake the old process. Both count as voter 1.
+1. *Loses writes.* Of six nodes, freeze 3, 4 and 5, resume without them, and write. Kill 1, 2 and 6, empty 6, wake the three, and start 6.
+   Four of the former six voters served a second history. They now wait, and the command [makes the operator vouch](incarnations.md#hexad-cluster-resume-where-no-design-helps) for the relatives that no design can tell apart.
+2. *Loses writes; mended by [incarnations](incarnations.md).* Of three nodes, freeze node 1, start it at a new address with an empty folder, and wake the old process. Both count as voter 1.
 3. *Mended.* Two resumes that shared an emptied node made every node set its log aside.
-4. *Open.* A resume through a retired node that still runs ends with a closed connection.
+4. *Mended.* A resume through a retired node that still runs ends with a closed connection.
 
 **883b932 fences off the old process of the second,** for every peer that has seen the new one register, and kept all the writes in that case. It was taken out again because two
 fault tests then failed. Its longer handshake seems only to have shifted their schedules, so we take both for defects that the code has without it, and that must be mended first.

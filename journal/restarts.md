@@ -35,6 +35,8 @@ reach deep into the library. Here the majority that answers promises not to vote
 can win nothing. That is enough only if X cannot be further ahead, so a voter that is asked for a pre-vote first
 moves up to the candidate's term. The *fence* is used only when a voter does not answer, so never with three.
 
+The fence has since been replaced by [those very vectors](incarnations.md), which also cover an old process that still runs.
+
 **Answers are not simultaneous.** A survivor may answer just before it gets an entry, and the leader just after it
 has lost it. So the survey makes two passes.
 

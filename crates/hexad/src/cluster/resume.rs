@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "ID,…", value_delimiter = ',', required = true)]
     without: Vec<NodeId>,
     /// Vouch that those voters are stopped, have not been resumed themselves, and will be started only while they can
-    /// reach a node that went on. If that is not so, acknowledged writes can be lost
+    /// reach a node that went on and still has its disk. If not, acknowledged writes can be lost
     #[arg(long)]
     confirm_stopped: bool,
     /// Make the checks, and change nothing
@@ -46,8 +46,8 @@ pub async fn run(Args { without, confirm_stopped, dry_run, endpoint }: Args) -> 
     let vouched = match confirm_stopped {
         true => {
             "\nNot checked, but taken on your word: the absent voters are stopped, and have not been resumed \
-                 themselves. Start them only while they can reach a node that went on. Otherwise they can serve a \
-                 second history, whose writes are lost."
+                 themselves. Start them only while they can reach a node that went on and still has its disk. \
+                 Otherwise they can serve a second history, whose writes are lost."
         }
         false => "",
     };

@@ -11,7 +11,8 @@ pub(super) const NO_LEADER: &str = "the commit log has no leader that a majority
 /// What an operator must vouch for before half of the voters go on without the other half.
 pub const HALF_MISSING_ADVICE: &str = "The cluster cannot tell whether they are down or only out of reach, and if both \
     halves go on, the writes of one are lost. With --confirm-stopped you vouch that those nodes are stopped, that they \
-    have not been resumed themselves, and that you will start them only while they can reach a node that went on";
+    have not been resumed themselves, and that you will start them only while they can reach a node that went on and \
+    still has its disk";
 
 /// Where a voter stood when it was last asked to confirm a snapshot.
 pub(super) enum Standing {
