@@ -24,6 +24,8 @@ pub(super) struct Elections {
     term_at_last_tick: u64,
     /// How many terms have begun since there was a leader.
     leaderless_terms: u32,
+    /// After how many ticks without a leader this voter stands. Raft's own figure is random between two ticks.
+    timeout_ticks: usize,
 }
 
 impl Voter {
@@ -34,15 +36,14 @@ impl Voter {
         voters.sort_by_key(|&voter| Some(voter) == last_leader);
         let rank = voters.iter().position(|&voter| voter == self.shared.env.node).ok_or(Stop::Dismissed)?;
 
-        let (raft, Elections { term_at_last_tick, leaderless_terms }) =
+        let (raft, Elections { term_at_last_tick, leaderless_terms, timeout_ticks }) =
             (&mut self.raw.raft, &mut self.elections);
         let has_leader = raft.leader_id != INVALID_ID || !self.abstention.has_surveyed();
         let is_new_term = std::mem::replace(term_at_last_tick, raft.term) < raft.term;
         *leaderless_terms = if has_leader { 0 } else { *leaderless_terms + u32::from(is_new_term) };
-        let timeout_ticks = LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS;
-        raft.set_randomized_election_timeout(
-            timeout_ticks << leaderless_terms.saturating_sub(1).min(DOUBLINGS_MAX),
-        );
+        let turn_ticks = LEASE_TICKS + (1 + rank % STAGGERS_MAX) * STAGGER_TICKS;
+        *timeout_ticks = turn_ticks << leaderless_terms.saturating_sub(1).min(DOUBLINGS_MAX);
+        raft.set_randomized_election_timeout(*timeout_ticks);
 
         if !self.may_stand() {
             self.raw.raft.election_elapsed += 1;
@@ -75,7 +76,7 @@ impl Voter {
         let hears_leader = raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS;
         let elapsed = match raft.state {
             StateRole::Follower if !hears_leader => {
-                raft.election_elapsed.min(raft.randomized_election_timeout() - BACKING_TICKS)
+                raft.election_elapsed.min(self.elections.timeout_ticks.saturating_sub(BACKING_TICKS))
             }
             // Its next turn stays when it was, or a rival that can never win might meet it every time.
             StateRole::PreCandidate if (theirs, message.from) > (mine, raft.id) => raft.election_elapsed,
