@@ -155,8 +155,13 @@ async fn remove_set_aside(
 async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result<Folder> {
     let role = replica.rest_until(Role::is_wanted).await;
     let fresh = shared.new_folder(replica.shard);
-    let built = match role {
-        Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,
+    let source = split::last_source(shared, replica.shard).filter(|&(_, at)| at >= at_least);
+    let built = match (role, source) {
+        (Role::Assigned, Some((whole, at))) => {
+            let (_, layout) = confirmed_layout(&shared.log).await;
+            split::derive_at(shared, replica, whole, fresh, at, layout).await
+        }
+        (Role::HalfOf(whole), _) => split::derive(shared, replica, whole, fresh).await,
         _ => copy::copy(shared, replica, fresh, at_least).await,
     };
     shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))

@@ -1,6 +1,8 @@
 //! Building one half of a splitting shard from the whole, on the same disk. The whole goes on serving.
 
-use hexad_model::{Error, HubState, Quad, Result, ShardId, Side};
+use std::sync::Arc;
+
+use hexad_model::{Commit, Error, HubState, Layout, Quad, Result, ShardId, Side};
 
 use super::folders::Folder;
 use super::{Replica, Shared};
@@ -12,12 +14,40 @@ pub(super) async fn derive(shared: &Shared, replica: &Replica, whole: ShardId, f
     let _ = shared.log.watch_layout().wait_for(|layout| layout.allows_splits()).await.map(drop);
     let _turn = shared.builds.acquire().await;
     let (point, layout) = confirmed_layout(&shared.log).await;
-    let (at, half) = (point.commit, folder.shard);
+    if !layout.placement.splitting.contains(&whole) {
+        return Err(Error::Unavailable(format!("shard {whole} is not splitting at commit {}", point.commit)));
+    }
+    derive_at(shared, replica, whole, folder, point.commit, layout).await
+}
+
+/// The shard that `half` was split from and the commit that it has reached, if this node still holds it and no other
+/// node serves the half. That is so when the only replica's disk has gone back to before the split.
+pub(super) fn last_source(shared: &Shared, half: ShardId) -> Option<(ShardId, Commit)> {
+    if !shared.log.layout().placement.shard(half)?.serving().eq([shared.env.node]) {
+        return None;
+    }
+    let held = shared.held.read();
+    let wholes = held.iter().filter(|&(&whole, _)| whole != half && whole.covers(half));
+    wholes
+        .filter_map(|(&whole, held)| Some((whole, held.replica.store()?.applied())))
+        .max_by_key(|&(_, at)| at)
+}
+
+/// Fills `folder` with what the half holds at commit `at`. `layout` must be at least as new as that.
+pub(super) async fn derive_at(
+    shared: &Shared,
+    replica: &Replica,
+    whole: ShardId,
+    folder: Folder,
+    at: Commit,
+    layout: Arc<Layout>,
+) -> Result<()> {
+    let half = folder.shard;
     // While a hub spreads, nothing says which of the halves has an entry whose two ends are both in the whole.
-    let is_spreading =
-        layout.hubs.iter().any(|(object, _)| layout.hubs.state(object, at) == HubState::Spreading);
-    if is_spreading || !layout.placement.splitting.contains(&whole) {
-        return Err(Error::Unavailable(format!("shard {whole} is not splitting at commit {at}")));
+    if layout.hubs.iter().any(|(object, _)| layout.hubs.state(object, at) == HubState::Spreading) {
+        return Err(Error::Unavailable(format!(
+            "shard {whole} cannot be split at commit {at}, where a hub spreads"
+        )));
     }
     *replica.pin.lock() = Some(shared.log.pin(half, at));
     let source = shared.replica(whole).ok_or_else(|| shared.cannot_serve(whole, "it is not here"))?;

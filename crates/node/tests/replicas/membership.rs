@@ -68,6 +68,32 @@ fn a_founder_that_waits_for_a_new_zone_finds_it_at_a_new_address() {
 }
 
 #[test]
+fn an_only_replica_whose_disk_is_from_before_its_split_is_derived_again() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 1, ..TestConfig::new(3) }).await;
+        // Enough to trim the log, so that an empty half cannot follow it from the start.
+        for number in 0..300 {
+            write(&cluster, 1, &format!("{}{number}", "early".repeat(40))).await.unwrap();
+        }
+        sleep(LONG).await;
+        let shard = cluster.layout().placement.shards()[0].clone();
+        let holder = shard.replicas[0].node;
+        let copy = world.disk(holder).image();
+        cluster.node(1).order(&PlacementOrder::Split(shard.id), Instant::now() + LONG).await.unwrap();
+        cluster.wait_until("it has split", || cluster.layout().placement.shard(shard.id).is_none()).await;
+        for number in 0..5 {
+            write(&cluster, 1, &format!("late{number}")).await.unwrap();
+        }
+        world.crash(holder);
+        world.disk(holder).restore(&copy);
+        cluster.restart(holder).await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 305);
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p <o>").await, 305);
+    });
+}
+
+#[test]
 fn a_founders_folder_from_before_the_other_zones_waits_for_them() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
