@@ -13,6 +13,7 @@
 //! cells         which nodes speak for their neighbours
 //! worker        one node's side of an attempt: inboxes, tasks, exchange, dictionary calls
 //! operator      the steps of a pipeline
+//! graph         components, reachability and multiway joins, over edges in memory
 //! budget        each attempt's share of memory, disk and cores
 //! rows          columns of ids; hash tables, sorting and spilling for them
 //! ```
@@ -24,6 +25,7 @@
 mod budget;
 mod cells;
 mod coordinator;
+mod graph;
 mod operator;
 mod protocol;
 mod routes;

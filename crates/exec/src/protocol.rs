@@ -171,7 +171,7 @@ impl Output {
 pub(crate) enum Source {
     Rows(Batch),
     Relation(RelationId),
-    /// What [`Op::Unseen`] has let through.
+    /// What [`crate::operator::GraphOp::Unseen`] has let through.
     Seen(RelationId),
     /// The shard's named graphs.
     Graphs(Var),

@@ -12,6 +12,7 @@
 
 mod departures;
 mod generate;
+mod graphs;
 mod libraries;
 mod reference;
 mod requests;

@@ -178,7 +178,7 @@ impl Coordinator<'_> {
             Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),
             Op::Number(_) => "number the rows".into(),
             Op::Truncate(rows) => format!("stop after {rows} rows"),
-            Op::Unseen { .. } => "keep what is newly reached".into(),
+            Op::Graph(op) => op.describe(|vars| self.vars_text(vars)),
             Op::Instantiate { .. } => "fill in the template".into(),
         }
     }

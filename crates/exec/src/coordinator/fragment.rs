@@ -140,6 +140,15 @@ impl Fragment {
         self.branches.iter().any(|branch| !branch.ops.is_empty())
     }
 
+    /// Whether a copy may be run on trial. It may not if that would use something up, or call an endpoint.
+    pub fn can_run_twice(&self) -> bool {
+        self.branches.iter().all(|branch| {
+            let is_seen = |(_, source): &(ShardIndex, Source)| matches!(source, Source::Seen(_));
+            !matches!(&branch.start, Start::Given(sources) if sources.iter().any(is_seen))
+                && !branch.ops.iter().any(|op| matches!(op, Op::Call(_) | Op::Graph(_)))
+        })
+    }
+
     pub fn union(fragments: impl IntoIterator<Item = Self>) -> Self {
         let join = |mut a: Self, b: Self| {
             a.branches.extend(b.branches);

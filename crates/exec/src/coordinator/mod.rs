@@ -20,6 +20,7 @@ mod explain;
 mod fragment;
 mod group;
 mod moves;
+mod replicate;
 mod stage;
 mod statistics;
 mod summary;
@@ -84,10 +85,11 @@ pub struct Attempt<'a> {
     pub now_unix_ms: i64,
 }
 
-/// What a node remembers from one query to the next: ids and statistics, never results.
+/// What a node remembers from one query to the next: ids, statistics and hints, never results.
 pub(crate) struct Caches {
     constants: Cache<Term, (Id, Commit), TermWeight>,
     statistics: statistics::Cache,
+    hints: closure::Hints,
     _reservation: Reservation,
 }
 
@@ -106,7 +108,12 @@ impl Caches {
             (env.memory.limit(Pool::Query) / CONSTANTS_SHARE, env.memory.empty(Pool::Query));
         reservation.force_grow(bytes);
         let constants = Cache::with_weighter(256, bytes as u64, TermWeight);
-        Self { constants, statistics: statistics::Cache::default(), _reservation: reservation }
+        Self {
+            constants,
+            statistics: statistics::Cache::default(),
+            hints: closure::Hints::new(env),
+            _reservation: reservation,
+        }
     }
 }
 

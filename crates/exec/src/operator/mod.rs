@@ -1,6 +1,7 @@
 //! The steps of a task. Each turns a stream of batches into another, and holds a bounded number of rows.
 
 mod formula;
+mod graph;
 mod join;
 mod matching;
 mod reduce;
@@ -19,13 +20,13 @@ use hexad_plan::Var;
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::graph::{End, GraphOp, GraphState, Load, Loaded, Reach, read_visited};
 pub(crate) use self::join::{Join, JoinKind};
 pub(crate) use self::matching::{Graphs, Match, Place};
 pub(crate) use self::reduce::{Fold, Function, Reduce};
 pub(crate) use self::service::Call;
 pub use self::service::Federation;
 use crate::budget::Forecast;
-use crate::protocol::RelationId;
 use crate::rows::{Batch, Buffer, hash_rows};
 use crate::worker::Context;
 
@@ -96,11 +97,8 @@ pub(crate) enum Op {
     Number(Var),
     /// Stops after about this many rows, and reports that it did.
     Truncate(u64),
-    /// Lets through the rows that this shard has not met before, in this task or an earlier one.
-    Unseen {
-        set: RelationId,
-        vars: Vec<Var>,
-    },
+    /// A step of a closure or of a cyclic join.
+    Graph(GraphOp),
     /// Fills in a `CONSTRUCT` template.
     Instantiate {
         triples: Vec<[Operand; 3]>,
@@ -153,7 +151,7 @@ pub(crate) fn pipeline<'a>(
     last_rows: usize,
 ) -> Rows<'a> {
     // These stop or dwindle by themselves, so what is left of the input says nothing of what is to come.
-    if ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_) | Op::Unseen { .. })) {
+    if ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_))) {
         context.note_progress(1, 1);
     }
     if ops.iter().any(Op::is_uneven) {
@@ -179,7 +177,7 @@ pub(crate) fn pipeline<'a>(
         Op::SliceEach { partition, offset, limit } => reshape::slice_each(partition, *offset, *limit, input),
         Op::Number(var) => reshape::number(*var, input),
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),
-        Op::Unseen { set, vars } => reshape::unseen(context, *set, vars, input),
+        Op::Graph(op) => op.apply(context, input),
         Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),
     })
 }

@@ -1,13 +1,12 @@
 //! The small operators, which pick rows or columns without looking at any term.
 
 use async_stream::try_stream;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use hexad_model::{Id, Inline, TermKind};
 use hexad_plan::Var;
 
 use super::{Operand, Rows, map};
-use crate::protocol::RelationId;
-use crate::rows::{Batch, Table};
+use crate::rows::Batch;
 use crate::worker::Context;
 
 fn values(batch: &Batch, operand: Operand) -> Vec<Id> {
@@ -109,31 +108,6 @@ pub(super) fn truncate<'a>(context: &'a Context, rows_max: u64, mut input: Rows<
             yield batch;
         }
     })
-}
-
-pub(super) fn unseen<'a>(
-    context: &'a Context,
-    set: RelationId,
-    vars: &'a [Var],
-    input: Rows<'a>,
-) -> Rows<'a> {
-    // The set exists from now on, even if no row comes.
-    context
-        .state
-        .seen
-        .lock()
-        .entry((set, context.shard))
-        .or_insert_with(|| (Table::new(vars), context.grant()));
-    let keep_new = move |batch: Batch| {
-        let mut seen = context.state.seen.lock();
-        let (table, grant) =
-            seen.get_mut(&(set, context.shard)).expect("it is removed only after the search");
-        grant.reserve_required(table.bytes_with(batch.len), "remembering where a path has been")?;
-        let before = table.len();
-        table.insert(&batch);
-        Ok(table.keys(before..table.len()))
-    };
-    input.map(move |batch| batch.and_then(keep_new)).boxed()
 }
 
 /// [Leaves out](https://www.w3.org/TR/sparql11-query/#construct) what is unbound or is no RDF triple.

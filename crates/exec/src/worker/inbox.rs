@@ -17,9 +17,10 @@ use tokio::time::{Instant, timeout};
 
 use super::Engine;
 use super::dictionary::TemporaryTerms;
-use crate::budget::{Forecast, Grant, Growth, Share};
+use crate::budget::{Forecast, Growth, Share};
+use crate::operator::GraphState;
 use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex, SliceId};
-use crate::rows::{Buffer, Table};
+use crate::rows::Buffer;
 
 /// One shard's part of a relation.
 type Part = (RelationId, ShardIndex);
@@ -32,8 +33,7 @@ pub(crate) struct AttemptState {
     /// Held from reading the dictionary to giving out ids. Otherwise a call that read it before a term was
     /// written could make up an id after a later call had given out the stored one.
     pub interning: tokio::sync::Mutex<()>,
-    /// The rows that each closure has reached.
-    pub seen: Mutex<FxHashMap<Part, (Table, Grant)>>,
+    pub graphs: GraphState,
     /// In the state of an overlay: a snapshot with each slice that this node has fetched.
     pub overlaid: Mutex<FxHashMap<SliceId, Arc<OnceCell<Snapshot>>>>,
     inboxes: Mutex<FxHashMap<Part, Arc<Mutex<Inbox>>>>,
@@ -69,7 +69,7 @@ impl AttemptState {
             temporary_terms: Mutex::new(TemporaryTerms::new(share.grant())),
             share,
             interning: tokio::sync::Mutex::default(),
-            seen: Mutex::default(),
+            graphs: GraphState::default(),
             overlaid: Mutex::default(),
             inboxes: Mutex::default(),
             arrival: Notify::new(),
@@ -88,8 +88,7 @@ impl AttemptState {
 
     /// Whether it has ever held anything whose loss would go unnoticed without its epoch. Batches are counted.
     pub fn is_lasting(&self) -> bool {
-        let holds = !self.seen.lock().is_empty();
-        self.was_lasting.fetch_or(holds, Relaxed) || holds
+        self.was_lasting.load(Relaxed)
     }
 
     pub fn make_lasting(&self) {

@@ -97,17 +97,7 @@ fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
             let batches = operator::once(context, Batch::blank(graphs.len()).bind([(var, graphs)]));
             batches.inspect(move |_| _ = &grant).boxed()
         }
-        Source::Seen(set) => {
-            let seen = context.state.seen.lock().remove(&(set, context.shard));
-            let seen =
-                seen.ok_or_else(|| context.engine.cannot("the nodes that a path reached were lost"))?;
-            let (len, step) = (seen.0.len(), context.batch_rows(seen.0.len()));
-            let batches = (0..len).step_by(step).map(move |start| {
-                let (table, _grant) = &seen;
-                Ok(table.keys(start..len.min(start + step)))
-            });
-            futures::stream::iter(batches).boxed()
-        }
+        Source::Seen(set) => operator::read_visited(context, set)?,
     })
 }
 

@@ -1,0 +1,175 @@
+//! Copies of small hierarchies, from which a walk guesses where it will go.
+//!
+//! A copy may be out of date, and nothing checks that. It only chooses which nodes' edges are read from the shards
+//! together, and the answer comes from those edges alone. So a wrong guess costs another round, and never a wrong row.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_model::{Id, Result};
+use hexad_plan::{Graph, Kind, Plan, Slot};
+use hexad_runtime::{Env, Pool, Reservation};
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use rustc_hash::{FxBuildHasher, FxHasher};
+use tokio::time::Instant;
+
+use super::Path;
+use crate::coordinator::{Coordinator, Fragment};
+use crate::graph::{Adjacency, EdgeLists, Meter, Numbering};
+use crate::operator::Graphs;
+
+/// The copies may take one part in so many of the query memory.
+const HINTS_SHARE: usize = 32;
+/// About what an edge of a hierarchy takes in a copy, with its share of the nodes.
+const EDGE_BYTES: usize = 48;
+const ENTRY_BYTES: usize = 256;
+/// A copy is made once the rounds that it could have saved are worth its edges, at this many for each round.
+const ROUND_EDGES: f64 = 16_384.0;
+/// However fast a hierarchy changes, it is copied no more often than this.
+const COPY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The edges of one step, in one direction, as they once were.
+pub(super) struct Hierarchy {
+    numbering: Numbering,
+    adjacency: Adjacency,
+    reservation: Reservation,
+}
+
+impl Hierarchy {
+    pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
+        let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
+        nodes.iter().map(|&node| self.numbering.ids[node as usize])
+    }
+}
+
+#[derive(Clone, Default)]
+struct Entry {
+    hierarchy: Option<Arc<Hierarchy>>,
+    account: Arc<Mutex<Account>>,
+}
+
+#[derive(Default)]
+struct Account {
+    /// Since the last try at a copy.
+    wasted_rounds: f64,
+    tried_at: Option<Instant>,
+}
+
+#[derive(Clone)]
+struct EntryWeight;
+
+impl Weighter<u64, Entry> for EntryWeight {
+    fn weight(&self, _: &u64, entry: &Entry) -> u64 {
+        (ENTRY_BYTES + entry.hierarchy.as_ref().map_or(0, |hierarchy| hierarchy.reservation.bytes())) as u64
+    }
+}
+
+/// One node's copies, by a hash of their step.
+pub(crate) struct Hints(Cache<u64, Entry, EntryWeight, FxBuildHasher>);
+
+impl Hints {
+    pub fn new(env: &Env) -> Self {
+        // With one shard, a single copy may take most of the room.
+        let options = OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(64)
+            .weight_capacity((env.memory.limit(Pool::Query) / HINTS_SHARE) as u64)
+            .build()
+            .expect("both capacities are set");
+        Self(Cache::with_options(options, EntryWeight, FxBuildHasher, DefaultLifecycle::default()))
+    }
+}
+
+impl Coordinator<'_> {
+    /// The best copy of the path's edges that is worth having. `was_wrong` says that the last one has cost a round.
+    pub(super) async fn hierarchy(
+        &mut self,
+        path: &Path<'_>,
+        was_wrong: bool,
+    ) -> Result<Option<Arc<Hierarchy>>> {
+        let (key, engine) = (self.key_of(path), self.context.engine.clone());
+        let cache = &engine.caches.hints.0;
+        let entry = match cache.get(&key) {
+            Some(entry) if !was_wrong => return Ok(entry.hierarchy),
+            Some(entry) => entry,
+            None => {
+                let entry = Entry::default();
+                cache.insert(key, entry.clone());
+                entry
+            }
+        };
+        let (edges, edges_max) = (self.estimate_edges(path).await?, cache.capacity() as usize / EDGE_BYTES);
+        {
+            let (mut account, now) = (entry.account.lock(), Instant::now());
+            account.wasted_rounds += 1.0;
+            let is_recent = account.tried_at.is_some_and(|tried_at| now < tried_at + COPY_INTERVAL);
+            if is_recent || edges > edges_max as f64 || edges > account.wasted_rounds * ROUND_EDGES {
+                return Ok(entry.hierarchy);
+            }
+            *account = Account { wasted_rounds: 0.0, tried_at: Some(now) };
+        }
+        let Some(hierarchy) = self.copy_hierarchy(path, edges_max).await?.map(Arc::new) else {
+            return Ok(entry.hierarchy);
+        };
+        if hierarchy.reservation.bytes() + ENTRY_BYTES < cache.capacity() as usize {
+            cache.insert(key, Entry { hierarchy: Some(hierarchy.clone()), ..entry });
+        }
+        Ok(Some(hierarchy))
+    }
+
+    /// Reads all the step's edges, unless they are more than `edges_max` or memory is short.
+    async fn copy_hierarchy(&mut self, path: &Path<'_>, edges_max: usize) -> Result<Option<Hierarchy>> {
+        let edges = self.step(Fragment::unit(), path, path.edge()).await?;
+        let Some(rows) = self.collect_if_few(edges, &path.edge(), edges_max).await? else { return Ok(None) };
+        let mut grant = self.context.grant();
+        if !grant.try_reserve_spillable(rows.rows * (2 * Numbering::NODE_BYTES_MAX + EDGE_BYTES / 2)) {
+            return Ok(None);
+        }
+        let (mut numbering, mut edges, mut meter) =
+            (Numbering::default(), EdgeLists::default(), Meter::new(&self.context));
+        for batch in rows.read() {
+            let batch = batch?;
+            for (&from, &to) in batch.column(path.from).iter().zip(&*batch.column(path.to)) {
+                edges.push(numbering.insert(from), numbering.insert(to));
+            }
+            meter.charge(8 * batch.len).await?;
+        }
+        let adjacency = Adjacency::new(numbering.len(), edges, &mut meter).await?;
+        let bytes = numbering.size_bytes() + adjacency.size_bytes();
+        let reservation = self.context.engine.env.memory.try_reserve(Pool::Query, bytes);
+        Ok(reservation.map(|reservation| Hierarchy { numbering, adjacency, reservation }))
+    }
+
+    /// Is the same for the same step in any query. If two steps share a key, they only guess badly.
+    fn key_of(&self, path: &Path<'_>) -> u64 {
+        let mut hasher = FxHasher::default();
+        let mut plans: Vec<&Plan> = vec![&path.closure.step];
+        let role = |slot: Slot| match slot {
+            Slot::Const(constant) => self.constants[constant],
+            Slot::Var(var) => Id(u64::from(var == path.from) + 2 * u64::from(var == path.to)),
+        };
+        while let Some(plan) = plans.pop() {
+            match &plan.kind {
+                Kind::Group(group) => {
+                    for triple in &group.triples {
+                        [triple.subject, triple.predicate, triple.object].map(role).hash(&mut hasher);
+                    }
+                    plans.extend(&group.members);
+                }
+                Kind::Union(branches) => plans.extend(branches),
+                Kind::Closure(inner) => plans.push(&inner.step),
+                _ => {}
+            }
+        }
+        match (path.closure.graph, &self.default_graphs) {
+            (Graph::Default, Graphs::Among(graphs)) => graphs.hash(&mut hasher),
+            (Graph::Default, _) => {}
+            (Graph::Current, _) => self.current_graph.hash(&mut hasher),
+            (Graph::Named(slot), _) => role(slot).hash(&mut hasher),
+        }
+        hasher.finish()
+    }
+}

@@ -1,0 +1,251 @@
+//! A short walk from a few nodes, such as up or down a class hierarchy.
+//!
+//! The coordinator guesses from its [hints](super::hints) which nodes the walk will reach, and reads the edges of all
+//! of them in one stage, at the query's snapshot. It then walks over what it has read. If that leads to a node whose
+//! edges it did not ask for, it goes round again. Everything here is bounded, and a walk that turns out to be long is
+//! left to the shards.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use hexad_model::{Id, Result};
+use hexad_plan::{Slot, VarSet};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Path;
+use super::hints::Hierarchy;
+use crate::budget::Grant;
+use crate::coordinator::fragment::Start;
+use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
+use crate::graph::Meter;
+use crate::operator::Op;
+use crate::protocol::Route;
+use crate::rows::{Batch, Buffer};
+
+/// The most rows whose nodes a walk starts from.
+const INPUT_ROWS_MAX: f64 = 256.0;
+/// The most edges that it reads, and the most ids in the rows that it gives.
+const EDGES_MAX: f64 = 32_768.0;
+const ROUNDS_MAX: usize = 32;
+/// What the coordinator holds for each node or edge of a walk, at most.
+const ITEM_BYTES: usize = 128;
+/// Rows that are kept here are copied into every branch that uses them, so more ids than this go to the shards.
+const UNPLACED_IDS_MAX: f64 = 4_096.0;
+/// A task may return this many rows, however small its equal share of a limit is.
+const TASK_ROWS_MIN: usize = 2_048;
+
+/// The edges that have been read at the query's snapshot.
+struct Explored {
+    /// Every node whose edges have been read, with their place in `targets`.
+    nodes: FxHashMap<Id, Range<usize>>,
+    targets: Vec<Id>,
+    /// The most nodes, edges, or ids of the result.
+    limit: usize,
+    grant: Grant,
+}
+
+impl Explored {
+    fn neighbours(&self, node: Id) -> &[Id] {
+        self.nodes.get(&node).map_or(&[], |range| &self.targets[range.clone()])
+    }
+
+    /// Whether it may hold `more` nodes or edges.
+    fn make_room(&mut self, more: usize) -> bool {
+        let items = self.nodes.len().max(self.targets.len()) + more;
+        items <= self.limit && self.grant.try_reserve_spillable(items * ITEM_BYTES)
+    }
+
+    /// `frontier`, and the unexplored nodes that `hierarchy` says it leads to. `None` if they are too many.
+    fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<&Hierarchy>) -> Option<Vec<Id>> {
+        let (mut guessed, mut next, mut edges) = (FxHashSet::from_iter(frontier.iter().copied()), 0, 0);
+        while let (Some(hierarchy), Some(&node)) = (hierarchy, frontier.get(next)) {
+            for neighbour in hierarchy.neighbours(node) {
+                edges += 1;
+                if edges % 256 == 0 && !self.make_room(edges) {
+                    return None;
+                }
+                if !self.nodes.contains_key(&neighbour) && guessed.insert(neighbour) {
+                    frontier.push(neighbour);
+                }
+            }
+            next += 1;
+        }
+        self.make_room(frontier.len()).then_some(frontier)
+    }
+
+    /// The nodes at the end of one step or more from `origins`, or of just one step, each once.
+    fn reached_from(&self, origins: &[Id], many_steps: bool) -> Vec<Id> {
+        let (mut reached, mut seen, mut next) = (Vec::new(), FxHashSet::default(), 0);
+        let mut follow = |node: Id, reached: &mut Vec<Id>| {
+            reached.extend(self.neighbours(node).iter().filter(|&&neighbour| seen.insert(neighbour)));
+        };
+        origins.iter().for_each(|&origin| follow(origin, &mut reached));
+        while let Some(&node) = reached.get(next).filter(|_| many_steps) {
+            follow(node, &mut reached);
+            next += 1;
+        }
+        reached
+    }
+}
+
+impl Coordinator<'_> {
+    /// The join of `input`, which binds the path's start, with the path. `None` if that is too much for a walk.
+    pub(super) async fn walk(
+        &mut self,
+        input: &Fragment,
+        path: &Path<'_>,
+        required: &RequiredProperties,
+    ) -> Result<Option<Fragment>> {
+        if !path.has_fixed_edges() {
+            return Ok(None);
+        }
+        let Slot::Var(start) = path.start else {
+            let Slot::Const(constant) = path.start else { unreachable!("it is no variable") };
+            let Some(paths) = self.walk_from(Batch::blank(1), &[self.constants[constant]], path).await?
+            else {
+                return Ok(None);
+            };
+            return self.join_fragments(input.clone(), paths, required).await.map(Some);
+        };
+        let rows_max = self.tuned(INPUT_ROWS_MAX).min(EDGES_MAX);
+        let needed = required.and(&path.end.var().into_iter().chain([start]).collect());
+        if input.rows > rows_max || !input.can_run_twice() {
+            return Ok(None);
+        }
+        let Some(buffer) = self.collect_if_few(input.clone(), &needed, rows_max as usize).await? else {
+            return Ok(None);
+        };
+        let mut rows = Batch::default();
+        for batch in buffer.read() {
+            rows.append(batch?);
+        }
+        let origins = rows.column(start).into_owned();
+        self.walk_from(rows, &origins, path).await
+    }
+
+    /// Joins each of `rows` with the paths from its own one of `origins`.
+    async fn walk_from(&mut self, rows: Batch, origins: &[Id], path: &Path<'_>) -> Result<Option<Fragment>> {
+        let Some(mut explored) = self.explore(origins, path).await? else { return Ok(None) };
+        let mut outsiders = FxHashSet::default();
+        if path.checks_origins {
+            outsiders.extend(origins.iter().filter(|&&origin| explored.neighbours(origin).is_empty()));
+            self.remove_graph_nodes(&mut outsiders, path).await?;
+        }
+
+        let (mut owners, mut ends, mut meter) = (Vec::new(), Vec::new(), Meter::new(&self.context));
+        let (width, explored_edges) = (rows.columns.len() + 1, explored.targets.len());
+        for (row, &origin) in origins.iter().enumerate() {
+            let mut reached = explored.reached_from(&[origin], path.closure.many_steps);
+            meter
+                .charge(8 * reached.iter().map(|&node| 1 + explored.neighbours(node).len()).sum::<usize>())
+                .await?;
+            if path.closure.zero_steps && !outsiders.contains(&origin) && !reached.contains(&origin) {
+                reached.push(origin);
+            }
+            if let Slot::Const(constant) = path.end {
+                reached.retain(|&node| node == self.constants[constant]);
+            }
+            ends.append(&mut reached);
+            owners.resize(ends.len(), row as u32);
+            if !explored.make_room((ends.len() * width).saturating_sub(explored_edges)) {
+                return Ok(None);
+            }
+        }
+        let joined = rows.take(&owners).bind(path.end.var().map(|var| (var, ends)));
+        if joined.is_empty() {
+            return Ok(Some(Fragment::empty()));
+        }
+        let is_large = (joined.len * width) as f64 > self.tuned(UNPLACED_IDS_MAX);
+        let joined = Fragment::of(joined);
+        match path.end.var() {
+            Some(var) if is_large => self.run(joined, Route::Home { var, count_hubs: true }).await.map(Some),
+            _ => Ok(Some(joined)),
+        }
+    }
+
+    /// Reads the edges of every node that `origins` reach, unless they are too many.
+    async fn explore(&mut self, origins: &[Id], path: &Path<'_>) -> Result<Option<Explored>> {
+        let (limit, grant) = (self.tuned(EDGES_MAX).min(EDGES_MAX) as usize, self.context.grant());
+        let mut explored = Explored { nodes: FxHashMap::default(), targets: Vec::new(), limit, grant };
+        let mut frontier = origins.to_vec();
+        frontier.sort_unstable();
+        frontier.dedup();
+        for round in 0..=ROUNDS_MAX {
+            if frontier.is_empty() {
+                return Ok(Some(explored));
+            }
+            let hierarchy =
+                if path.closure.many_steps { self.hierarchy(path, round > 0).await? } else { None };
+            let Some(nodes) = explored.guess(frontier, hierarchy.as_deref()) else { break };
+            self.context.pace(nodes.len()).await?;
+
+            let asked = Fragment::of(Batch::blank(nodes.len()).bind([(path.from, nodes.clone())]));
+            let edges = self.step(asked, path, path.edge()).await?;
+            let room = explored.limit.saturating_sub(explored.targets.len());
+            let Some(buffer) = self.collect_if_few(edges, &path.edge(), room).await? else { break };
+            if !explored.make_room(buffer.rows) {
+                break;
+            }
+            let mut edges = Vec::with_capacity(buffer.rows);
+            for batch in buffer.read() {
+                let batch = batch?;
+                edges.extend(
+                    batch.column(path.from).iter().copied().zip(batch.column(path.to).iter().copied()),
+                );
+            }
+            edges.sort_unstable_by_key(|&(from, _)| from);
+            explored.nodes.extend(nodes.into_iter().map(|node| (node, 0..0)));
+            for edges in edges.chunk_by(|a, b| a.0 == b.0) {
+                let start = explored.targets.len();
+                explored.targets.extend(edges.iter().map(|&(_, to)| to));
+                explored.nodes.insert(edges[0].0, start..explored.targets.len());
+            }
+            self.context.pace(edges.len()).await?;
+
+            // A node that was guessed wrongly is not reached, so its neighbours are not followed.
+            frontier =
+                if path.closure.many_steps { explored.reached_from(origins, true) } else { Vec::new() };
+            frontier.retain(|node| !explored.nodes.contains_key(node));
+        }
+        Ok(None)
+    }
+
+    /// Leaves in `terms` only those that are neither a subject nor an object in the path's graph.
+    async fn remove_graph_nodes(&mut self, terms: &mut FxHashSet<Id>, path: &Path<'_>) -> Result<()> {
+        if terms.is_empty() {
+            return Ok(());
+        }
+        let asked =
+            Fragment::of(Batch::blank(terms.len()).bind([(path.from, terms.iter().copied().collect())]));
+        let found = self.graph_nodes(asked, path.from, path.closure).await?;
+        let found = found.trim(&RequiredProperties::set_of(VarSet::of(path.from)));
+        for batch in self.collect(found).await?.read() {
+            batch?.column(path.from).iter().for_each(|node| _ = terms.remove(node));
+        }
+        Ok(())
+    }
+
+    /// Brings a fragment's rows here, unless they are more than `rows_max`. Finding that out ships few more than that.
+    pub(super) async fn collect_if_few(
+        &mut self,
+        fragment: Fragment,
+        required: &RequiredProperties,
+        rows_max: usize,
+    ) -> Result<Option<Arc<Buffer>>> {
+        if let ([branch], false) = (&fragment.branches[..], fragment.has_work())
+            && let Start::Unplaced(batch) = &branch.start
+        {
+            let mut buffer = self.context.buffer();
+            buffer.push(batch.clone())?;
+            return Ok((buffer.rows <= rows_max).then(|| Arc::new(buffer)));
+        }
+        let tasks = fragment.shards(self.near_shard).len().max(1);
+        let task_rows_max = (2 * rows_max / tasks).max(TASK_ROWS_MIN).min(rows_max);
+        let fragment = fragment.project(required).then(Op::Truncate(task_rows_max as u64));
+        // Rows that are cut off here are not missing from the answer, because none of these is then used.
+        let was_truncated = std::mem::take(&mut self.truncated);
+        let buffer = self.collect(fragment).await?;
+        let is_whole = !std::mem::replace(&mut self.truncated, was_truncated) && buffer.rows <= rows_max;
+        Ok(is_whole.then_some(buffer))
+    }
+}

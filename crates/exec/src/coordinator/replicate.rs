@@ -1,0 +1,43 @@
+//! Copies a graph's edges to some shards, which keep them [in memory](crate::graph) for a later stage.
+
+use hexad_model::Result;
+use hexad_plan::VarSet;
+use rustc_hash::FxHashSet;
+
+use super::{Coordinator, Fragment};
+use crate::operator::{GraphOp, Load, Loaded, Op};
+use crate::protocol::Route;
+
+/// Every copy is shipped in full, so more than this many would cost more time than they save.
+const COPIES_MAX: f64 = 64.0;
+
+impl Coordinator<'_> {
+    /// Whether one operator could be given `bytes`, on a node like this one.
+    pub(super) fn may_fit_on_a_node(&self, bytes: f64) -> bool {
+        bytes <= self.tuned(self.context.engine.budget.limits.operator_bytes as f64)
+    }
+
+    /// Sends `edges` to a shard on each of about `copies` nodes. Gives the reports of those that had room.
+    pub(super) async fn load_graph(
+        &mut self,
+        edges: Fragment,
+        load: Load,
+        copies: f64,
+    ) -> Result<Vec<Loaded>> {
+        let (mut shards, mut nodes) = (self.receivers(f64::INFINITY), FxHashSet::default());
+        shards.retain(|&shard| nodes.insert(self.context.header.node(shard)));
+        shards.truncate(copies.ceil().clamp(1.0, COPIES_MAX) as usize);
+        let copied = self.run(edges, Route::To(shards)).await?;
+        let reports =
+            self.collect(copied.then(Op::Graph(GraphOp::Load(load))).narrowed(&VarSet::default())).await?;
+        let mut loaded = Vec::new();
+        for batch in reports.read() {
+            let batch = batch?;
+            for row in 0..batch.len {
+                loaded.push(Loaded::decode(batch.note(row))?);
+            }
+        }
+        loaded.sort_unstable_by_key(|loaded| loaded.shard);
+        Ok(loaded)
+    }
+}

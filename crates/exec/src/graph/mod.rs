@@ -1,0 +1,49 @@
+//! Graph algorithms over edges that fit in one node's memory.
+//!
+//! Closures and cyclic joins visit each edge many times. Through the indexes every visit is a seek, and usually a
+//! message. So where the edges are few enough, they are read once, copied to some shards, and laid out as adjacency
+//! arrays over densely numbered nodes. Each of those shards then computes its own share of the answer.
+//!
+//! ```text
+//! adjacency    numbers the nodes, and builds the arrays
+//! components   strongly connected components, and the acyclic graph between them
+//! reach        bit-parallel search of that graph
+//! ```
+
+mod adjacency;
+mod components;
+mod reach;
+
+use hexad_model::Result;
+
+pub(crate) use self::adjacency::{Adjacency, EdgeLists, Node, Numbering};
+pub(crate) use self::components::Condensation;
+pub(crate) use self::reach::{Counters, Mask, Search};
+use crate::worker::Context;
+
+/// Following an edge in memory costs about this many times less than handling a row.
+const STEPS_PER_ROW: usize = 8;
+/// A small part of a morsel.
+const STEPS_PER_PAUSE: usize = 16 << 10;
+
+/// Counts an algorithm's steps, and lets the scheduler interrupt it now and then.
+pub(crate) struct Meter<'a> {
+    context: &'a Context,
+    steps: usize,
+}
+
+impl<'a> Meter<'a> {
+    pub fn new(context: &'a Context) -> Self {
+        Self { context, steps: 0 }
+    }
+
+    /// Fails if the query has been abandoned or is out of time.
+    #[inline]
+    pub async fn charge(&mut self, steps: usize) -> Result<()> {
+        self.steps += steps;
+        if self.steps < STEPS_PER_PAUSE {
+            return Ok(());
+        }
+        self.context.pace(std::mem::take(&mut self.steps) / STEPS_PER_ROW).await
+    }
+}
