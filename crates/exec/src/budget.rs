@@ -37,7 +37,7 @@ const SHORT_PERCENT: usize = 80;
 const ATTEMPT_PERCENT: usize = 45;
 /// With the pool this full, new tasks start small, so that a flood of queries leaves room for one more.
 const CROWDED_PERCENT: usize = 60;
-/// How many `SERVICE` requests of one attempt a node has under way. Their answers cannot spill until they are whole.
+/// How many `SERVICE` requests of one attempt a node has under way. Each holds its text, and a piece of its answer.
 pub(crate) const SERVICE_REQUESTS_MAX: u32 = 4;
 /// One holder of a long attempt gets at most a quarter of the pool, and this many parts more are cut for each rival.
 const PARTS_PER_RIVAL: usize = 8;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 use serde::{Deserialize, Serialize};
@@ -23,19 +23,22 @@ use crate::worker::{Context, Terms};
 const REQUEST_ROWS_MAX: usize = 256;
 /// The `VALUES` block, the query, and the query as it is sent.
 const REQUEST_COPIES: usize = 3;
+/// A request that may be cut in two is, if its values have more text than this.
+const REQUEST_TEXT_BYTES_MAX: usize = 1 << 20;
 const ROW_NUMBER: &str = "hexad_row_number";
 
 /// The way to other SPARQL endpoints.
 pub trait Federation: Send + Sync + 'static {
-    /// Runs a `SELECT`, and gives the named `columns` of its answer, with fresh blank nodes. `reserve` is told the
-    /// memory needed in all, as that grows. A failure that `SILENT` may hide is [`Error::Invalid`].
+    /// Runs a `SELECT`, and gives the named `columns` of its answer a piece at a time, with fresh blank nodes. The
+    /// pieces count only if the stream ends without an error. `reserve` is told the memory that it needs, whenever that
+    /// changes. A failure that `SILENT` may hide is [`Error::Invalid`].
     fn select<'a>(
         &'a self,
         endpoint: &'a str,
         query: String,
         columns: Vec<String>,
         reserve: &'a mut (dyn FnMut(usize) -> Result<()> + Send),
-    ) -> BoxFuture<'a, Result<AnswerRows>>;
+    ) -> BoxStream<'a, Result<AnswerRows>>;
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -60,11 +63,11 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
                     let (endpoints, mut by_endpoint) = (rows.column(call.endpoint), BTreeMap::<Id, Vec<u32>>::new());
                     (start..terms.end).for_each(|row| by_endpoint.entry(endpoints[row]).or_default().push(row as u32));
                     start = terms.end;
-                    for numbers in by_endpoint.into_values() {
-                        let joined = match request_in_turn(context, call, &rows, &terms, &numbers).await {
+                    for numbers in by_endpoint.values().flat_map(|numbers| requests(call, &terms, numbers)) {
+                        let joined = match request_in_turn(context, call, &rows, &terms, numbers).await {
                             Err(Error::Invalid(why)) if call.remote.is_silent => {
-                                fail_if_too_large(context, call, &rows, &terms, &numbers, &why).await?;
-                                once(context, rows.take(&numbers))
+                                fail_if_too_large(context, call, &rows, &terms, numbers, &why).await?;
+                                once(context, rows.take(numbers))
                             }
                             joined => read(context, Arc::new(joined?)),
                         };
@@ -76,6 +79,23 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
             }
         }
     })
+}
+
+/// Cuts the rows with these `numbers` into requests. A term is written out for each row that has it, so even a few
+/// hundred rows can make a request that is too large.
+fn requests<'a>(call: &Call, terms: &RequestTerms, numbers: &'a [u32]) -> Vec<&'a [u32]> {
+    let (mut requests, mut start, mut bytes) = (Vec::new(), 0, 0);
+    for (position, &row) in numbers.iter().enumerate().filter(|_| !call.is_single_request) {
+        let texts = call.remote.columns.iter().filter_map(|column| terms.get(column.var, row as usize));
+        let row_bytes: usize = texts.map(|term| term.encoded().len()).sum();
+        if position > start && bytes + row_bytes > REQUEST_TEXT_BYTES_MAX {
+            requests.push(&numbers[start..position]);
+            (start, bytes) = (position, 0);
+        }
+        bytes += row_bytes;
+    }
+    requests.push(&numbers[start..]);
+    requests
 }
 
 /// All the rows as one batch.
@@ -192,31 +212,36 @@ async fn request(
     let values = values_block(&row_number, &keys, rows, terms, numbers);
     let query = format!("{base}SELECT * {{ {values}{{ {} }} }}", remote.pattern);
     let names = remote.columns.iter().map(|column| column.name.clone()).chain([row_number]);
-    let answer = federation.select(endpoint, query, names.collect(), reserve).await?;
+    let mut pieces = federation.select(endpoint, query, names.collect(), reserve);
 
-    reserve(3 * answer.terms.size_bytes() + 32 * answer.cells.len())?;
-    let ids = context.intern(&answer.terms.iter().collect::<Vec<_>>()).await?;
-    let id = |solution: usize, position| {
-        ids.get(answer.cells[solution * answer.width + position] as usize)
-            .map_or(Id::UNBOUND, |found| found.0)
-    };
-
-    // Without keys every solution joins every row, so the pairs are made a batch at a time.
-    let (mut joined, mut ours, mut theirs) = (context.buffer(), Vec::new(), Vec::new());
-    let batch_rows = context.batch_rows(0);
-    for solution in 0..answer.rows {
-        let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
-        let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
-        ours.extend_from_slice(owners.ok_or_else(stray)?);
-        theirs.resize(ours.len(), solution);
-        if ours.len() >= batch_rows || solution + 1 == answer.rows {
-            let columns = remote.columns.iter().enumerate().map(|(position, column)| {
-                (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
-            });
-            joined.push(rows.take(&ours).bind(columns))?;
-            context.pace(ours.len()).await?;
-            ours.clear();
-            theirs.clear();
+    let (mut joined, mut piece_grant, batch_rows) =
+        (context.buffer(), context.grant(), context.batch_rows(0));
+    while let Some(answer) = pieces.try_next().await? {
+        piece_grant.reserve_required(
+            3 * answer.terms.size_bytes() + 32 * answer.cells.len(),
+            "the answer of a SERVICE",
+        )?;
+        let ids = context.intern(&answer.terms.iter().collect::<Vec<_>>()).await?;
+        let id = |solution: usize, position| {
+            ids.get(answer.cells[solution * answer.width + position] as usize)
+                .map_or(Id::UNBOUND, |found| found.0)
+        };
+        // Without keys every solution joins every row, so the pairs are made a batch at a time.
+        let (mut ours, mut theirs) = (Vec::new(), Vec::new());
+        for solution in 0..answer.rows {
+            let owners = if keys.is_empty() { Some(numbers) } else { owner(&answer, solution, numbers) };
+            let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
+            ours.extend_from_slice(owners.ok_or_else(stray)?);
+            theirs.resize(ours.len(), solution);
+            if ours.len() >= batch_rows || solution + 1 == answer.rows {
+                let columns = remote.columns.iter().enumerate().map(|(position, column)| {
+                    (column.var, theirs.iter().map(|&solution| id(solution, position)).collect())
+                });
+                joined.push(rows.take(&ours).bind(columns))?;
+                context.pace(ours.len()).await?;
+                ours.clear();
+                theirs.clear();
+            }
         }
     }
     context.count_spill(&joined);

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use hexad_model::{Error, Result};
 use hexad_runtime::File;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Batch;
@@ -78,7 +80,8 @@ impl Buffer {
     }
 }
 
-struct SpillFile {
+/// A file of checksummed records, which counts against the spill quota until it is dropped.
+pub(crate) struct SpillFile {
     share: Arc<Share>,
     path: String,
     /// Its pages are freed by whoever closes it last.
@@ -87,7 +90,7 @@ struct SpillFile {
 }
 
 impl SpillFile {
-    fn create(share: &Arc<Share>) -> Result<Self> {
+    pub fn create(share: &Arc<Share>) -> Result<Self> {
         let (budget, path) = (&share.budget, share.budget.next_spill_path());
         if !budget.disk().exists(SPILL_DIR).map_err(|error| budget.cannot_spill(error))? {
             budget.disk().create_dir(SPILL_DIR).map_err(|error| budget.cannot_spill(error))?;
@@ -96,17 +99,21 @@ impl SpillFile {
         Ok(Self { share: share.clone(), path, file: Arc::new(file), len: 0 })
     }
 
-    fn write(&mut self, batch: &Batch) -> Result<()> {
-        let mut record = postcard::to_extend(batch, vec![0; HEADER_BYTES]).expect("a batch can be encoded");
+    /// Appends a record, and gives its offset.
+    pub fn write(&mut self, value: &impl Serialize) -> Result<u64> {
+        let offset = self.len;
+        let mut record = postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("it is plain data");
         let (header, body) = record.split_at_mut(HEADER_BYTES);
         header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
         self.share.take_spill(record.len() as u64)?;
         self.len += record.len() as u64;
-        self.file.append(&record).map_err(|error| self.share.budget.cannot_spill(error))
+        self.file.append(&record).map_err(|error| self.share.budget.cannot_spill(error))?;
+        Ok(offset)
     }
 
-    fn read(&self, offset: &mut u64) -> Result<Option<Batch>> {
+    /// The record at `offset`, which moves on to the next. `None` at the end.
+    pub fn read<T: DeserializeOwned>(&self, offset: &mut u64) -> Result<Option<T>> {
         if *offset == self.len {
             return Ok(None);
         }

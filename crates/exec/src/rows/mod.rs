@@ -7,6 +7,6 @@ mod order;
 mod table;
 
 pub(crate) use batch::{Batch, Notes, add, multiply};
-pub(crate) use buffer::Buffer;
+pub(crate) use buffer::{Buffer, SpillFile};
 pub(crate) use order::sorted_rows;
 pub(crate) use table::{SievedTable, Table, hash_rows};

@@ -5,42 +5,14 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Error, Id, Result, TermList, TermRef};
+use hexad_model::{Error, Result, TermList};
 use hexad_store::Snapshot;
-use rustc_hash::FxHashMap;
 
 use super::Engine;
-use crate::budget::Grant;
 use crate::protocol::{Intern, Interned, TermsOf, WithEpoch};
 
-/// A map entry, a list entry, and room for both to double.
-const TEMPORARY_TERM_BYTES: usize = 112;
-
-pub(crate) struct TemporaryTerms {
-    ids: FxHashMap<Arc<str>, Id>,
-    terms: Vec<Arc<str>>,
-    bytes: usize,
-    grant: Grant,
-}
-
-impl TemporaryTerms {
-    pub fn new(grant: Grant) -> Self {
-        Self { ids: FxHashMap::default(), terms: Vec::new(), bytes: 0, grant }
-    }
-
-    /// A temporary id wins over a stored one: the term may have been written since it was given out.
-    fn id(&mut self, term: TermRef<'_>, stored: Option<Id>) -> Result<Id> {
-        if let Some(id) = self.ids.get(term.encoded()).copied().or(stored) {
-            return Ok(id);
-        }
-        self.bytes += term.encoded().len() + TEMPORARY_TERM_BYTES;
-        self.grant.reserve_required(self.bytes, "keeping the terms that the query computes")?;
-        let id = Id::temporary(term.kind(), term.bucket(), self.terms.len() as u64);
-        self.terms.push(term.encoded().into());
-        self.ids.insert(self.terms[self.terms.len() - 1].clone(), id);
-        Ok(id)
-    }
-}
+/// Computed terms stay in memory up to this size, however short it is.
+const SPILL_BYTES_MIN: f64 = 262_144.0;
 
 pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithEpoch<Interned>> {
     let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
@@ -48,8 +20,10 @@ pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithE
     state.make_lasting();
     let _alone = state.interning.lock().await;
     let (stored, known_by) = engine.read(request.target, read).await?;
-    let mut temporary = state.temporary_terms.lock();
-    let ids = request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored));
+    let (mut temporary, spill_bytes_min) =
+        (state.temporary_terms.lock(), engine.tuned(SPILL_BYTES_MIN) as usize);
+    let ids =
+        request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored, spill_bytes_min));
     Ok((Interned { ids: ids.collect::<Result<_>>()?, known_by }, Some(state.epoch)))
 }
 
@@ -63,9 +37,8 @@ pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<Wi
             let stored = rest.iter().take_while(|id| !id.is_temporary()).count();
             match &state {
                 Some(state) if stored == 0 => {
-                    let temporary = state.temporary_terms.lock();
-                    let term = temporary.terms.get(first.counter() as usize).ok_or_else(|| lost(&engine))?;
-                    terms.push(TermRef::from_encoded(term));
+                    let mut temporary = state.temporary_terms.lock();
+                    terms.push(temporary.term(first.counter())?.ok_or_else(|| lost(&engine))?);
                 }
                 _ if snapshot.terms_within(
                     &rest[..stored],
@@ -100,7 +73,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::BoxFuture;
-    use hexad_model::{BUCKETS, Bucket, Commit, Layout, ShardChanges, ShardId, Term};
+    use hexad_model::{BUCKETS, Bucket, Commit, Id, Layout, ShardChanges, ShardId, Term};
     use hexad_runtime::sim;
     use hexad_scheduler::{Class, Job, Peers, Scheduler};
     use hexad_store::{Cache, ShardStore};

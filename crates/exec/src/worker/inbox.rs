@@ -16,7 +16,7 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout};
 
 use super::Engine;
-use super::dictionary::TemporaryTerms;
+use super::temporary::TemporaryTerms;
 use crate::budget::{Forecast, Growth, Share};
 use crate::operator::GraphState;
 use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex, SliceId};
@@ -66,7 +66,7 @@ impl AttemptState {
         Self {
             epoch,
             started_at: Instant::now(),
-            temporary_terms: Mutex::new(TemporaryTerms::new(share.grant())),
+            temporary_terms: Mutex::new(TemporaryTerms::new(&share)),
             share,
             interning: tokio::sync::Mutex::default(),
             graphs: GraphState::default(),

@@ -10,6 +10,7 @@ mod inbox;
 mod overlay;
 mod stalls;
 mod task;
+mod temporary;
 mod terms;
 
 use std::collections::VecDeque;
