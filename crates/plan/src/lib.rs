@@ -5,6 +5,7 @@
 //! left open. [`order`] then picks one join at a time *while the query runs*, so each choice sees the real
 //! sizes of all that came before it.
 
+mod cycle;
 mod describe;
 mod identity;
 mod lower;
@@ -13,6 +14,7 @@ mod shape;
 mod tree;
 mod vars;
 
+pub use cycle::cyclic_core;
 pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
 pub use tree::{
     Aggregate, Closure, Dataset, Formula, Graph, Group, Kind, Plan, Program, Remote, RemoteColumn, Select,

@@ -19,8 +19,8 @@ const REQUESTS_PER_GRAPH: usize = 50;
 const REQUESTS_PER_UPDATE: usize = 7;
 
 /// The starts of the steps that `explain=analyze` shows for each way.
-const SEARCH: &[&str] = &["keep what is newly reached"];
-const IN_MEMORY: &[&str] = &["search the components"];
+const SPILLING: &[&str] = &["keep what is newly reached", "sample one in", "keep if pattern"];
+const IN_MEMORY: &[&str] = &["search the components", "multiway join"];
 
 const STEPS: &[&str] = &[
     ":p",
@@ -102,22 +102,22 @@ const FORMS: &[&str] = &[
 #[test]
 fn closures_and_cycles_on_one_shard() -> Result<()> {
     let builder = Cluster::builder().nodes(1).set("scramble_plans", "true");
-    run(Fuzzer::on(builder)?, 1, &[SEARCH, IN_MEMORY].concat())
+    run(Fuzzer::on(builder)?, 1, &[SPILLING, IN_MEMORY].concat())
 }
 
 #[test]
 fn closures_and_cycles_on_many_shards() -> Result<()> {
     let builder =
         Cluster::builder().nodes(4).flag("--zones=1").flag("--shards=7").set("scramble_plans", "true");
-    run(Fuzzer::on(builder)?, 2, &[SEARCH, IN_MEMORY].concat())
+    run(Fuzzer::on(builder)?, 2, &[SPILLING, IN_MEMORY].concat())
 }
 
-/// Only the smallest graphs can be loaded, and what a search has reached goes to disk after a few rows.
+/// Few graphs can be loaded, and what a search has reached goes to disk after a few rows.
 #[test]
 fn closures_and_cycles_with_almost_no_memory() -> Result<()> {
     let builder =
         Cluster::builder().nodes(3).flag("--shards=4").memory("128MiB").set("scramble_plans", "true");
-    run(Fuzzer::on(builder.set("operator_bytes_max", "512").set("batch_rows_max", "4"))?, 3, SEARCH)
+    run(Fuzzer::on(builder.set("operator_bytes_max", "512").set("batch_rows_max", "4"))?, 3, SPILLING)
 }
 
 fn run(mut fuzzer: Fuzzer, stream: u64, expected_steps: &[&str]) -> Result<()> {

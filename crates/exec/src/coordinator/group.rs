@@ -122,6 +122,24 @@ impl<'a> Progress<'a> {
         self.parts[index] = Part::Fragment(fragment);
     }
 
+    /// As [`Progress::put`], for a fragment that has taken in all the parts `joined`. It goes where the first was.
+    fn put_for_all(&mut self, joined: &[usize], fragment: Fragment) {
+        for &part in &joined[1..] {
+            let other = self.atoms[part].clone();
+            self.atoms[joined[0]].absorb(&other);
+        }
+        self.put(joined[0], fragment, joined[0]);
+    }
+
+    /// The triples that are still to be joined, with their positions.
+    fn triples(&self) -> impl Iterator<Item = (usize, &'a Triple)> {
+        let triple = |(position, part): (usize, &Part<'a>)| match part {
+            Part::Triple(triple) => Some((position, *triple)),
+            _ => None,
+        };
+        self.parts.iter().enumerate().filter_map(triple)
+    }
+
     fn forget_what_is_gone(&mut self) {
         let mut is_gone = self.parts.iter().map(|part| matches!(part, Part::Gone));
         self.atoms.retain(|_| is_gone.next() == Some(false));
@@ -240,6 +258,18 @@ impl Coordinator<'_> {
             progress.parts.push(Part::Gone);
             progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
         }
+        if let Some(cycles) = self.choose_cycles(&group.triples, &progress.atoms, later.cap).await? {
+            let patterns: Vec<usize> = cycles.patterns().collect();
+            patterns.iter().for_each(|&part| drop(progress.take(part)));
+            let after = progress.required(&later);
+            match Box::pin(self.join_cycles(&cycles, &group.triples, &progress.filters, &after)).await? {
+                Some(fragment) => progress.put_for_all(&patterns, fragment),
+                None => patterns
+                    .iter()
+                    .for_each(|&part| progress.parts[part] = Part::Triple(&group.triples[part])),
+            }
+            progress.forget_what_is_gone();
+        }
         progress.defer_if_large();
         while progress.refill() {
             for step in order::steps(&progress.atoms, self.shards()) {
@@ -297,6 +327,18 @@ impl Coordinator<'_> {
             }
             _ => unreachable!("a step names an atom that is still to be joined"),
         };
+        let closing = self.closing_patterns(&fragment, triple, step.rows, progress.triples());
+        if !closing.is_empty() {
+            let (mut joined, mut triples) = (vec![step.fragment, part], vec![triple]);
+            for (position, other) in closing {
+                progress.take(position);
+                joined.push(position);
+                triples.push(other);
+            }
+            let closed = Box::pin(self.close_cycle(fragment, &triples, &progress.required(required))).await?;
+            progress.put_for_all(&joined, closed);
+            return Ok(false);
+        }
         let (after, fan_out) =
             (progress.required(required), step.rows / step.rows_before.max(f64::MIN_POSITIVE));
         if triple.vars().any(|var| fragment.vars.contains(var) && !fragment.certain.contains(var)) {

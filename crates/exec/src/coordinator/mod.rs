@@ -6,13 +6,14 @@
 //!
 //! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
 //! places each one. `correlate` has `OPTIONAL`, `EXISTS`, `MINUS` and `SERVICE`, `equality` the joins on `=`,
-//! `closure` the paths, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
+//! `closure` the paths, `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
 
 mod answer;
 mod chain;
 mod closure;
 mod correlate;
+mod cycle;
 mod ending;
 mod equality;
 mod evaluate;

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Coordinator, Fragment};
 use crate::operator::{GraphOp, Load, Loaded, Op};
-use crate::protocol::Route;
+use crate::protocol::{Route, ShardIndex};
 
 /// Every copy is shipped in full, so more than this many would cost more time than they save.
 const COPIES_MAX: f64 = 64.0;
@@ -17,16 +17,22 @@ impl Coordinator<'_> {
         bytes <= self.tuned(self.context.engine.budget.limits.operator_bytes as f64)
     }
 
-    /// Sends `edges` to a shard on each of about `copies` nodes. Gives the reports of those that had room.
+    /// Sends `edges` to a shard on each of about `copies` nodes, other than those of the `holders`. Gives the
+    /// reports of those that had room.
     pub(super) async fn load_graph(
         &mut self,
         edges: Fragment,
         load: Load,
         copies: f64,
+        holders: &[ShardIndex],
     ) -> Result<Vec<Loaded>> {
-        let (mut shards, mut nodes) = (self.receivers(f64::INFINITY), FxHashSet::default());
+        let mut nodes: FxHashSet<_> = holders.iter().map(|&shard| self.context.header.node(shard)).collect();
+        let mut shards = self.receivers(f64::INFINITY);
         shards.retain(|&shard| nodes.insert(self.context.header.node(shard)));
         shards.truncate(copies.ceil().clamp(1.0, COPIES_MAX) as usize);
+        if shards.is_empty() {
+            return Ok(Vec::new());
+        }
         let copied = self.run(edges, Route::To(shards)).await?;
         let reports =
             self.collect(copied.then(Op::Graph(GraphOp::Load(load))).narrowed(&VarSet::default())).await?;

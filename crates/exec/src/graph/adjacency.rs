@@ -91,6 +91,27 @@ impl Adjacency {
         Ok(Self { starts, targets })
     }
 
+    /// The same edges in the other direction. Each list is sorted.
+    pub async fn reversed(&self, meter: &mut Meter<'_>) -> Result<Self> {
+        let mut starts = vec![0u32; self.nodes() + 2];
+        for targets in self.targets.chunks(PIECE_EDGES) {
+            targets.iter().for_each(|&to| starts[to as usize + 2] += 1);
+            meter.charge(targets.len()).await?;
+        }
+        (1..starts.len()).for_each(|node| starts[node] += starts[node - 1]);
+        let mut targets = vec![0; self.targets.len()];
+        for from in 0..self.nodes() as Node {
+            for &to in self.of(from) {
+                let next = &mut starts[to as usize + 1];
+                targets[*next as usize] = from;
+                *next += 1;
+            }
+            meter.charge(1 + 2 * self.of(from).len()).await?;
+        }
+        starts.pop();
+        Ok(Self { starts, targets })
+    }
+
     pub fn nodes(&self) -> usize {
         self.starts.len() - 1
     }

@@ -8,17 +8,26 @@
 //! adjacency    numbers the nodes, and builds the arrays
 //! components   strongly connected components, and the acyclic graph between them
 //! reach        bit-parallel search of that graph
+//! tries        the relations of a cyclic pattern, in both directions
+//! sampling     estimates their join, and orders its variables
+//! multiway     the worst-case optimal join
 //! ```
 
 mod adjacency;
 mod components;
+mod multiway;
 mod reach;
+mod sampling;
+mod tries;
 
 use hexad_model::Result;
 
 pub(crate) use self::adjacency::{Adjacency, EdgeLists, Node, Numbering};
 pub(crate) use self::components::Condensation;
+pub(crate) use self::multiway::{Multiway, Part};
 pub(crate) use self::reach::{Counters, Mask, Search};
+pub(crate) use self::sampling::{JoinOrder, choose_order};
+pub(crate) use self::tries::{Edge, Shape, Tries, VARS_MAX};
 use crate::worker::Context;
 
 /// Following an edge in memory costs about this many times less than handling a row.

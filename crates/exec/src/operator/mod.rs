@@ -20,7 +20,10 @@ use hexad_plan::Var;
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::graph::{End, GraphOp, GraphState, Load, Loaded, Reach, read_visited};
+pub(crate) use self::graph::{
+    CHOICES_MAX, Choice, Degree, End, GraphOp, GraphState, Intersect, Load, Loaded, Purpose, Reach, id_of,
+    number_of, read_visited,
+};
 pub(crate) use self::join::{Join, JoinKind};
 pub(crate) use self::matching::{Graphs, Match, Place};
 pub(crate) use self::reduce::{Fold, Function, Reduce};

@@ -121,6 +121,11 @@ impl Context {
         self.snapshot.as_ref().expect("only shards read indexes")
     }
 
+    /// A layout that is no older than the attempt's.
+    pub async fn layout(&self) -> Result<Arc<hexad_model::Layout>> {
+        self.engine.catch_up(self.header.id, self.engine.host.layout(self.header.layout_version)).await
+    }
+
     pub fn grant(&self) -> Grant {
         self.state.share.grant()
     }

@@ -10,7 +10,7 @@ use hexad_plan::VarSet;
 use super::Path;
 use crate::coordinator::{Coordinator, Fragment, RequiredProperties};
 use crate::graph::Condensation;
-use crate::operator::{End, Fold, GraphOp, Load, Op, Reach, Reduce};
+use crate::operator::{End, Fold, GraphOp, Load, Op, Purpose, Reach, Reduce};
 use crate::protocol::Route;
 
 /// What it costs, in rows of a search among the shards: for each edge, and for its own stages.
@@ -57,9 +57,10 @@ impl Coordinator<'_> {
             End::Count => edges.rows / EDGES_PER_COPY_TO_COUNT,
             End::Origin => 1.0,
         };
-        let load = Load { graph: self.fresh_number(), from: path.from, to: path.to };
+        let load =
+            Load { graph: self.fresh_number(), from: path.from, to: path.to, purpose: Purpose::Closure };
         let reach = Reach { graph: load.graph, origin, end, zero_steps: path.closure.zero_steps };
-        let loaded = self.load_graph(edges.clone(), load, self.tuned(copies)).await?;
+        let loaded = self.load_graph(edges.clone(), load, self.tuned(copies), &[]).await?;
         if loaded.is_empty() {
             return Ok(None);
         }

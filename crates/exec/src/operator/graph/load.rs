@@ -1,12 +1,18 @@
 //! Reads edges into memory, for a later stage on the same shard.
 
+use std::sync::Arc;
+
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Error, Result};
 use hexad_plan::Var;
 use serde::{Deserialize, Serialize};
 
-use crate::graph::{Adjacency, Condensation, EdgeLists, Meter, Numbering};
+use super::number_of;
+use crate::budget::Grant;
+use crate::graph::{
+    Adjacency, Condensation, EdgeLists, JoinOrder, Meter, Numbering, Shape, Tries, choose_order,
+};
 use crate::operator::Rows;
 use crate::protocol::{RelationId, ShardIndex};
 use crate::rows::{Batch, Notes};
@@ -21,12 +27,27 @@ pub(crate) struct Load {
     pub graph: RelationId,
     pub from: Var,
     pub to: Var,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Closure,
+    /// The variable `relation` says which relation of the shape each edge belongs to.
+    Join {
+        relation: Var,
+        shape: Shape,
+    },
 }
 
 /// A shard's word that it holds the graph. It travels as the note of the one row that [`Load`] gives.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Loaded {
     pub shard: ShardIndex,
+    /// Of its node.
+    pub cores: usize,
+    /// For a join.
+    pub order: Option<JoinOrder>,
 }
 
 impl Loaded {
@@ -43,30 +64,63 @@ impl Loaded {
 }
 
 /// Gives no row if there is no room for the graph.
-pub(super) fn load<'a>(context: &'a Context, load: &'a Load, mut input: Rows<'a>) -> Rows<'a> {
+pub(super) fn load<'a>(context: &'a Context, load: &'a Load, input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
         let (mut grant, mut meter) = (context.grant(), Meter::new(context));
-        let (mut numbering, mut edges, mut edge_count) = (Numbering::default(), EdgeLists::default(), 0);
-        while let Some(batch) = input.try_next().await? {
-            let (sources, targets) = (batch.column(load.from), batch.column(load.to));
-            for (sources, targets) in sources.chunks(PIECE_EDGES).zip(targets.chunks(PIECE_EDGES)) {
-                edge_count += sources.len();
-                let nodes_max = numbering.len() + 2 * sources.len();
-                let bytes = nodes_max * (Numbering::NODE_BYTES_MAX + Condensation::NODE_BYTES_MAX)
-                    + edge_count * Condensation::EDGE_BYTES_MAX;
-                if !grant.try_reserve_spillable(bytes) {
-                    return;
-                }
-                for (&from, &to) in sources.iter().zip(targets) {
-                    edges.push(numbering.insert(from), numbering.insert(to));
-                }
-                meter.charge(8 * sources.len()).await?;
+        let Some((numbering, mut relations)) = read_edges(load, input, &mut grant, &mut meter).await? else { return };
+        let (state, key, env) = (&context.state.graphs, (load.graph, context.shard), &context.engine.env);
+        context.state.make_lasting();
+        let order = match &load.purpose {
+            Purpose::Closure => {
+                let adjacency = Adjacency::new(numbering.len(), relations.remove(0), &mut meter).await?;
+                let condensation = Condensation::new(numbering, adjacency, &mut meter).await?;
+                state.condensations.lock().insert(key, (condensation, grant));
+                None
+            }
+            Purpose::Join { shape, .. } => {
+                let tries = Tries::new(shape.clone(), numbering.ids, relations, &mut meter).await?;
+                let order = choose_order(&tries, &env.random.fork(), &mut meter).await?;
+                state.tries.lock().insert(key, (Arc::new((tries, grant)), 0));
+                Some(order)
+            }
+        };
+        yield Loaded { shard: context.shard, cores: env.cpu.cores(), order }.as_row();
+    })
+}
+
+/// Numbers the nodes, and collects the edges of each relation. `grant` then also covers what will be built of them.
+async fn read_edges(
+    load: &Load,
+    mut input: Rows<'_>,
+    grant: &mut Grant,
+    meter: &mut Meter<'_>,
+) -> Result<Option<(Numbering, Vec<EdgeLists>)>> {
+    let (relations, relation_var, node_bytes, edge_bytes) = match &load.purpose {
+        Purpose::Closure => (1, None, Condensation::NODE_BYTES_MAX, Condensation::EDGE_BYTES_MAX),
+        Purpose::Join { relation, shape } => {
+            (shape.relations, Some(*relation), Tries::node_bytes_max(shape), Tries::EDGE_BYTES_MAX)
+        }
+    };
+    let mut relations: Vec<EdgeLists> = (0..relations).map(|_| EdgeLists::default()).collect();
+    let (mut numbering, mut edges) = (Numbering::default(), 0);
+    while let Some(batch) = input.try_next().await? {
+        let (sources, targets) = (batch.column(load.from), batch.column(load.to));
+        let tags = relation_var.map(|var| batch.column(var));
+        for start in (0..batch.len).step_by(PIECE_EDGES) {
+            let rows = start..batch.len.min(start + PIECE_EDGES);
+            edges += rows.len();
+            let nodes_max = numbering.len() + 2 * rows.len();
+            if !grant.try_reserve_spillable(
+                nodes_max * (Numbering::NODE_BYTES_MAX + node_bytes) + edges * edge_bytes,
+            ) {
+                return Ok(None);
+            }
+            meter.charge(8 * rows.len()).await?;
+            for row in rows {
+                let relation = tags.as_ref().map_or(0, |tags| number_of(tags[row]) as usize);
+                relations[relation].push(numbering.insert(sources[row]), numbering.insert(targets[row]));
             }
         }
-        let adjacency = Adjacency::new(numbering.len(), edges, &mut meter).await?;
-        let condensation = Condensation::new(numbering, adjacency, &mut meter).await?;
-        context.state.make_lasting();
-        context.state.graphs.condensations.lock().insert((load.graph, context.shard), (condensation, grant));
-        yield Loaded { shard: context.shard }.as_row();
-    })
+    }
+    Ok(Some((numbering, relations)))
 }

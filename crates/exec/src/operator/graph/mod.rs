@@ -4,6 +4,8 @@
 //! edges loads them, if it has room, and says so. The second runs only on shards that did. If none did, the
 //! coordinator takes a way that can spill.
 
+mod degree;
+mod intersect;
 mod load;
 mod reach;
 mod visited;
@@ -11,19 +13,21 @@ mod visited;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use hexad_model::Result;
+use hexad_model::{Error, Id, Inline, Result};
 use hexad_plan::Var;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::load::{Load, Loaded};
+pub(crate) use self::degree::{CHOICES_MAX, Choice, Degree};
+pub(crate) use self::intersect::Intersect;
+pub(crate) use self::load::{Load, Loaded, Purpose};
 pub(crate) use self::reach::{End, Reach};
 use self::visited::Visited;
 pub(crate) use self::visited::read_visited;
 use super::Rows;
 use crate::budget::Grant;
-use crate::graph::Condensation;
+use crate::graph::{Condensation, Tries};
 use crate::protocol::{RelationId, ShardIndex};
 use crate::worker::Context;
 
@@ -36,6 +40,17 @@ pub(crate) enum GraphOp {
     },
     Load(Load),
     Reach(Reach),
+    Intersect(Intersect),
+    Degree(Degree),
+    /// Keeps the rows for which [`Degree`] has left the choice with this number in `least`.
+    KeepChoice {
+        least: Var,
+        number: usize,
+    },
+    /// Keeps one row in so many, at random.
+    Sample {
+        stride: u64,
+    },
 }
 
 impl GraphOp {
@@ -46,6 +61,10 @@ impl GraphOp {
             Self::Unseen { set, vars } => Ok(visited::unseen(context, *set, vars, input)),
             Self::Load(load) => Ok(load::load(context, load, input)),
             Self::Reach(reach) => reach::reach(context, reach, input),
+            Self::Intersect(join) => intersect::intersect(context, join, input),
+            Self::Degree(degree) => Ok(degree::degree(context, degree, input)),
+            Self::KeepChoice { least, number } => Ok(degree::keep_choice(*least, *number, input)),
+            Self::Sample { stride } => Ok(degree::sample(context, *stride, input)),
         };
         rows.unwrap_or_else(|error| futures::stream::iter([Err(error)]).boxed())
     }
@@ -54,7 +73,14 @@ impl GraphOp {
     pub fn describe(&self, vars_text: impl Fn(&[Var]) -> String) -> String {
         match self {
             Self::Unseen { .. } => "keep what is newly reached".into(),
-            Self::Load(_) => "find the strongly connected components".into(),
+            Self::Load(Load { purpose: Purpose::Closure, .. }) => {
+                "find the strongly connected components".into()
+            }
+            Self::Load(_) => "load the edges, and sample their join".into(),
+            Self::Intersect(join) => format!("multiway join of {}", vars_text(&join.vars)),
+            Self::Degree(degree) => format!("count the edges of {}", vars_text(&[degree.node])),
+            Self::KeepChoice { number, .. } => format!("keep if pattern {} has the fewest edges", number + 1),
+            Self::Sample { stride } => format!("sample one in {stride}"),
             Self::Reach(reach) => format!("search the components from {}", vars_text(&[reach.origin])),
         }
     }
@@ -65,12 +91,30 @@ impl GraphOp {
 pub(crate) struct GraphState {
     visited: Entries<Arc<tokio::sync::Mutex<Visited>>>,
     condensations: Entries<(Condensation, Grant)>,
+    /// Each with the number of tasks that have begun to use it.
+    tries: Entries<(Arc<(Tries, Grant)>, usize)>,
 }
 
 type Entries<T> = Mutex<FxHashMap<(RelationId, ShardIndex), T>>;
 
-/// Takes an entry of the [`GraphState`]. It is missing only if the node has restarted or given the attempt up.
+/// Takes an entry of the [`GraphState`].
 fn take<T>(context: &Context, entries: &Entries<T>, number: RelationId) -> Result<T> {
     let entry = entries.lock().remove(&(number, context.shard));
-    entry.ok_or_else(|| context.engine.cannot("what an earlier stage left here was lost"))
+    entry.ok_or_else(|| lost(context))
+}
+
+/// An entry is missing only if the node has restarted, or given the attempt up.
+fn lost(context: &Context) -> Error {
+    context.engine.cannot("what an earlier stage left here was lost")
+}
+
+/// Lets a column hold a number that is no term of the query's, such as a count.
+pub(crate) fn id_of(number: u64) -> Id {
+    Inline::Integer(number as i64).id().expect("nothing is counted as far as 2^59")
+}
+
+/// The inverse of [`id_of`].
+pub(crate) fn number_of(id: Id) -> u64 {
+    let Some(Inline::Integer(number)) = Inline::from_id(id) else { unreachable!("the column holds numbers") };
+    number as u64
 }

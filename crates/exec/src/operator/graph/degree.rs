@@ -1,0 +1,97 @@
+//! Tells how many rows a pattern would give for each row, without making them.
+
+use async_stream::try_stream;
+use futures::TryStreamExt;
+use hexad_model::{HubState, Id, Order, Side};
+use hexad_plan::Var;
+use serde::{Deserialize, Serialize};
+
+use super::{id_of, number_of};
+use crate::operator::{Rows, map};
+use crate::rows::sorted_rows;
+use crate::worker::Context;
+
+/// The most patterns that can be compared.
+pub(crate) const CHOICES_MAX: usize = 4;
+/// An estimate seeks twice in each layer of the store, which costs about as much as handling this many rows.
+const ESTIMATE_ROWS: usize = 50;
+
+/// For rows that are on the shard of their `node`. Keeps in `least` the least [`Choice`] that each row has met.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Degree {
+    pub predicate: Id,
+    pub node: Var,
+    /// Which end of the pattern the node is.
+    pub side: Side,
+    pub choice: usize,
+    pub least: Var,
+}
+
+/// One of the patterns that could extend a row, and about how many matches it has for the row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Choice {
+    pub degree: u64,
+    pub number: usize,
+}
+
+impl Choice {
+    pub fn from_id(id: Id) -> Self {
+        Self { degree: number_of(id) / CHOICES_MAX as u64, number: number_of(id) as usize % CHOICES_MAX }
+    }
+
+    fn id(self) -> Id {
+        id_of(self.degree * CHOICES_MAX as u64 + self.number as u64)
+    }
+}
+
+pub(super) fn degree<'a>(context: &'a Context, degree: &'a Degree, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let layout = context.layout().await?;
+        let order = if degree.side == Side::Subject { Order::Pso } else { Order::Pos };
+        while let Some(mut batch) = input.try_next().await? {
+            let mut least = batch.remove(degree.least).unwrap_or_else(|| vec![Id::UNBOUND; batch.len]);
+            let nodes = batch.column(degree.node);
+            for rows in sorted_rows(&nodes).chunk_by(|&a, &b| nodes[a as usize] == nodes[b as usize]) {
+                let node = nodes[rows[0] as usize];
+                // This shard has only its fair share of the edges into a hub.
+                let is_spread =
+                    order == Order::Pos && layout.hubs.state(node, context.header.commit) != HubState::Plain;
+                let entries = context.snapshot().estimate(order, &[degree.predicate, node])?.entries;
+                let shares = if is_spread { context.shards() as u64 } else { 1 };
+                let choice = Choice { degree: entries * shares, number: degree.choice };
+                for &row in rows {
+                    let known = &mut least[row as usize];
+                    if !known.is_bound() || choice < Choice::from_id(*known) {
+                        *known = choice.id();
+                    }
+                }
+                context.pace(ESTIMATE_ROWS + rows.len()).await?;
+            }
+            yield batch.bind([(degree.least, least)]);
+        }
+    })
+}
+
+/// Keeps the rows whose [`Choice`] in `least` has this `number`, and drops that column.
+pub(super) fn keep_choice(least: Var, number: usize, input: Rows<'_>) -> Rows<'_> {
+    map(input, move |mut batch| {
+        let choices = batch.remove(least).unwrap_or_default();
+        batch.filter(|row| Choice::from_id(choices[row]).number == number)
+    })
+}
+
+/// Keeps one row at random from each `stride` in a row.
+pub(super) fn sample<'a>(context: &'a Context, stride: u64, input: Rows<'a>) -> Rows<'a> {
+    let random = context.engine.env.random.fork();
+    let (mut first_row, mut next, mut stratum) = (0, random.below(stride), 0);
+    map(input, move |batch| {
+        let mut rows = Vec::new();
+        while next < first_row + batch.len as u64 {
+            rows.push((next - first_row) as u32);
+            stratum += 1;
+            next = stratum * stride + random.below(stride);
+        }
+        first_row += batch.len as u64;
+        batch.take(&rows)
+    })
+}
