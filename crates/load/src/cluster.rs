@@ -7,18 +7,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result, Shard, ShardId};
+use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
 use hexad_node::load::{ADDRESSEE_HEADER, Call, GetEpoch, GetLayout, addressee};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use reqwest::header::HeaderValue;
+use reqwest::{Method, RequestBuilder, StatusCode};
 
+use crate::liveness::Liveness;
 use crate::progress::Stop;
 
 /// How long to keep trying when nothing that could answer does.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const SLOW_FAILURE: Duration = Duration::from_secs(1);
-/// A node that was slow to fail is tried last for this long, so that a frozen one costs few timeouts.
-const SUSPECT_FOR: Duration = Duration::from_secs(10);
 /// The node that the user named, whose own id we need not know.
 const ENDPOINT: NodeId = NodeId::MAX;
 /// How many other nodes are asked for what any node can answer, in one round.
@@ -32,31 +32,75 @@ pub struct Connection {
     pub endpoint: String,
 }
 
+/// Makes the requests of one role.
+struct Requests {
+    http: reqwest::Client,
+    /// The graph that the load is confined to, if the client lacks the admin role.
+    confined_to: Option<HeaderValue>,
+}
+
+impl Requests {
+    fn request(&self, method: Method, base: &str, path: &str) -> RequestBuilder {
+        let request = match &self.confined_to {
+            Some(graph) => {
+                self.http.request(method, format!("{base}{PATH_PREFIX}{path}")).header(GRAPH_HEADER, graph)
+            }
+            None => self.http.request(method, format!("{base}{path}")),
+        };
+        request.header("content-type", "application/octet-stream")
+    }
+
+    fn call<C: Call>(&self, base: &str, body: Bytes) -> RequestBuilder {
+        self.request(Method::POST, base, C::PATH).timeout(C::TIMEOUT).body(body)
+    }
+}
+
 pub(crate) struct Cluster {
-    pub connection: Connection,
+    endpoint: String,
+    requests: Requests,
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
+    pub liveness: Liveness,
     /// The endpoint's. Only nodes of this epoch are listened to.
     epoch: Epoch,
     layout: Mutex<Arc<Layout>>,
-    failed_at: Mutex<FxHashMap<NodeId, Instant>>,
 }
 
 impl Cluster {
-    pub async fn connect(mut connection: Connection) -> Result<Self> {
-        connection.endpoint.truncate(connection.endpoint.trim_end_matches('/').len());
-        let Connection { http, endpoint } = &connection;
-        let epoch = post::<GetEpoch>(http, endpoint, None, encode(&GetEpoch)?).await?;
-        let request = encode(&GetLayout { at_least: 0 })?;
-        let layout = post::<GetLayout>(http, endpoint, Some(addressee(epoch, None)), request).await?;
+    /// Connects with the admin role.
+    pub async fn connect(connection: Connection) -> Result<Self> {
+        Self::connect_for(connection, None).await
+    }
+
+    /// Connects with the admin role if the client has it, and otherwise for a load that is confined to `graph`.
+    pub async fn connect_for(connection: Connection, graph: Option<&str>) -> Result<Self> {
+        let Connection { http, endpoint } = connection;
+        let endpoint = endpoint.trim_end_matches('/').to_owned();
+        let mut requests = Requests { http: http.clone(), confined_to: None };
+        let mut reply =
+            Reply::to(&endpoint, requests.call::<GetEpoch>(&endpoint, encode(&GetEpoch)?)).await?;
+        if let (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, Some(graph)) = (reply.status, graph) {
+            let graph = HeaderValue::from_bytes(graph.as_bytes()).expect("an IRI has no control characters");
+            requests.confined_to = Some(graph);
+            reply = Reply::to(&endpoint, requests.call::<GetEpoch>(&endpoint, encode(&GetEpoch)?)).await?;
+        }
+        let epoch = reply.decode::<GetEpoch>(&endpoint)?;
+        let request = requests.call::<GetLayout>(&endpoint, encode(&GetLayout { at_least: 0 })?);
+        let reply = Reply::to(&endpoint, request.header(ADDRESSEE_HEADER, addressee(epoch, None))).await?;
         Ok(Self {
-            connection,
+            layout: Mutex::new(Arc::new(reply.decode::<GetLayout>(&endpoint)?)),
+            endpoint,
+            requests,
             runtime: tokio::runtime::Handle::current(),
             stop: Arc::default(),
+            liveness: Liveness::new(http),
             epoch,
-            layout: Mutex::new(Arc::new(layout)),
-            failed_at: Mutex::default(),
         })
+    }
+
+    /// Whether the nodes take only lists of one graph's triples from this client, and no store files.
+    pub fn is_confined(&self) -> bool {
+        self.requests.confined_to.is_some()
     }
 
     /// The newest that was fetched.
@@ -74,6 +118,7 @@ impl Cluster {
         Ok(layout.clone())
     }
 
+    /// After [`Error::Timeout`] some node may have carried the call out. After any other error none has.
     pub fn ask_anyone<C: Call>(&self, call: &C) -> Result<C::Reply> {
         self.ask_in_turn(call, || {
             use rand::seq::IndexedRandom;
@@ -97,7 +142,9 @@ impl Cluster {
             Ok(nodes)
         });
         reply.map_err(|error| match error {
-            Error::Unavailable(reason) => Error::Unavailable(format!("shard {shard}: {reason}")),
+            Error::Unavailable(reason) | Error::Timeout(reason) => {
+                Error::Unavailable(format!("shard {shard}: {reason}"))
+            }
             other => other,
         })
     }
@@ -110,23 +157,27 @@ impl Cluster {
         let request = encode(call)?;
         let started = Instant::now();
         let mut failure = Error::Unavailable("no node serves it".into());
-        loop {
+        let mut is_in_doubt = false;
+        'rounds: while started.elapsed() <= PATIENCE {
             let mut nodes = round()?;
-            nodes.sort_by_key(|&node| self.is_suspect(node));
+            nodes.sort_by_key(|&node| self.liveness.is_suspect(node));
             for node in nodes {
-                match self.runtime.block_on(self.post_to::<C>(node, request.clone())) {
-                    Err(error @ Error::Unavailable(_)) => failure = error,
-                    reply => return reply,
+                failure = match self.runtime.block_on(self.post_to::<C>(node, request.clone())) {
+                    Ok(reply) => return Ok(reply),
+                    Err(error) => error,
+                };
+                is_in_doubt |= matches!(failure, Error::Timeout(_));
+                if !is_transient(&failure) || started.elapsed() > PATIENCE {
+                    break 'rounds;
                 }
-                if started.elapsed() > PATIENCE {
-                    break;
-                }
-            }
-            if started.elapsed() > PATIENCE {
-                return Err(failure);
             }
             std::thread::sleep(RETRY_PAUSE);
         }
+        Err(match failure {
+            Error::Timeout(_) => failure,
+            _ if is_in_doubt => Error::Timeout(failure.to_string()),
+            _ => failure,
+        })
     }
 
     /// One try at one node.
@@ -134,36 +185,28 @@ impl Cluster {
         self.post_to::<C>(node, encode(call)?).await
     }
 
-    async fn post_to<C: Call>(&self, node: NodeId, request: Bytes) -> Result<C::Reply> {
-        let (url, addressee) = (self.url_of(node)?, self.addressee(node));
-        self.watch(node, post::<C>(&self.connection.http, &url, Some(addressee), request)).await
+    async fn post_to<C: Call>(&self, node: NodeId, body: Bytes) -> Result<C::Reply> {
+        let base = self.url_of(node)?;
+        let request = self.requests.call::<C>(&base, body).header(ADDRESSEE_HEADER, self.addressee(node));
+        self.liveness.watch(node, &base, async { Reply::to(&base, request).await?.decode::<C>(&base) }).await
+    }
+
+    /// A request that puts a file at `path` on `node`, whose URL is `base`.
+    pub fn put(&self, node: NodeId, base: &str, path: &str) -> RequestBuilder {
+        self.requests.request(Method::PUT, base, path).header(ADDRESSEE_HEADER, self.addressee(node))
     }
 
     /// The value of [`ADDRESSEE_HEADER`] in a request to `node`.
-    pub fn addressee(&self, node: NodeId) -> String {
+    fn addressee(&self, node: NodeId) -> String {
         addressee(self.epoch, Some(node).filter(|&node| node != ENDPOINT))
-    }
-
-    /// Suspects `node` if a request to it is slow to fail. One that fails at once costs nothing to try again.
-    pub async fn watch<T>(&self, node: NodeId, request: impl Future<Output = Result<T>>) -> Result<T> {
-        let started = Instant::now();
-        let reply = request.await;
-        if reply.is_err() && started.elapsed() > SLOW_FAILURE {
-            self.failed_at.lock().insert(node, Instant::now());
-        }
-        reply
     }
 
     pub fn url_of(&self, node: NodeId) -> Result<String> {
         match self.layout().placement.member(node) {
             Some(member) => Ok(member.http.trim_end_matches('/').to_owned()),
-            None if node == ENDPOINT => Ok(self.connection.endpoint.clone()),
+            None if node == ENDPOINT => Ok(self.endpoint.clone()),
             None => Err(Error::Unavailable(format!("node {node} has left the cluster"))),
         }
-    }
-
-    pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.failed_at.lock().get(&node).is_some_and(|failed| failed.elapsed() < SUSPECT_FOR)
     }
 }
 
@@ -171,35 +214,50 @@ fn encode(call: &impl Call) -> Result<Bytes> {
     postcard::to_stdvec(call).map(Bytes::from).map_err(|error| Error::Internal(error.to_string()))
 }
 
-async fn post<C: Call>(
-    http: &reqwest::Client,
-    base: &str,
-    addressee: Option<String>,
-    body: Bytes,
-) -> Result<C::Reply> {
-    let mut request = http.post(format!("{base}{}", C::PATH)).timeout(C::TIMEOUT).body(body);
-    if let Some(addressee) = addressee {
-        request = request.header(ADDRESSEE_HEADER, addressee);
-    }
-    let reply = send(base, request).await?;
-    let strange = |_| Error::Invalid(format!("{base} does not answer like a node of this version of hexad"));
-    postcard::from_bytes(&reply).map_err(strange)
+/// Whether another node, or a later try, might do better.
+pub(crate) fn is_transient(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(_) | Error::Timeout(_))
 }
 
-/// Whatever another node or a later try might do better is [`Error::Unavailable`].
-pub(crate) async fn send(base: &str, request: reqwest::RequestBuilder) -> Result<Bytes> {
-    let broken = |error: reqwest::Error| {
-        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
-        Error::Unavailable(format!("{base}: {}", causes.last().unwrap_or(&error)))
-    };
-    let response = request.header("content-type", "application/octet-stream").send().await.map_err(broken)?;
-    let status = response.status();
-    let body = response.bytes().await.map_err(broken)?;
-    if status.is_success() {
-        return Ok(body);
+/// What a node answered. Its errors are [`Error::Timeout`] if the node may have carried the request out,
+/// [`Error::Unavailable`] if it has not but might later, and [`Error::Invalid`] if it never will.
+pub(crate) struct Reply {
+    status: StatusCode,
+    body: Bytes,
+}
+
+impl Reply {
+    /// Sends `request` to the node at `base`.
+    pub async fn to(base: &str, request: RequestBuilder) -> Result<Self> {
+        let broken = |error: reqwest::Error| {
+            let causes =
+                std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
+            let message = format!("{base}: {}", causes.last().unwrap_or(&error));
+            if error.is_connect() { Error::Unavailable(message) } else { Error::Timeout(message) }
+        };
+        let response = request.send().await.map_err(broken)?;
+        Ok(Self { status: response.status(), body: response.bytes().await.map_err(broken)? })
     }
-    let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-    let message = format!("{base} answered {status}: {}", problem["detail"].as_str().unwrap_or("no details"));
-    let is_our_fault = status.is_client_error() && status != reqwest::StatusCode::TOO_MANY_REQUESTS;
-    Err(if is_our_fault { Error::Invalid(message) } else { Error::Unavailable(message) })
+
+    /// The body, if the status is one of success.
+    pub fn accept(self, base: &str) -> Result<Bytes> {
+        let Self { status, body } = self;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        let message =
+            format!("{base} answered {status}: {}", problem["detail"].as_str().unwrap_or("no details"));
+        Err(match status {
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Error::Unavailable(message),
+            _ if status.is_client_error() => Error::Invalid(message),
+            _ => Error::Timeout(message),
+        })
+    }
+
+    fn decode<C: Call>(self, base: &str) -> Result<C::Reply> {
+        let strange =
+            |_| Error::Invalid(format!("{base} does not answer like a node of this version of hexad"));
+        postcard::from_bytes(&self.accept(base)?).map_err(strange)
+    }
 }

@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, Connection};
 use crate::input::source::{Source, parse_format};
-use crate::load::{Failure, Inputs, Report};
+use crate::load::{Failure, Inputs, Report, StagedReport};
 use crate::settings::Settings;
 
 const NOTHING_CHANGED: u8 = 1;
@@ -29,9 +29,12 @@ pub struct LoadArgs {
     /// The syntax: nt, nq, ttl, trig or rdf [default: from each file's name; nq, which includes nt, for pipes]
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
-    /// The graph for triples that name none [default: the default graph]
+    /// The graph for triples that name none; with it, the write role is enough [default: the default graph]
     #[arg(long, value_name = "IRI", value_parser = |iri: &str| NamedNode::new(iri))]
     graph: Option<NamedNode>,
+    /// Remove what the graph holds in the same commit, so that it then holds exactly these files
+    #[arg(long, requires = "graph")]
+    replace: bool,
     /// What relative IRIs are resolved against [default: each file's own URL]
     #[arg(long, value_name = "IRI")]
     base: Option<String>,
@@ -70,7 +73,7 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
     if args.files.is_empty() {
         args.files.push("-".into());
     }
-    let settings = Settings { graph: args.graph, ..args.resources.settings() };
+    let settings = Settings { graph: args.graph, replaces_graph: args.replace, ..args.resources.settings() };
     let sources = args.files.iter().map(|path| Source::from_path(path, args.format, args.base.as_deref()));
     let sources = match args.files.iter().filter(|path| path.as_os_str() == "-").count() {
         0 | 1 => sources.collect(),
@@ -84,15 +87,17 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
 
 pub(crate) async fn run(
     connection: Connection,
-    settings: Settings,
+    mut settings: Settings,
     inputs: impl FnOnce(&Cluster) -> Result<Inputs> + Send + 'static,
 ) -> ExitCode {
     let quiet = settings.quiet;
-    let load = move |cluster: &Cluster| {
-        crate::load::load(cluster, &inputs(cluster).map_err(Failure::NothingChanged)?, &settings)
-    };
-    let outcome = match Cluster::connect(connection).await {
+    let outcome = match Cluster::connect_for(connection, settings.graph.as_ref().map(NamedNode::as_str)).await
+    {
         Ok(cluster) => {
+            settings.has_one_graph = settings.replaces_graph || cluster.is_confined();
+            let load = move |cluster: &Cluster| {
+                crate::load::load(cluster, &inputs(cluster).map_err(Failure::NothingChanged)?, &settings)
+            };
             interruptibly(cluster, load).await.unwrap_or_else(|error| Err(Failure::OutcomeUnknown(error)))
         }
         Err(error) => Err(Failure::NothingChanged(error)),
@@ -150,6 +155,11 @@ fn print_report(report: &Report) {
     );
     let times = report.times.iter().map(|(step, time)| format!("{step} {:.1} s", time.as_secs_f64()));
     println!("  {}", times.collect::<Vec<_>>().join(", "));
-    let (staged, scratch) = (ByteSize(report.staged_bytes), ByteSize(report.scratch_peak_bytes));
-    println!("  {} new terms; {staged} of indexes; at most {scratch} of temporary files", report.new_terms);
+    if let Some(StagedReport { new_terms, lost_races, staged_bytes, scratch_peak_bytes }) = report.staged {
+        let (staged, scratch) = (ByteSize(staged_bytes), ByteSize(scratch_peak_bytes));
+        println!("  {new_terms} new terms; {staged} of indexes; at most {scratch} of temporary files");
+        if lost_races > 0 {
+            println!("  {lost_races} more terms were new, but another load or a write added them first");
+        }
+    }
 }

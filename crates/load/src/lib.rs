@@ -5,11 +5,14 @@
 //!
 //! ```text
 //! input   parse in parallel into chunks: distinct terms, and quads of small numbers
-//! terms   shard by shard: find the new terms, reserve ids, stage a dictionary, have it adopted
+//! terms   shard by shard: find the new terms, reserve ids, stage a dictionary, have it adopted, check for races
 //! hubs    declare the objects that the load's own counts show to be hubs
 //! runs    sort each chunk six ways, merge into one run for each shard and order, stage them
 //! load    commit, once two zones hold every shard's runs
 //! ```
+//!
+//! A load of a few quads is sent as one ordinary write instead (`small`). A client without the admin role sends
+//! plain lists in place of store files, and is confined to one graph (see `hexad_node::load::confined`).
 //!
 //! Between steps everything waits in nameless scratch files, so memory does not grow with the input. A load
 //! that ends early may leave terms in the dictionary, where no query can see them.
@@ -25,6 +28,7 @@ mod command;
 mod export;
 mod hubs;
 mod input;
+mod liveness;
 mod load;
 mod lookup;
 mod parallel;
@@ -34,6 +38,7 @@ mod runs;
 mod scratch;
 mod session;
 mod settings;
+mod small;
 mod staging;
 mod term_table;
 mod terms;

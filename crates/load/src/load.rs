@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{LoadOutcome, LoadStep};
-use hexad_model::{Commit, Error, Placement, Result};
+use hexad_model::{Commit, Error, Placement, Result, Term};
 use hexad_node::load::CountQuads;
 use indicatif::ProgressBar;
 
 use crate::cluster::Cluster;
+use crate::input::chunk::Parsed;
 use crate::input::source::Source;
 use crate::partitions::Partitions;
 use crate::progress::{Amount, Steps};
@@ -16,7 +17,7 @@ use crate::scratch::ScratchSpace;
 use crate::session::{Session, unexpected};
 use crate::settings::Settings;
 use crate::staging::{self, BuiltFile};
-use crate::{input, parallel, runs, terms};
+use crate::{input, parallel, runs, small, terms};
 
 /// What every step needs.
 pub(crate) struct Job<'a> {
@@ -41,10 +42,16 @@ pub(crate) struct Report {
     pub commit: Commit,
     /// Repeats are counted.
     pub quads: u64,
+    /// `None` if the load was one write.
+    pub staged: Option<StagedReport>,
+    pub times: Vec<(&'static str, Duration)>,
+}
+
+pub(crate) struct StagedReport {
     pub new_terms: u64,
+    pub lost_races: u64,
     pub staged_bytes: u64,
     pub scratch_peak_bytes: u64,
-    pub times: Vec<(&'static str, Duration)>,
 }
 
 pub(crate) enum Failure {
@@ -56,15 +63,29 @@ pub(crate) enum Failure {
 struct Built {
     /// For each shard.
     files: Vec<Vec<BuiltFile>>,
-    quads: u64,
     new_terms: u64,
+    lost_races: u64,
 }
 
 pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> Result<Report, Failure> {
     let mut steps = Steps::new(settings.quiet);
-    let session = steps.run("open", Amount::Pieces(1), |progress| Session::open(cluster, progress));
-    let session = session.map_err(Failure::NothingChanged)?;
-    let session = &session;
+    let partitions = Partitions::new(&cluster.layout().placement);
+    let space = ScratchSpace::new(settings.temp_dir.clone());
+    let parsed =
+        parse(cluster, inputs, settings, &partitions, &space, &mut steps).map_err(Failure::NothingChanged)?;
+    let quads = parsed.quad_count;
+
+    // A restore needs the log's check that no other load has committed, and takes terms that a write would refuse.
+    let may_be_write = small::fits_one_write(&parsed) && inputs.empty_at.is_none();
+    let session = steps.run("open", Amount::Pieces(1), |progress| match may_be_write {
+        true if quads <= small::ALWAYS_WRITTEN_QUADS_MAX => Ok(None),
+        true => Session::try_open(cluster),
+        false => Session::open(cluster, progress).map(Some),
+    });
+    let Some(session) = &session.map_err(Failure::NothingChanged)? else {
+        let commit = steps.run("commit", Amount::Pieces(1), |_| write(cluster, &parsed, settings))?;
+        return Ok(Report { commit, quads, staged: None, times: steps.times });
+    };
     session.while_alive(|| {
         let abort = |error| {
             // If this is lost, the load expires.
@@ -73,53 +94,81 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
         };
 
         let placement = cluster.fetch_layout(session.load).map_err(abort)?.placement.clone();
-        let (partitions, space) = (Partitions::new(&placement), ScratchSpace::new(settings.temp_dir.clone()));
+        partitions.check_fit(&placement).map_err(abort)?;
         let job = Job { session, settings, placement: &placement, partitions: &partitions, space: &space };
-        let Built { files, quads, new_terms } = build(&job, inputs, &mut steps).map_err(abort)?;
+        let Built { files, new_terms, lost_races } =
+            build(&job, parsed, inputs.empty_at, &mut steps).map_err(abort)?;
         let commit = steps.run("commit", Amount::Pieces(1), |progress| commit(&job, &files, progress))?;
         let staged_bytes = files.iter().flatten().map(|file| file.bytes.len()).sum();
-        let scratch_peak_bytes = space.peak_bytes();
-        Ok(Report { commit, quads, new_terms, staged_bytes, scratch_peak_bytes, times: steps.times })
+        let staged =
+            StagedReport { new_terms, lost_races, staged_bytes, scratch_peak_bytes: space.peak_bytes() };
+        Ok(Report { commit, quads, staged: Some(staged), times: steps.times })
     })
 }
 
-fn build(job: &Job<'_>, inputs: &Inputs, steps: &mut Steps) -> Result<Built> {
-    let Inputs { sources, expected_quads, empty_at } = inputs;
-    if let Some(commit) = *empty_at {
-        // If the load has been aborted, its next step says so.
-        job.session.try_step(LoadStep::RequireNoLoadAfter(commit))?;
-    }
-    let cluster = job.session.cluster;
-    let input_bytes = sources.iter().map(|source| source.size_bytes).sum();
+/// Reads all the input. No load is open meanwhile, so a slow pipe holds up nothing in the cluster.
+fn parse(
+    cluster: &Cluster,
+    inputs: &Inputs,
+    settings: &Settings,
+    partitions: &Partitions,
+    space: &Arc<ScratchSpace>,
+    steps: &mut Steps,
+) -> Result<Parsed> {
+    let input_bytes = inputs.sources.iter().map(|source| source.size_bytes).sum();
     let parsed = steps.run("parse", Amount::Bytes(input_bytes), |progress| {
-        input::parse(sources, job.settings, job.partitions, job.space, progress, &cluster.stop)
+        input::parse(&inputs.sources, settings, partitions, space, progress, &cluster.stop)
     })?;
+    // An interruption also ends the input, which must not be taken for all of it.
+    cluster.stop.check()?;
     let quads = parsed.quad_count;
-    if let Some(expected) = expected_quads.filter(|&expected| expected != quads) {
+    if let Some(expected) = inputs.expected_quads.filter(|&expected| expected != quads) {
         return Err(Error::Invalid(format!(
             "the backup is not whole: its parts hold {quads} quads, and its manifest says {expected}"
         )));
     }
+    Ok(parsed)
+}
+
+fn write(cluster: &Cluster, parsed: &Parsed, settings: &Settings) -> Result<Commit, Failure> {
+    let write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
+    cluster.stop.check().map_err(Failure::NothingChanged)?;
+    cluster.ask_anyone(&write).map_err(|error| match error {
+        Error::Timeout(_) => Failure::OutcomeUnknown(error),
+        _ => Failure::NothingChanged(error),
+    })
+}
+
+fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut Steps) -> Result<Built> {
+    let (session, cluster) = (job.session, job.session.cluster);
+    if let Some(commit) = empty_at {
+        session.take(LoadStep::RequireNoLoadAfter(commit))?;
+    }
 
     let (numbered, layout) = steps.run("terms", Amount::Pieces(2 * job.partitions.count()), |progress| {
         let numbered = terms::number(job, parsed.segments, progress)?;
-        // A term is a hub for ever, so a small load must not make one of what is rare in a large store.
-        let shard = job.placement.shards()[0].id;
-        let stored_quads = (cluster.ask_shard(shard, &CountQuads { shard })? as f64 / shard.share()) as u64;
-        let hubs = numbered.look_up(job, parsed.hub_counts.hubs(stored_quads + quads))?;
-        match job.session.step(progress, || Ok(LoadStep::PinHubs(hubs.clone())))? {
-            LoadOutcome::Done(pinned_at) => Ok((numbered, cluster.fetch_layout(pinned_at)?)),
-            other => Err(unexpected(other)),
+        for graph in numbered.look_up(job, job.settings.replaced_graph().iter().map(Term::as_ref))? {
+            session.take(LoadStep::ClearAtCommit(graph))?;
         }
+        let mut hubs = Vec::new();
+        if !cluster.is_confined() {
+            // A term is a hub for ever, so a small load must not make one of what is rare in a large store.
+            let shard = job.placement.shards()[0].id;
+            let stored_quads =
+                (cluster.ask_shard(shard, &CountQuads { shard })? as f64 / shard.share()) as u64;
+            hubs = numbered.look_up(job, parsed.hub_counts.hubs(stored_quads + parsed.quad_count))?;
+        }
+        let pinned_at = session.take(LoadStep::PinHubs(hubs))?;
+        Ok::<_, Error>((numbered, cluster.fetch_layout(pinned_at)?))
     })?;
-    let new_terms = numbered.new_terms;
+    let (new_terms, lost_races) = (numbered.new_terms, numbered.lost_races);
 
     let pieces = steps.run("sort", Amount::Pieces(parsed.chunks.len()), |progress| {
         runs::sort(job, parsed.chunks, numbered, &layout.hubs, progress)
     })?;
     let files =
         steps.run("index", Amount::Pieces(pieces.len()), |progress| runs::build(job, pieces, progress))?;
-    Ok(Built { files, quads, new_terms })
+    Ok(Built { files, new_terms, lost_races })
 }
 
 fn commit(job: &Job<'_>, files: &[Vec<BuiltFile>], progress: &ProgressBar) -> Result<Commit, Failure> {

@@ -1,7 +1,4 @@
 //! Work shared among plain threads.
-//!
-//! There is no work stealing on purpose: a thread that waits for one shard's lock must not be holding
-//! another's, or two loaders could wait for each other.
 
 use hexad_model::Result;
 use parking_lot::Mutex;

@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const WAIT_FIRST: Duration = Duration::from_millis(20);
 const WAIT_LONGEST: Duration = Duration::from_secs(1);
-/// The longest wait for a split, a spreading hub or another loader.
+/// The longest wait for a split or a spreading hub.
 const WAIT_TOTAL_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Session<'a> {
@@ -25,6 +25,23 @@ impl<'a> Session<'a> {
         let record = LoadRecord::Open { token: rand::random() };
         match until_allowed(cluster, progress, || cluster.ask_anyone(&record))? {
             LoadOutcome::Done(load) => Ok(Self { cluster, load }),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Opens a load unless that means waiting.
+    pub fn try_open(cluster: &'a Cluster) -> Result<Option<Self>> {
+        match cluster.ask_anyone(&LoadRecord::Open { token: rand::random() })? {
+            LoadOutcome::Done(load) => Ok(Some(Self { cluster, load })),
+            LoadOutcome::Wait(_) => Ok(None),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Takes a step that the log neither delays nor answers with data, and returns its commit.
+    pub fn take(&self, step: LoadStep) -> Result<Commit> {
+        match self.try_step(step)? {
+            LoadOutcome::Done(commit) => Ok(commit),
             other => Err(unexpected(other)),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use hexad_model::Term;
 use oxrdf::NamedNode;
 
 /// For the program itself, its connections and the counts of hubs.
@@ -30,6 +31,10 @@ pub(crate) struct Settings {
     pub temp_dir: PathBuf,
     /// Where triples without a graph go.
     pub graph: Option<NamedNode>,
+    /// Whether what `graph` holds is removed in the load's commit.
+    pub replaces_graph: bool,
+    /// Whether a quad that names another graph than `graph` is an error.
+    pub has_one_graph: bool,
     pub origin: Origin,
 }
 
@@ -37,7 +42,20 @@ impl Settings {
     /// Uses fewer threads if the memory would not feed them all.
     pub fn new(threads: usize, memory_bytes: usize, temp_dir: PathBuf) -> Self {
         let threads = threads.min(memory_bytes.saturating_sub(FIXED_BYTES) / THREAD_BYTES_MIN).max(1);
-        Self { threads, memory_bytes, quiet: false, temp_dir, graph: None, origin: Origin::Documents }
+        Self {
+            threads,
+            memory_bytes,
+            quiet: false,
+            temp_dir,
+            graph: None,
+            replaces_graph: false,
+            has_one_graph: false,
+            origin: Origin::Documents,
+        }
+    }
+
+    pub fn replaced_graph(&self) -> Option<Term> {
+        self.graph.as_ref().filter(|_| self.replaces_graph).map(|graph| Term::iri(graph.as_str()))
     }
 
     /// What the readers of all threads may each hold at once.

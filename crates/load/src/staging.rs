@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use hexad_log::Staged;
 use hexad_model::{Error, NodeId, Result, ShardId};
-use hexad_node::load::{ADDRESSEE_HEADER, ListStaged};
+use hexad_node::load::ListStaged;
 use parking_lot::Mutex;
 
-use crate::cluster::{self, Cluster, PATIENCE, RETRY_PAUSE};
+use crate::cluster::{Cluster, PATIENCE, RETRY_PAUSE, Reply, is_transient};
 use crate::scratch::Extent;
 use crate::session::Session;
 
@@ -37,7 +37,7 @@ pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) 
         if files.is_empty() || staged.is_durable(&cluster.layout().placement) {
             return Ok(staged);
         }
-        let is_refused = failures.iter().any(|failure| !matches!(failure, Error::Unavailable(_)));
+        let is_refused = failures.iter().any(|failure| !is_transient(failure));
         if is_refused || short_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
             let failures: Vec<String> = failures.iter().map(Error::to_string).collect();
             let reason = format!("shard {shard} cannot be stored in two zones ({})", failures.join("; "));
@@ -51,10 +51,8 @@ pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) 
 /// Sends a file ahead, while others are still being built. [`stage`] makes up for whatever fails here.
 pub(crate) fn send_ahead(session: &Session<'_>, shard: ShardId, file: &BuiltFile) {
     let cluster = session.cluster;
-    let nodes = replicas(cluster, shard).into_iter().filter(|&node| !cluster.is_suspect(node));
-    cluster
-        .runtime
-        .block_on(join_all(nodes.map(|node| cluster.watch(node, upload(session, node, shard, file)))));
+    let nodes = replicas(cluster, shard).into_iter().filter(|&node| !cluster.liveness.is_suspect(node));
+    cluster.runtime.block_on(join_all(nodes.map(|node| upload(session, node, shard, file))));
 }
 
 fn replicas(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
@@ -75,11 +73,13 @@ fn offer(
     to_suspects: bool,
 ) -> (Staged, Vec<Error>) {
     let cluster = session.cluster;
-    let nodes = replicas(cluster, shard).into_iter().filter(|&node| to_suspects || !cluster.is_suspect(node));
+    let nodes = replicas(cluster, shard)
+        .into_iter()
+        .filter(|&node| to_suspects || !cluster.liveness.is_suspect(node));
     let offers = nodes.filter(|_| !files.is_empty()).map(|node| async move {
         let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
         for file in files.iter().filter(|file| !held.contains(&file.name)) {
-            cluster.watch(node, upload(session, node, shard, file)).await?;
+            upload(session, node, shard, file).await?;
         }
         Ok(node)
     });
@@ -106,9 +106,8 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
                 Instant::now() + STALL_MAX + if rest.len() == 0 { verify_time } else { Duration::ZERO };
             std::io::Result::Ok((!piece.is_empty()).then_some((piece, (rest, due))))
         });
-    let url = format!("{base}/load/files/{}/{}/{}/{}", session.load, shard.start, shard.end, file.name);
-    let request = session.cluster.connection.http.put(url).header("content-length", file.bytes.len());
-    let request = request.header(ADDRESSEE_HEADER, session.cluster.addressee(node));
+    let path = format!("/load/files/{}/{}/{}/{}", session.load, shard.start, shard.end, file.name);
+    let request = session.cluster.put(node, &base, &path).header("content-length", file.bytes.len());
     let watchdog = async {
         while Instant::now() < *due.lock() {
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -116,8 +115,11 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
         }
         Err(Error::Unavailable(format!("{base} stopped taking {}", file.name)))
     };
-    tokio::select! {
-        sent = cluster::send(&base, request.body(reqwest::Body::wrap_stream(pieces))) => sent.map(drop),
-        stalled = watchdog => stalled,
-    }
+    let sending = async {
+        tokio::select! {
+            reply = Reply::to(&base, request.body(reqwest::Body::wrap_stream(pieces))) => reply?.accept(&base).map(drop),
+            stalled = watchdog => stalled,
+        }
+    };
+    session.cluster.liveness.watch(node, &base, sending).await
 }

@@ -38,7 +38,10 @@ pub use self::client::outage::HALF_MISSING_ADVICE;
 pub use client::{Log, LogStatus, saved_layout};
 pub use config::LogConfig;
 pub use feed::Feed;
-pub use loads::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
+pub use loads::{
+    Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, ReservedIds, ShardCounters,
+    Staged,
+};
 pub use record::{
     IdempotencyKey, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write,
 };

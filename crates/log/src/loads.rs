@@ -2,18 +2,20 @@
 //!
 //! ```text
 //! Open                                    shards stop splitting
-//!   for each shard:  LockTerms            other loaders wait; live writers do not
+//!   for each shard:  StartTerms           the loader then looks its terms up
 //!                    ReserveIds           the loader then stages a dictionary with those ids
 //!                    AdoptTerms           the dictionary joins the shard, and older lookups are void
 //! PinHubs                                 the hubs stop changing; the loader then stages its runs
 //! Commit                                  every shard adopts its runs, in this one commit
 //! ```
 //!
-//! A live writer may number a term between the lock and the adoption that the staged dictionary holds too.
-//! The writer's id wins, on every replica, because it was there first. The counters that the three steps
-//! return tell the loader exactly which ids to check for this before it uses any of its own.
+//! Numbering terms is optimistic: no loader waits for another, or for a writer. So between a loader's lookup and
+//! its adoption, somebody else may number a term that its dictionary holds too. The id that reached the shard first
+//! wins, on every replica. The answer to the adoption says whether that can have happened, and the loader then
+//! looks its new terms up again before it uses any of their ids.
 //!
-//! Every record can be sent again, however late, and gets the same answer.
+//! Every record can be sent again, and gets the same answer until the load has gone on to a later step. However
+//! late a repeat comes, it changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +37,13 @@ pub enum LoadRecord {
     Open {
         token: u64,
     },
+    /// Opens a load that may change only one graph.
+    OpenConfined {
+        token: u64,
+        confinement: Confinement,
+    },
+    /// Answers with [`LoadOutcome::Open`], or with how the load ended. It does not keep the load alive.
+    Describe(LoadId, Option<ShardId>),
     Step(LoadId, LoadStep),
     /// Aborts the loads that have taken no step since this commit.
     Expire {
@@ -42,14 +51,40 @@ pub enum LoadRecord {
     },
 }
 
+/// Who may take the steps of a confined load, and the only graph that it may change. The log keeps this, and the
+/// nodes enforce it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confinement {
+    /// Tells the client that opened the load from all others.
+    pub owner: String,
+    pub graph: Id,
+}
+
+/// What a node needs to know of an open load in order to check its files and steps.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadDescription {
+    /// `None` for an administrator's load.
+    pub confinement: Option<Confinement>,
+    pub hubs_pinned_at: Option<Commit>,
+    /// The ids that are reserved in the shard that was asked about.
+    pub reserved: Option<ReservedIds>,
+}
+
+/// A range of counters for each kind of term and each bucket of one shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservedIds {
+    pub first: ShardCounters,
+    pub counts: ShardCounters,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LoadStep {
     KeepAlive,
-    /// Answers with the shard's counters when the lock was granted.
-    LockTerms(ShardId),
+    /// Answers with the shard's counters, and a commit at or after which the loader must look its terms up.
+    StartTerms(ShardId),
     /// Takes this many ids, and answers with the first of them.
     ReserveIds(ShardCounters),
-    /// Releases the lock, and answers with the shard's counters at that moment.
+    /// Adds the files to the shard's dictionary, and answers with [`LoadOutcome::Adopted`].
     AdoptTerms(Staged),
     /// Makes these objects hubs, unless another load has pinned the hubs already.
     PinHubs(Vec<Id>),
@@ -57,6 +92,8 @@ pub enum LoadStep {
     Abort,
     /// The load may commit only if no other has since this commit. A restore found the store empty then.
     RequireNoLoadAfter(Commit),
+    /// The load's commit will first remove all that this graph holds.
+    ClearAtCommit(Id),
 }
 
 /// Files of one shard, and the nodes that have synced all of them.
@@ -88,6 +125,12 @@ pub enum LoadOutcome {
     /// The step was taken at this commit.
     Done(Commit),
     Counters(Commit, ShardCounters),
+    /// `is_contested` says whether others may have numbered some of the same terms since the lookup.
+    Adopted {
+        commit: Commit,
+        is_contested: bool,
+    },
+    Open(Box<LoadDescription>),
     /// Not now, for this reason.
     Wait(String),
     /// The step is at fault.
@@ -111,6 +154,11 @@ impl ShardCounters {
         Self { shard, values: places.map(|(kind, bucket)| value(kind, bucket)).collect() }
     }
 
+    /// The greatest of the numbers.
+    pub fn max(&self) -> u64 {
+        self.values.iter().copied().max().unwrap_or(0)
+    }
+
     #[inline]
     pub fn get(&self, kind: TermKind, bucket: Bucket) -> u64 {
         let position = usize::from(bucket - self.shard.start) * TermKind::ALL.len() + kind as usize - 1;
@@ -125,7 +173,9 @@ pub(crate) struct LoadEffects {
     pub adoptions: Vec<(LoadId, Staged)>,
     /// These objects start to spread, unless they are hubs already.
     pub hubs: Vec<Id>,
-    /// Any quad may have been inserted.
+    /// Every shard clears this graph before it adopts any files.
+    pub cleared_graph: Option<Id>,
+    /// Any quad may have been inserted or removed.
     pub changes_quads: bool,
 }
 
@@ -142,17 +192,31 @@ pub(crate) struct Loads {
 struct OpenLoad {
     token: u64,
     last_step: Commit,
-    has_pinned_hubs: bool,
+    confinement: Option<Confinement>,
+    hubs_pinned_at: Option<Commit>,
+    cleared_graph: Option<Id>,
     requires_no_load_after: Option<Commit>,
     numberings: BTreeMap<ShardId, Numbering>,
 }
 
-/// The answers to the three steps for one shard's terms. The lock is held until there is a third.
+/// How far a load has come with the three steps for one shard's terms.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Numbering {
-    locked: LoadOutcome,
-    reserved: Option<LoadOutcome>,
-    adopted: Option<LoadOutcome>,
+enum Numbering {
+    Started {
+        at: Commit,
+        counters: ShardCounters,
+    },
+    Reserved {
+        started_at: Commit,
+        ids: ReservedIds,
+        /// Whether others took ids between the start and the reservation.
+        is_contested: bool,
+    },
+    /// The counters are dropped here, or hundreds of open loads would each keep those of every shard.
+    Adopted {
+        at: Commit,
+        is_contested: bool,
+    },
 }
 
 /// The rest of the state machine, as one record sees it.
@@ -169,7 +233,7 @@ impl Loads {
     }
 
     pub fn are_hubs_pinned(&self) -> bool {
-        self.open.values().any(|load| load.has_pinned_hubs)
+        self.open.values().any(|load| load.hubs_pinned_at.is_some())
     }
 
     /// A lookup in this bucket from before this commit may have missed a term that is there.
@@ -179,7 +243,12 @@ impl Loads {
 
     pub fn apply(&mut self, record: LoadRecord, context: LoadContext<'_>) -> LoadOutcome {
         match record {
-            LoadRecord::Open { token } => self.begin(token, &context),
+            LoadRecord::Open { token } => self.begin(token, None, &context),
+            LoadRecord::OpenConfined { token, confinement } => self.begin(token, Some(confinement), &context),
+            LoadRecord::Describe(load, shard) => match self.open.get(&load) {
+                Some(open) => LoadOutcome::Open(Box::new(open.describe(shard))),
+                None => self.outcome_of_ended(load),
+            },
             LoadRecord::Step(load, step) => self.step(load, step, context),
             LoadRecord::Expire { idle_since } => {
                 self.open.retain(|_, load| load.last_step > idle_since);
@@ -188,7 +257,12 @@ impl Loads {
         }
     }
 
-    fn begin(&mut self, token: u64, context: &LoadContext<'_>) -> LoadOutcome {
+    fn begin(
+        &mut self,
+        token: u64,
+        confinement: Option<Confinement>,
+        context: &LoadContext<'_>,
+    ) -> LoadOutcome {
         if let Some((&load, _)) = self.open.iter().find(|(_, load)| load.token == token) {
             return LoadOutcome::Done(load);
         }
@@ -198,35 +272,43 @@ impl Loads {
         if let Some(shard) = context.layout.placement.splitting.first() {
             return LoadOutcome::Wait(format!("shard {shard} is splitting"));
         }
-        self.open
-            .insert(context.commit, OpenLoad { token, last_step: context.commit, ..OpenLoad::default() });
+        self.open.insert(
+            context.commit,
+            OpenLoad { token, last_step: context.commit, confinement, ..OpenLoad::default() },
+        );
         LoadOutcome::Done(context.commit)
     }
 
+    fn outcome_of_ended(&self, load: LoadId) -> LoadOutcome {
+        match self.committed.get(&load) {
+            Some(&commit) => LoadOutcome::Committed(commit),
+            None if load <= self.forgotten_through => LoadOutcome::Forgotten,
+            None => LoadOutcome::Aborted,
+        }
+    }
+
     fn step(&mut self, load: LoadId, step: LoadStep, context: LoadContext<'_>) -> LoadOutcome {
-        let Some(open) = self.open.get_mut(&load) else {
-            return match self.committed.get(&load) {
-                Some(&commit) => LoadOutcome::Committed(commit),
-                None if load <= self.forgotten_through => LoadOutcome::Forgotten,
-                None => LoadOutcome::Aborted,
-            };
-        };
+        let Some(open) = self.open.get_mut(&load) else { return self.outcome_of_ended(load) };
         open.last_step = context.commit;
         match step {
             LoadStep::KeepAlive => LoadOutcome::Done(context.commit),
-            LoadStep::LockTerms(shard) => self.lock_terms(load, shard, &context),
-            LoadStep::ReserveIds(counts) => open.reserve_ids(&counts, context),
+            LoadStep::StartTerms(shard) => open.start_terms(shard, &context),
+            LoadStep::ReserveIds(counts) => open.reserve_ids(counts, context),
             LoadStep::AdoptTerms(staged) => self.adopt_terms(load, staged, context),
             LoadStep::PinHubs(objects) => {
                 if !self.are_hubs_pinned() {
                     context.effects.hubs = objects;
                 }
-                self.load_mut(load).has_pinned_hubs = true;
+                self.load_mut(load).hubs_pinned_at.get_or_insert(context.commit);
                 LoadOutcome::Done(context.commit)
             }
             LoadStep::Commit(staged) => self.commit(load, staged, context),
             LoadStep::RequireNoLoadAfter(commit) => {
                 open.requires_no_load_after = Some(commit);
+                LoadOutcome::Done(context.commit)
+            }
+            LoadStep::ClearAtCommit(graph) => {
+                open.cleared_graph = Some(graph);
                 LoadOutcome::Done(context.commit)
             }
             LoadStep::Abort => {
@@ -240,45 +322,39 @@ impl Loads {
         self.open.get_mut(&load).expect("only an open load takes a step")
     }
 
-    fn lock_terms(&mut self, load: LoadId, shard: ShardId, context: &LoadContext<'_>) -> LoadOutcome {
-        if let Some(numbering) = self.open[&load].numberings.get(&shard) {
-            return numbering.locked.clone();
-        }
-        if context.layout.placement.shard(shard).is_none() {
-            return LoadOutcome::Refused(format!("there is no shard {shard}"));
-        }
-        let holds_lock = |load: &OpenLoad| load.numberings.get(&shard).is_some_and(|it| it.adopted.is_none());
-        if let Some((holder, _)) = self.open.iter().find(|(_, other)| holds_lock(other)) {
-            return LoadOutcome::Wait(format!("load {holder} is numbering the terms of shard {shard}"));
-        }
-        let locked = context.counters_of(shard);
-        let numbering = Numbering { locked: locked.clone(), reserved: None, adopted: None };
-        self.load_mut(load).numberings.insert(shard, numbering);
-        locked
-    }
-
     fn adopt_terms(&mut self, load: LoadId, staged: Staged, context: LoadContext<'_>) -> LoadOutcome {
         let shard = staged.shard;
+        let last_adoption = self.terms_adopted_at(shard.start);
         let Some(numbering) = self.load_mut(load).numberings.get_mut(&shard) else {
-            return not_locked(shard);
+            return out_of_order(shard);
         };
-        if let Some(adopted) = &numbering.adopted {
-            return adopted.clone();
-        }
+        let is_contested = match *numbering {
+            Numbering::Started { .. } => return out_of_order(shard),
+            Numbering::Adopted { at, is_contested } => {
+                return LoadOutcome::Adopted { commit: at, is_contested };
+            }
+            Numbering::Reserved { started_at, ref ids, is_contested } => {
+                let ends = ShardCounters::new(shard, |kind, bucket| {
+                    ids.first.get(kind, bucket) + ids.counts.get(kind, bucket)
+                });
+                // The counters do not show a loader that reserved before this one started, and adopted since.
+                is_contested || context.counters_of(shard) != ends || last_adoption > started_at
+            }
+        };
         if !staged.files.is_empty() && !staged.is_durable(&context.layout.placement) {
             return not_durable(shard);
         }
-        let adopted = numbering.adopted.insert(context.counters_of(shard)).clone();
+        *numbering = Numbering::Adopted { at: context.commit, is_contested };
         if !staged.files.is_empty() {
             self.terms_adopted_at.resize(hexad_model::BUCKETS, 0);
             self.terms_adopted_at[usize::from(shard.start)..usize::from(shard.end)].fill(context.commit);
             context.effects.adoptions.push((load, staged));
         }
-        adopted
+        LoadOutcome::Adopted { commit: context.commit, is_contested }
     }
 
     fn commit(&mut self, load: LoadId, staged: Vec<Staged>, context: LoadContext<'_>) -> LoadOutcome {
-        if !self.open[&load].has_pinned_hubs || !staged.is_sorted_by(|a, b| a.shard < b.shard) {
+        if self.open[&load].hubs_pinned_at.is_none() || !staged.is_sorted_by(|a, b| a.shard < b.shard) {
             return LoadOutcome::Refused(
                 "a load pins the hubs, and then names each shard once, in order".into(),
             );
@@ -298,46 +374,75 @@ impl Loads {
         if context.layout.hubs.iter().any(|(_, hub)| hub.spread_from.is_none()) {
             return LoadOutcome::Wait("hubs are still spreading".into());
         }
-        self.open.remove(&load);
+        context.effects.cleared_graph = self.open.remove(&load).and_then(|open| open.cleared_graph);
         self.committed.insert(load, context.commit);
         if self.committed.len() > COMMITTED_LOADS_MAX
             && let Some((oldest, _)) = self.committed.pop_first()
         {
             self.forgotten_through = self.forgotten_through.max(oldest);
         }
-        context.effects.changes_quads = !staged.is_empty();
+        context.effects.changes_quads = !staged.is_empty() || context.effects.cleared_graph.is_some();
         context.effects.adoptions.extend(staged.into_iter().map(|staged| (load, staged)));
         LoadOutcome::Committed(context.commit)
     }
 }
 
 impl OpenLoad {
-    fn reserve_ids(&mut self, counts: &ShardCounters, context: LoadContext<'_>) -> LoadOutcome {
-        let shard = counts.shard;
-        let Some(numbering) = self.numberings.get_mut(&shard) else { return not_locked(shard) };
-        if let Some(reserved) = &numbering.reserved {
-            return reserved.clone();
+    fn describe(&self, shard: Option<ShardId>) -> LoadDescription {
+        let reserved = match shard.and_then(|shard| self.numberings.get(&shard)) {
+            Some(Numbering::Reserved { ids, .. }) => Some(ids.clone()),
+            _ => None,
+        };
+        LoadDescription {
+            confinement: self.confinement.clone(),
+            hubs_pinned_at: self.hubs_pinned_at,
+            reserved,
         }
-        if counts.values.iter().any(|&count| count > u64::from(u32::MAX)) {
+    }
+
+    fn start_terms(&mut self, shard: ShardId, context: &LoadContext<'_>) -> LoadOutcome {
+        if context.layout.placement.shard(shard).is_none() {
+            return LoadOutcome::Refused(format!("there is no shard {shard}"));
+        }
+        let started = || Numbering::Started { at: context.commit, counters: context.counters_of(shard) };
+        match self.numberings.entry(shard).or_insert_with(started) {
+            Numbering::Started { at, counters } => LoadOutcome::Counters(*at, counters.clone()),
+            _ => out_of_order(shard),
+        }
+    }
+
+    fn reserve_ids(&mut self, counts: ShardCounters, context: LoadContext<'_>) -> LoadOutcome {
+        let shard = counts.shard;
+        let Some(numbering) = self.numberings.get_mut(&shard) else { return out_of_order(shard) };
+        let (started_at, is_contested) = match numbering {
+            Numbering::Started { at, counters } => (*at, *counters != context.counters_of(shard)),
+            Numbering::Reserved { started_at, ids, .. } => {
+                return LoadOutcome::Counters(*started_at, ids.first.clone());
+            }
+            Numbering::Adopted { .. } => return out_of_order(shard),
+        };
+        if counts.max() > u64::from(u32::MAX) {
             return LoadOutcome::Refused("too many terms in one bucket".into());
         }
+        let counts = ShardCounters::new(shard, |kind, bucket| counts.get(kind, bucket));
         let first = ShardCounters::new(shard, |kind, bucket| {
             let counter = context.counters.get_mut(kind, bucket);
             std::mem::replace(counter, *counter + counts.get(kind, bucket))
         });
-        numbering.reserved.insert(LoadOutcome::Counters(context.commit, first)).clone()
+        let ids = ReservedIds { first: first.clone(), counts };
+        *numbering = Numbering::Reserved { started_at, ids, is_contested };
+        LoadOutcome::Counters(started_at, first)
     }
 }
 
 impl LoadContext<'_> {
-    fn counters_of(&self, shard: ShardId) -> LoadOutcome {
-        let counters = ShardCounters::new(shard, |kind, bucket| self.counters.get(kind, bucket));
-        LoadOutcome::Counters(self.commit, counters)
+    fn counters_of(&self, shard: ShardId) -> ShardCounters {
+        ShardCounters::new(shard, |kind, bucket| self.counters.get(kind, bucket))
     }
 }
 
-fn not_locked(shard: ShardId) -> LoadOutcome {
-    LoadOutcome::Refused(format!("the load has not locked the terms of shard {shard}"))
+fn out_of_order(shard: ShardId) -> LoadOutcome {
+    LoadOutcome::Refused(format!("the steps for the terms of shard {shard} are out of order"))
 }
 
 fn not_durable(shard: ShardId) -> LoadOutcome {

@@ -25,6 +25,7 @@ pub(crate) enum PackedEvent<'a> {
     Adopt {
         load: LoadId,
         files: Cow<'a, [String]>,
+        cleared_graph: Option<Id>,
     },
 }
 
@@ -43,7 +44,9 @@ impl<'a> From<&'a ShardEvent> for PackedEvent<'a> {
                 deletes: pack_all(&changes.deletes),
                 inserts: pack_all(&changes.inserts),
             },
-            ShardEvent::Adopt { load, files } => Self::Adopt { load: *load, files: Cow::Borrowed(files) },
+            ShardEvent::Adopt { load, files, cleared_graph } => {
+                Self::Adopt { load: *load, files: Cow::Borrowed(files), cleared_graph: *cleared_graph }
+            }
         }
     }
 }
@@ -66,7 +69,9 @@ impl From<PackedEvent<'_>> for ShardEvent {
                     inserts: unpack_all(inserts),
                 })
             }
-            PackedEvent::Adopt { load, files } => Self::Adopt { load, files: files.into_owned() },
+            PackedEvent::Adopt { load, files, cleared_graph } => {
+                Self::Adopt { load, files: files.into_owned(), cleared_graph }
+            }
         }
     }
 }

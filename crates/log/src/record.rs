@@ -197,6 +197,8 @@ pub enum ShardEvent {
     Adopt {
         load: LoadId,
         files: Vec<String>,
+        /// What this graph held before is removed in the same commit.
+        cleared_graph: Option<Id>,
     },
 }
 

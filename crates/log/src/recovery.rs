@@ -176,7 +176,7 @@ impl Entries {
         self.last = entry.index;
         self.terms.push(entry.index, entry.term);
         for slice in slices_of(entry, ShardId { start: 0, end: BUCKETS as u16 }) {
-            if let ShardEvent::Adopt { load, files } = slice.decode()? {
+            if let ShardEvent::Adopt { load, files, .. } = slice.decode()? {
                 self.adoptions.push(Adoption { commit: entry.index, load, shard: slice.shard, files });
             }
         }
@@ -232,7 +232,8 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     // A store that is rolled back keeps its later terms, so replaying the log no longer gives the same dictionary.
     // Like a bulk load, that is data which did not come through the log. So it is recorded as the adoption of a
     // file that no node has, and a replica that gets to it by replaying is copied from a peer instead.
-    let adoption = ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()] };
+    let adoption =
+        ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()], cleared_graph: None };
     let events: Vec<_> = rolled_back.iter().map(|&shard| (shard, adoption.clone())).collect();
     let data = encode_payload(&effect, &events).into();
     Writer::new(opened.store, u64::MAX).run(&Job {

@@ -27,6 +27,7 @@ pub struct Node {
     replicas: Replicas,
     pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
+    pub(crate) known_ids: crate::load::KnownIdsCache,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
 }
@@ -69,6 +70,7 @@ impl Node {
             replicas,
             dictionary,
             queries,
+            known_ids: Default::default(),
             arrival: OnceLock::new(),
         });
 
@@ -81,6 +83,7 @@ impl Node {
         let this = node.clone();
         node.peers.report_readiness(move || this.is_fit_to_serve());
         tasks.spawn(placement::control(node.clone())).detach();
+        crate::load::answer_peers(&node);
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
         tasks.spawn(hubs::tend(node.clone())).detach();

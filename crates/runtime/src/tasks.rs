@@ -25,6 +25,16 @@ use crate::threads::{ThreadPool, Threads};
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
 const BLOCKING_THREADS: usize = 16;
 const URGENT_THREADS: usize = 4;
+/// Each of these threads gets a ninth of an ordinary one's share of a core, so together they get less than half.
+const BACKGROUND_THREADS: usize = 4;
+
+/// Which threads run a piece of blocking work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    Urgent,
+    Ordinary,
+    Background,
+}
 
 /// Starts a node's tasks in one of its pools of threads.
 #[derive(Clone)]
@@ -44,14 +54,18 @@ struct Shared {
 }
 
 enum Blocking {
-    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore> },
+    Threads { ordinary: Arc<Semaphore>, urgent: Arc<Semaphore>, background: Arc<Semaphore> },
     Inline(Delays),
 }
 
 impl Blocking {
     fn on_threads() -> Self {
-        let (ordinary, urgent) = (Semaphore::new(BLOCKING_THREADS), Semaphore::new(URGENT_THREADS));
-        Self::Threads { ordinary: Arc::new(ordinary), urgent: Arc::new(urgent) }
+        let permits = |threads| Arc::new(Semaphore::new(threads));
+        Self::Threads {
+            ordinary: permits(BLOCKING_THREADS),
+            urgent: permits(URGENT_THREADS),
+            background: permits(BACKGROUND_THREADS),
+        }
     }
 }
 
@@ -108,28 +122,46 @@ impl Tasks {
 
     /// Runs `work` where it may block. Once begun it runs to its end, even if the future is dropped.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run_blocking(false, work).await
+        self.run_blocking(Urgency::Ordinary, work).await
     }
 
     /// As [`Tasks::blocking`], on threads that are kept for the commit log's syncs.
     pub async fn urgent<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run_blocking(true, work).await
+        self.run_blocking(Urgency::Urgent, work).await
+    }
+
+    /// As [`Tasks::blocking`], on a few threads of low priority, which give way to queries and writes.
+    pub async fn blocking_in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run_blocking(Urgency::Background, work).await
     }
 
     async fn run_blocking<T: Send + 'static>(
         &self,
-        is_urgent: bool,
+        urgency: Urgency,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match &self.0.blocking {
-            Blocking::Threads { ordinary, urgent } => {
-                let threads = if is_urgent { urgent } else { ordinary };
+            Blocking::Threads { ordinary, urgent, background } => {
+                let threads = match urgency {
+                    Urgency::Urgent => urgent,
+                    Urgency::Ordinary => ordinary,
+                    Urgency::Background => background,
+                };
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
-                #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
-                let thread = tokio::task::spawn_blocking(move || {
+                let work = move || {
                     let _permit = permit;
                     work()
-                });
+                };
+                let thread = match &self.0.threads {
+                    Some(threads) if urgency == Urgency::Background => {
+                        threads.spawn_blocking_in_background(work)
+                    }
+                    #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]
+                    _ => tokio::task::spawn_blocking(work),
+                };
                 match thread.await.map_err(JoinError::try_into_panic) {
                     Ok(output) => output,
                     Err(Ok(panic)) => resume_unwind(panic),

@@ -102,6 +102,14 @@ impl Threads {
         }
     }
 
+    /// Runs `work` on a thread of low priority that may block.
+    pub fn spawn_blocking_in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.background().map_or(&self.ordinary, Runtime::handle).spawn_blocking(work)
+    }
+
     fn background(&self) -> Option<&Runtime> {
         let start = || {
             let niceness = own_niceness() + NICENESS;

@@ -36,6 +36,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(workbench::routes())
         .merge(needing(Role::Read, protocols).method_not_allowed_fallback(wrong_method).layer(cors))
         .merge(needing(Role::Read, Router::new().route("/metrics", get(metrics::scrape))))
+        .merge(needing(Role::Write, admin::confined_routes()))
         .merge(needing(Role::Admin, admin::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))

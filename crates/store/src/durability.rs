@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Error, Order, Result};
+use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result};
 use hexad_runtime::{Pool, Reservation};
 
 use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
@@ -33,6 +33,8 @@ struct Change {
     replaced: Vec<u64>,
     added: Vec<u64>,
     adopted_at: Commit,
+    /// A graph that the adoption replaces.
+    cleared_graph: Option<Id>,
 }
 
 impl ShardStore {
@@ -86,7 +88,14 @@ impl ShardStore {
         let _charge = self.charge_merge();
         let mut added = Vec::new();
         let result = self.write_memtables(&memtables, &mut added).inspect_err(|_| self.remove_runs(&added));
-        let change = Change { durable: commit, horizon: 0, replaced: Vec::new(), added, adopted_at: 0 };
+        let change = Change {
+            durable: commit,
+            horizon: 0,
+            replaced: Vec::new(),
+            added,
+            adopted_at: 0,
+            cleared_graph: None,
+        };
         let result = result.and_then(|()| self.publish(change));
         self.state.lock().flushing = 0;
         result
@@ -121,7 +130,14 @@ impl ShardStore {
 
     /// Applies a bulk load's commit: links its synced run and dictionary files in, durably. Does nothing if
     /// `commit` is applied already. The caller removes its own names for the files afterwards.
-    pub fn adopt(&self, commit: Commit, files: &[impl AsRef<std::path::Path>]) -> Result<()> {
+    ///
+    /// What `cleared_graph` held before is hidden by the same manifest, so a crash leaves both changes or neither.
+    pub fn adopt(
+        &self,
+        commit: Commit,
+        files: &[impl AsRef<std::path::Path>],
+        cleared_graph: Option<Id>,
+    ) -> Result<()> {
         let _applying = self.applying.lock();
         if commit <= self.applied() {
             return Ok(());
@@ -135,7 +151,14 @@ impl ShardStore {
             self.disk.hard_link(file, self.run_path(number)).inspect_err(|_| self.remove_runs(&added))?;
             added.push(number);
         }
-        self.publish(Change { durable: commit, horizon: 0, replaced: Vec::new(), added, adopted_at: commit })
+        self.publish(Change {
+            durable: commit,
+            horizon: 0,
+            replaced: Vec::new(),
+            added,
+            adopted_at: commit,
+            cleared_graph,
+        })
     }
 
     pub(crate) fn publish_merge(&self, inputs: &[u64], output: u64, horizon: Commit) -> Result<()> {
@@ -145,6 +168,7 @@ impl ShardStore {
             replaced: inputs.to_vec(),
             added: vec![output],
             adopted_at: 0,
+            cleared_graph: None,
         })
     }
 
@@ -162,7 +186,9 @@ impl ShardStore {
             on_disk.runs.replacing(&change.replaced, &added[0])
         });
         let durable = on_disk.manifest.durable.max(change.durable);
-        let clears = self.layers().clears.filtered(|commit, target| {
+        let mut clears = self.layers().clears.clone();
+        clears.add(change.adopted_at, change.cleared_graph.map(GraphTarget::One).as_slice());
+        let clears = clears.filtered(|commit, target| {
             commit <= durable && runs.indexes.iter().flatten().any(|run| run.is_touched_by(commit, target))
         });
         let lineage = if durable > on_disk.manifest.durable {

@@ -5,7 +5,8 @@
 //! cluster must recover unaided, and `check` replays the record on an independent engine.
 //!
 //! That is the `scenario`. Others add files that are `unreadable`, `cold_starts` without a voter, a `disaster` that
-//! only one zone survives, and an `operator`. Each has a test here, and each test runs all the seeds.
+//! only one zone survives, `releases` that replace graphs by bulk loads, and an `operator`.
+//! Each has a test here, and each test runs all the seeds.
 //!
 //! ```text
 //! HEXAD_SEEDS=0..10000 cargo test --release -p hexad-tests --test simulation
@@ -22,6 +23,7 @@ mod disaster;
 mod faults;
 mod history;
 mod operator;
+mod releases;
 mod remains;
 mod requests;
 mod scenario;
@@ -61,6 +63,14 @@ fn a_cluster_starts_cold_without_one_voter() {
 fn the_promises_hold_when_files_cannot_be_read() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| scenario::run(world, seed, true).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn a_graph_is_replaced_in_one_commit_under_faults() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| releases::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

@@ -33,6 +33,8 @@ pub(crate) struct Chunk {
 /// The whole input, parsed.
 pub(crate) struct Parsed {
     pub quad_count: u64,
+    /// The text of the terms that need the dictionary, each counted once in each chunk.
+    pub term_bytes: usize,
     pub chunks: Vec<Chunk>,
     /// For each partition, its terms in each chunk, for [`segment_terms`].
     pub segments: Vec<Vec<Extent>>,
@@ -42,7 +44,7 @@ pub(crate) struct Parsed {
 impl Parsed {
     pub fn new(partitions: &Partitions) -> Self {
         let segments = vec![Vec::new(); partitions.count()];
-        Self { quad_count: 0, chunks: Vec::new(), segments, hub_counts: HubCounts::default() }
+        Self { quad_count: 0, term_bytes: 0, chunks: Vec::new(), segments, hub_counts: HubCounts::default() }
     }
 }
 
@@ -134,11 +136,12 @@ impl<'a> ChunkBuilder<'a> {
                 None => by_partition[self.partitions.of(term.bucket())].push(number),
             }
         }
-        let mut segment = Vec::new();
+        let (mut segment, mut term_bytes) = (Vec::new(), 0);
         let mut segments = Vec::with_capacity(by_partition.len());
         for numbers in &by_partition {
             segment.clear();
             numbers.iter().for_each(|&number| push_segment_term(&mut segment, terms.get(number as usize)));
+            term_bytes += segment.len();
             segments.push(self.term_scratch.put_compressed(&segment)?);
         }
 
@@ -158,6 +161,7 @@ impl<'a> ChunkBuilder<'a> {
 
         let mut parsed = self.parsed.lock();
         parsed.quad_count += quad_count;
+        parsed.term_bytes += term_bytes;
         parsed.chunks.push(chunk);
         parsed.segments.iter_mut().zip(segments).for_each(|(all, segment)| all.push(segment));
         parsed.hub_counts.add(quad_count, terms.iter().zip(object_counts));

@@ -124,6 +124,13 @@ impl Sink for ChunkSink<'_, '_> {
     #[inline]
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
         let given = self.input.settings.graph.as_ref().map(|iri| TermParts::Iri(iri.as_str()));
+        if let Some(other) = graph.filter(|_| self.input.settings.has_one_graph && graph != given) {
+            return Err(Error::Invalid(format!(
+                "it names the graph {}, but with --replace, or without the admin role, a load may change only the \
+                 graph of --graph",
+                other.to_rdf()
+            )));
+        }
         self.chunk.push(triple, graph.or(given))
     }
 

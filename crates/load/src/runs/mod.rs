@@ -7,6 +7,7 @@ mod sorted;
 use std::io::BufWriter;
 
 use hexad_model::{BUCKETS, Bucket, Hubs, Id, Order, Result, Side};
+use hexad_node::load::confined::{ListKind, ListWriter};
 use hexad_store::RunWriter;
 use indicatif::ProgressBar;
 
@@ -130,22 +131,20 @@ fn sort_chunk(
 
 /// Builds the runs and sends them ahead. Returns the files of each of the placement's shards.
 pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) -> Result<Vec<Vec<BuiltFile>>> {
-    const CHECK_EVERY_ENTRIES: u64 = 1 << 20;
     let shards = job.placement.shards();
     let new_scratch = || Ok(job.space.create()?);
     let built = parallel::map_with(runs, job.settings.threads, new_scratch, |scratch, run| {
         let start = scratch.len();
-        let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
-        let mut entries = 0;
-        merge::merge(run.extents, job.settings.chunk_bytes(), job.space, |[a, b, c, graph]| {
-            if entries % CHECK_EVERY_ENTRIES == 0 {
-                job.session.cluster.stop.check()?;
-            }
-            entries += 1;
-            writer.push([Id(a), Id(b), Id(c), Id(graph)])
-        })?;
-        writer.finish()?;
-        let name = format!("{:?}", run.order).to_lowercase();
+        let name = if job.session.cluster.is_confined() {
+            let mut writer = ListWriter::new(&mut *scratch, ListKind::Triples(run.order));
+            merge_until_stopped(job, run.extents, |[a, b, c, _]| writer.push_triple([a, b, c]))?;
+            writer.finish()?
+        } else {
+            let mut writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut *scratch), run.order);
+            merge_until_stopped(job, run.extents, |entry| writer.push(entry))?;
+            writer.finish()?;
+            format!("{:?}", run.order).to_lowercase()
+        };
         let file = BuiltFile { name, bytes: scratch.since(start) };
         staging::send_ahead(job.session, shards[run.shard].id, &file);
         progress.inc(1);
@@ -154,4 +153,21 @@ pub(crate) fn build(job: &Job<'_>, runs: Vec<Pieces>, progress: &ProgressBar) ->
     let mut files: Vec<Vec<BuiltFile>> = shards.iter().map(|_| Vec::new()).collect();
     built.into_iter().for_each(|(shard, file)| files[shard].push(file));
     Ok(files)
+}
+
+#[inline]
+fn merge_until_stopped(
+    job: &Job<'_>,
+    pieces: Vec<Extent>,
+    mut emit: impl FnMut([Id; 4]) -> Result<()>,
+) -> Result<()> {
+    const CHECK_EVERY_ENTRIES: u64 = 1 << 20;
+    let mut entries = 0;
+    merge::merge(pieces, job.settings.chunk_bytes(), job.space, |[a, b, c, graph]| {
+        if entries % CHECK_EVERY_ENTRIES == 0 {
+            job.session.cluster.stop.check()?;
+        }
+        entries += 1;
+        emit([Id(a), Id(b), Id(c), Id(graph)])
+    })
 }

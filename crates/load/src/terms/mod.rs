@@ -4,16 +4,18 @@ mod partition;
 
 use std::io::BufWriter;
 
-use hexad_log::{LoadStep, ShardCounters};
-use hexad_model::{BUCKETS, Bucket, Commit, Error, Id, Inline, Result, ShardId, TermKind, TermRef};
+use hexad_log::{LoadOutcome, LoadStep, ShardCounters};
+use hexad_model::{Bucket, Commit, Error, Id, Inline, Result, ShardId, TermKind, TermRef};
+use hexad_node::load::confined::{ListKind, ListWriter};
 use hexad_store::DictionaryWriter;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 
-use self::partition::{Locked, NewTerms, NumberedPartition, Reserved, Workspace};
+use self::partition::{Adopted, NewTerms, Started, Workspace};
 use crate::input::chunk::segment_terms;
 use crate::load::Job;
 use crate::scratch::{Extent, Scratch, WRITE_BYTES};
+use crate::session::unexpected;
 use crate::staging::{self, BuiltFile};
 use crate::{lookup, parallel};
 
@@ -24,21 +26,11 @@ const FILE_TERMS_MIN: u64 = 500_000;
 pub(crate) struct Numbered {
     /// For each partition and chunk.
     ids: Vec<Vec<Extent>>,
-    /// For each bucket and kind, the first counter that was reserved.
-    first: Vec<[u64; 3]>,
-    /// Provisional ids whose terms a live writer numbered first.
-    lost_races: FxHashMap<Id, Id>,
     pub new_terms: u64,
+    /// The terms that somebody else numbered while this load did. Each wastes an id and its text.
+    pub lost_races: u64,
     /// A commit at which every term is in the dictionary.
     complete_at: Commit,
-}
-
-struct NumberedShard {
-    ids: Vec<Vec<Extent>>,
-    first: ShardCounters,
-    lost_races: Vec<(Id, Id)>,
-    new_terms: u64,
-    adopted_at: Commit,
 }
 
 /// `segments` holds, for each partition, its terms in each chunk.
@@ -47,7 +39,7 @@ pub(crate) fn number(job: &Job<'_>, segments: Vec<Vec<Extent>>, progress: &Progr
     let mut shards: Vec<(ShardId, Vec<Vec<Extent>>)> = (job.placement.shards().iter())
         .map(|shard| (shard.id, segments.by_ref().take(job.partitions.count_in(shard.id)).collect()))
         .collect();
-    // Loaders that start together should not queue for the same shards.
+    // Loaders that start together should be at different shards, where each finds the terms of those before it.
     rand::seq::SliceRandom::shuffle(shards.as_mut_slice(), &mut rand::rng());
     let threads_each = job.settings.threads.div_ceil(shards.len());
     let shards_at_once = job.settings.threads / threads_each;
@@ -58,15 +50,12 @@ pub(crate) fn number(job: &Job<'_>, segments: Vec<Vec<Extent>>, progress: &Progr
     })?;
     shards.sort_by_key(|(shard, _)| *shard);
 
-    let (ids, first) = (Vec::new(), Vec::with_capacity(BUCKETS));
-    let mut all = Numbered { ids, first, lost_races: FxHashMap::default(), new_terms: 0, complete_at: 0 };
-    for (shard, numbered) in shards {
-        let first_of = |bucket| TermKind::ALL.map(|kind| numbered.first.get(kind, bucket));
-        all.first.extend((shard.start..shard.end).map(first_of));
+    let mut all = Numbered { ids: Vec::new(), new_terms: 0, lost_races: 0, complete_at: 0 };
+    for (_, numbered) in shards {
         all.ids.extend(numbered.ids);
-        all.new_terms += numbered.new_terms - numbered.lost_races.len() as u64;
-        all.lost_races.extend(numbered.lost_races);
-        all.complete_at = all.complete_at.max(numbered.adopted_at);
+        all.new_terms += numbered.new_terms;
+        all.lost_races += numbered.lost_races;
+        all.complete_at = all.complete_at.max(numbered.complete_at);
     }
     Ok(all)
 }
@@ -78,50 +67,69 @@ fn number_shard(
     threads: usize,
     id_scratch: &Scratch,
     progress: &ProgressBar,
-) -> Result<NumberedShard> {
+) -> Result<Numbered> {
     let session = job.session;
-    let (at, counters) = session.count(progress, || Ok(LoadStep::LockTerms(shard)))?;
-    let locked = Locked { cluster: session.cluster, shard, at, counters };
+    let (at, counters) = session.count(progress, || Ok(LoadStep::StartTerms(shard)))?;
+    let started = Started { cluster: session.cluster, shard, at, counters };
 
-    let new_workspace =
-        || Ok(Workspace { table: Default::default(), id_scratch, term_scratch: job.space.create()? });
+    let new_workspace = || Ok(Workspace { table: Default::default(), term_scratch: job.space.create()? });
     let partitions = parallel::map_with(segments, threads, new_workspace, |workspace, segments| {
-        partition::number(segments, &locked, workspace).inspect(|_| progress.inc(1))
+        partition::number(segments, &started, workspace).inspect(|_| progress.inc(1))
     })?;
-    let (ids, new_terms): (Vec<_>, Vec<_>) =
-        partitions.into_iter().map(|NumberedPartition { ids, new_terms }| (ids, new_terms)).unzip();
+    let new_terms: Vec<&[NewTerms]> = partitions.iter().map(|partition| &*partition.new_terms).collect();
 
     let counts: FxHashMap<(TermKind, Bucket), u64> =
-        new_terms.iter().flatten().map(|terms| ((terms.kind, terms.bucket), terms.count)).collect();
+        new_terms.iter().copied().flatten().map(|terms| ((terms.kind, terms.bucket), terms.count)).collect();
     let total: u64 = counts.values().sum();
     let counts = ShardCounters::new(shard, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
     let (_, first) = session.count(progress, || Ok(LoadStep::ReserveIds(counts.clone())))?;
 
-    let file_count = (total / FILE_TERMS_MIN).clamp(1, threads as u64) as usize;
+    let files_max = if session.cluster.is_confined() { 1 } else { threads };
+    let file_count = (total / FILE_TERMS_MIN).clamp(1, files_max as u64) as usize;
     let groups: Vec<_> = (new_terms.chunks(new_terms.len().div_ceil(file_count)))
         .filter(|group| group.iter().any(|partition| !partition.is_empty()))
         .collect();
     let files = parallel::map(groups.into_iter().enumerate(), threads, |(index, group)| {
-        let bytes = write_dictionary(job, group.iter().flatten(), &first)?;
-        let file = BuiltFile { name: format!("terms{index}"), bytes };
+        let terms = group.iter().copied().flatten();
+        let file = if session.cluster.is_confined() {
+            write_list(job, terms)?
+        } else {
+            write_dictionary(job, index, terms, &first)?
+        };
         staging::send_ahead(session, shard, &file);
         Ok(file)
     })?;
     let adopt = || Ok(LoadStep::AdoptTerms(staging::stage(session, shard, &files)?));
-    let (adopted_at, adopted) = session.count(progress, adopt)?;
+    let (complete_at, is_contested) = match session.step(progress, adopt)? {
+        LoadOutcome::Adopted { commit, is_contested } => (commit, is_contested),
+        other => return Err(unexpected(other)),
+    };
 
-    let reserved = Reserved { locked: &locked, first: &first, adopted_at, adopted: &adopted };
-    let lost_races = parallel::map(new_terms, threads, |new_terms| {
-        partition::find_lost_races(&new_terms, &reserved).inspect(|_| progress.inc(1))
+    let adopted =
+        Adopted { started: &started, first: &first, contested_at: is_contested.then_some(complete_at) };
+    let settled = parallel::map(partitions, threads, |partition| {
+        partition.settle(&adopted, id_scratch).inspect(|_| progress.inc(1))
     })?;
-    Ok(NumberedShard { ids, first, lost_races: lost_races.concat(), new_terms: total, adopted_at })
+    let lost_races = settled.iter().map(|partition| partition.lost_races).sum();
+    let ids = settled.into_iter().map(|partition| partition.ids).collect();
+    Ok(Numbered { ids, new_terms: total - lost_races, lost_races, complete_at })
+}
+
+fn write_list<'a>(job: &Job<'_>, new_terms: impl Iterator<Item = &'a NewTerms>) -> Result<BuiltFile> {
+    let mut scratch = job.space.create()?;
+    let mut writer = ListWriter::new(&mut scratch, ListKind::Terms);
+    for terms in new_terms {
+        segment_terms(&terms.segment.read_compressed()?).try_for_each(|term| writer.push_term(term))?;
+    }
+    Ok(BuiltFile { name: writer.finish()?, bytes: scratch.since(0) })
 }
 
 fn write_dictionary<'a>(
     job: &Job<'_>,
+    index: usize,
     new_terms: impl Iterator<Item = &'a NewTerms>,
     first: &ShardCounters,
-) -> Result<Extent> {
+) -> Result<BuiltFile> {
     let mut scratch = job.space.create()?;
     let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, &mut scratch));
     for &NewTerms { kind, bucket, ref segment, .. } in new_terms {
@@ -131,7 +139,7 @@ fn write_dictionary<'a>(
         }
     }
     writer.finish()?;
-    Ok(scratch.since(0))
+    Ok(BuiltFile { name: format!("terms{index}"), bytes: scratch.since(0) })
 }
 
 impl Numbered {
@@ -139,17 +147,11 @@ impl Numbered {
     pub fn ids_of_chunk(&self, chunk: usize) -> Result<Vec<Id>> {
         let mut ids = Vec::new();
         for partition in &self.ids {
-            let provisional: Vec<u64> = bytemuck::pod_collect_to_vec(&partition[chunk].read()?);
-            ids.extend(provisional.into_iter().map(|id| self.settle(Id(id))));
+            ids.extend(
+                bytemuck::pod_collect_to_vec::<u8, u64>(&partition[chunk].read()?).into_iter().map(Id),
+            );
         }
         Ok(ids)
-    }
-
-    #[inline]
-    fn settle(&self, id: Id) -> Id {
-        let Some(kind) = id.kind().filter(|_| id.is_temporary()) else { return id };
-        let first = self.first[usize::from(id.bucket())][kind as usize - 1];
-        self.lost_races.get(&id).copied().unwrap_or(Id::stored(kind, id.bucket(), first + id.counter()))
     }
 
     /// The ids of a few of the load's terms, in no order.

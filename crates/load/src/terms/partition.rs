@@ -2,13 +2,11 @@
 //!
 //! A new term gets a *provisional* id at first: a temporary one whose counter is the term's rank among the
 //! new terms of its kind and bucket. Ranks follow the text, so the dictionary compresses well, and IRIs of
-//! one family get ids that are close together.
-
-use std::ops::ControlFlow;
+//! one family get ids that are close together. Once the shard has adopted the dictionary, the provisional ids
+//! are settled.
 
 use hexad_log::ShardCounters;
-use hexad_model::{Bucket, Commit, Id, Result, ShardId, TermKind, TermRef};
-use rustc_hash::FxHashMap;
+use hexad_model::{Bucket, Commit, Error, Id, Result, ShardId, TermKind};
 
 use crate::cluster::Cluster;
 use crate::input::chunk::{push_segment_term, segment_terms};
@@ -17,8 +15,10 @@ use crate::scratch::{Extent, Scratch};
 use crate::term_table::TermTable;
 
 pub(super) struct NumberedPartition {
-    /// For each chunk, the id of each term of its segment.
-    pub ids: Vec<Extent>,
+    /// For each chunk, the number of each term of its segment.
+    numbers: Vec<Extent>,
+    /// For each number, an id that may be provisional.
+    ids: Extent,
     /// Sorted by bucket and kind.
     pub new_terms: Vec<NewTerms>,
 }
@@ -31,8 +31,8 @@ pub(super) struct NewTerms {
     pub segment: Extent,
 }
 
-/// A shard's dictionary as it was when this load locked it.
-pub(super) struct Locked<'a> {
+/// A shard's dictionary as it was when this load started on its terms.
+pub(super) struct Started<'a> {
     pub cluster: &'a Cluster,
     pub shard: ShardId,
     pub at: Commit,
@@ -40,19 +40,18 @@ pub(super) struct Locked<'a> {
 }
 
 /// What a thread keeps from one partition to the next.
-pub(super) struct Workspace<'a> {
+pub(super) struct Workspace {
     pub table: TermTable,
-    pub id_scratch: &'a Scratch,
     pub term_scratch: Scratch,
 }
 
 pub(super) fn number(
     segments: Vec<Extent>,
-    locked: &Locked<'_>,
-    space: &mut Workspace<'_>,
+    started: &Started<'_>,
+    space: &mut Workspace,
 ) -> Result<NumberedPartition> {
-    locked.cluster.stop.check()?;
-    let Workspace { table, id_scratch, term_scratch } = space;
+    started.cluster.stop.check()?;
+    let Workspace { table, term_scratch } = space;
     table.clear();
     // The numbers take the place of the text until the ids are known. They wait on disk, because there is
     // one for each time that a term appears in a chunk, and that has no bound.
@@ -69,9 +68,9 @@ pub(super) fn number(
         terms.iter().zip(0u32..).map(|(it, at)| ((it.bucket(), it.kind()), it, at)).collect();
     sorted.sort_unstable();
     // Where no id was ever given out there is nothing to look up, which is everywhere in a first load.
-    let may_exist = |(bucket, kind)| locked.counters.get(kind, bucket) > 0;
+    let may_exist = |(bucket, kind)| started.counters.get(kind, bucket) > 0;
     let asked = sorted.iter().filter(|(place, ..)| may_exist(*place)).map(|(_, term, _)| *term);
-    let mut answers = lookup::ids_of(locked.cluster, locked.shard, locked.at, asked)?.into_iter();
+    let mut answers = lookup::ids_of(started.cluster, started.shard, started.at, asked)?.into_iter();
 
     let mut ids = vec![0u64; terms.len()];
     let mut new_terms = Vec::new();
@@ -93,52 +92,63 @@ pub(super) fn number(
         }
     }
 
-    let ids_of_chunk = |numbers: Extent| {
-        let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers.read()?);
-        let of_chunk: Vec<u64> = numbers.into_iter().map(|number| ids[number as usize]).collect();
-        Ok(id_scratch.put(bytemuck::cast_slice(&of_chunk))?)
-    };
-    Ok(NumberedPartition { ids: numbers.into_iter().map(ids_of_chunk).collect::<Result<_>>()?, new_terms })
+    Ok(NumberedPartition { numbers, ids: term_scratch.put(bytemuck::cast_slice(&ids))?, new_terms })
 }
 
-/// Which ids of a shard went to this load, and which to live writers while it held the lock.
-pub(super) struct Reserved<'a> {
-    pub locked: &'a Locked<'a>,
+/// What became of the dictionary that this load staged for a shard.
+pub(super) struct Adopted<'a> {
+    pub started: &'a Started<'a>,
+    /// The first of the reserved ids.
     pub first: &'a ShardCounters,
-    pub adopted_at: Commit,
-    pub adopted: &'a ShardCounters,
+    /// The commit of the adoption, if others may have numbered some of the same terms before it.
+    pub contested_at: Option<Commit>,
 }
 
-/// The provisional ids of those of `new_terms` that a live writer numbered first, each with the writer's id.
-pub(super) fn find_lost_races(new_terms: &[NewTerms], reserved: &Reserved<'_>) -> Result<Vec<(Id, Id)>> {
-    let mut rivals = Vec::new();
-    for &NewTerms { kind, bucket, count, .. } in new_terms {
-        let first = reserved.first.get(kind, bucket);
-        let before = reserved.locked.counters.get(kind, bucket)..first;
-        let after = first + count..reserved.adopted.get(kind, bucket);
-        rivals.extend(before.chain(after).map(|counter| Id::stored(kind, bucket, counter)));
-    }
-    if rivals.is_empty() {
-        return Ok(Vec::new());
-    }
-    rivals.sort_unstable();
-    let mut rival_ids: FxHashMap<Box<str>, Id> = FxHashMap::default();
-    lookup::terms_of(
-        reserved.locked.cluster,
-        reserved.locked.shard,
-        reserved.adopted_at,
-        &rivals,
-        |id, term| {
-            rival_ids.insert(term.encoded().into(), id);
-            ControlFlow::Continue(())
-        },
-    )?;
-    let mut lost = Vec::new();
-    for ours in new_terms {
-        let text = ours.segment.read_compressed()?;
-        for (rank, term) in (0..).zip(segment_terms(&text).map(TermRef::encoded)) {
-            lost.extend(rival_ids.get(term).map(|&id| (Id::temporary(ours.kind, ours.bucket, rank), id)));
+pub(super) struct SettledPartition {
+    /// For each chunk, the id of each term of its segment.
+    pub ids: Vec<Extent>,
+    /// How many of the new terms somebody else numbered first.
+    pub lost_races: u64,
+}
+
+impl NumberedPartition {
+    /// Replaces each provisional id by the one that its term has for good.
+    pub fn settle(self, adopted: &Adopted<'_>, id_scratch: &Scratch) -> Result<SettledPartition> {
+        let mut lost_races = 0;
+        // For each of `new_terms`, the ids in the order of their ranks.
+        let mut final_ids: Vec<Vec<Id>> = Vec::new();
+        for &NewTerms { kind, bucket, count, .. } in &self.new_terms {
+            let first = adopted.first.get(kind, bucket);
+            final_ids.push((first..first + count).map(|counter| Id::stored(kind, bucket, counter)).collect());
         }
+        if let Some(at) = adopted.contested_at {
+            let Started { cluster, shard, .. } = *adopted.started;
+            let texts = self.new_terms.iter().map(|terms| terms.segment.read_compressed());
+            let texts = texts.collect::<Result<Vec<_>, _>>()?;
+            let found =
+                lookup::ids_of(cluster, shard, at, texts.iter().flat_map(|text| segment_terms(text)))?;
+            for (id, found) in final_ids.iter_mut().flatten().zip(found) {
+                let found =
+                    found.ok_or_else(|| Error::Internal("a term is missing from its dictionary".into()))?;
+                lost_races += u64::from(std::mem::replace(id, found) != found);
+            }
+        }
+
+        let mut ids: Vec<u64> = bytemuck::pod_collect_to_vec(&self.ids.read()?);
+        for id in &mut ids {
+            let provisional = Id(*id);
+            if provisional.is_temporary() {
+                let place = (provisional.bucket(), provisional.kind());
+                let group = self.new_terms.partition_point(|terms| (terms.bucket, Some(terms.kind)) < place);
+                *id = final_ids[group][provisional.counter() as usize].0;
+            }
+        }
+        let ids_of_chunk = |numbers: Extent| {
+            let numbers: Vec<u32> = bytemuck::pod_collect_to_vec(&numbers.read()?);
+            let of_chunk: Vec<u64> = numbers.into_iter().map(|number| ids[number as usize]).collect();
+            Ok(id_scratch.put(bytemuck::cast_slice(&of_chunk))?)
+        };
+        let ids = self.numbers.into_iter().map(ids_of_chunk).collect::<Result<_>>()?;
+        Ok(SettledPartition { ids, lost_races })
     }
-    Ok(lost)
 }

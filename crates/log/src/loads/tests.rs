@@ -53,25 +53,66 @@ fn counters(commit: Commit, value: u64) -> LoadOutcome {
     LoadOutcome::Counters(commit, ShardCounters::new(SHARD, |_, _| value))
 }
 
-#[test]
-fn loaders_number_a_shard_in_turn_and_a_late_repeat_changes_nothing() {
-    let mut machine = Machine::new();
-    let (first, second) = (machine.open(), machine.open());
+/// The three steps of a load that has ten new terms of each kind in each bucket.
+fn term_steps() -> [LoadStep; 3] {
     let ten = ShardCounters::new(SHARD, |_, _| 10);
-    let steps =
-        [LoadStep::LockTerms(SHARD), LoadStep::ReserveIds(ten), LoadStep::AdoptTerms(staged(&[1, 2]))];
-    let mut answers = Vec::new();
-    for step in steps.clone() {
-        answers.push(machine.step(first, step));
-        let is_waiting = matches!(machine.step(second, LoadStep::LockTerms(SHARD)), LoadOutcome::Wait(_));
-        assert_eq!(is_waiting, answers.len() < 3);
+    [LoadStep::StartTerms(SHARD), LoadStep::ReserveIds(ten), LoadStep::AdoptTerms(staged(&[1, 2]))]
+}
+
+#[test]
+fn a_repeated_step_gets_the_same_answer_and_a_late_one_changes_nothing() {
+    let mut machine = Machine::new();
+    let load = machine.open();
+    let answers = [counters(3, 0), counters(3, 0), LoadOutcome::Adopted { commit: 7, is_contested: false }];
+    for (step, answer) in term_steps().into_iter().zip(answers) {
+        assert!(machine.step(load, step.clone()) == answer);
+        assert!(machine.step(load, step) == answer && machine.effects.adoptions.is_empty());
     }
-    assert!(answers == [counters(4, 0), counters(6, 0), counters(8, 10)]);
-    for (step, answer) in steps.into_iter().zip(answers) {
-        assert!(machine.step(first, step) == answer && machine.effects.adoptions.is_empty());
+    for step in term_steps() {
+        machine.step(load, step);
+        assert!(machine.effects.adoptions.is_empty());
     }
-    assert_eq!(machine.loads.terms_adopted_at(7), 8);
+    assert_eq!(machine.loads.terms_adopted_at(7), 7);
     assert_eq!(machine.counters.get(TermKind::Iri, 7), 10);
+}
+
+#[test]
+fn in_every_interleaving_no_loader_waits_and_the_later_one_learns_of_the_contest() {
+    for turns in (0u32..64).filter(|turns| turns.count_ones() == 3) {
+        let mut machine = Machine::new();
+        let loads = [machine.open(), machine.open()];
+        let mut answers = [Vec::new(), Vec::new()];
+        for loader in (0..6).map(|turn| (turns >> turn & 1) as usize) {
+            let step = term_steps()[answers[loader].len()].clone();
+            answers[loader].push(machine.step(loads[loader], step));
+        }
+        let mut summaries = answers.map(|answers| match &answers[..] {
+            [
+                LoadOutcome::Counters(started_at, _),
+                LoadOutcome::Counters(_, first),
+                LoadOutcome::Adopted { commit, is_contested },
+            ] => (*commit, *started_at, first.max(), *is_contested),
+            _ => panic!("a loader had to wait in {turns:06b}"),
+        });
+        summaries.sort_unstable();
+        let [(adopted_at, _, first, _), (_, started_at, other_first, is_contested)] = summaries;
+        assert_eq!(first.abs_diff(other_first), 10);
+        assert_eq!(is_contested, started_at < adopted_at, "{turns:06b}");
+    }
+}
+
+#[test]
+fn a_term_that_a_writer_numbers_at_any_point_contests_the_adoption() {
+    for steps_before in [1, 2] {
+        let mut machine = Machine::new();
+        let load = machine.open();
+        let mut outcome = None;
+        for (index, step) in term_steps().into_iter().enumerate() {
+            *machine.counters.get_mut(TermKind::Literal, 9) += u64::from(index == steps_before);
+            outcome = Some(machine.step(load, step));
+        }
+        assert!(matches!(outcome, Some(LoadOutcome::Adopted { is_contested: true, .. })));
+    }
 }
 
 #[test]
@@ -97,10 +138,10 @@ fn a_commit_waits_for_replicas_in_two_zones_and_for_spreading_hubs() {
 }
 
 #[test]
-fn a_silent_load_expires_and_gives_up_the_lock_and_the_hubs() {
+fn a_silent_load_expires_and_gives_up_the_hubs() {
     let mut machine = Machine::new();
     let (silent, alive) = (machine.open(), machine.open());
-    machine.step(silent, LoadStep::LockTerms(SHARD));
+    machine.step(silent, LoadStep::StartTerms(SHARD));
     machine.step(silent, LoadStep::PinHubs(vec![]));
     let idle_since = machine.commit;
     machine.step(alive, LoadStep::PinHubs(vec![Id(1)]));
@@ -109,5 +150,5 @@ fn a_silent_load_expires_and_gives_up_the_lock_and_the_hubs() {
     machine.apply(LoadRecord::Expire { idle_since });
     assert_eq!(machine.loads.open(), [alive]);
     assert_eq!(machine.step(silent, LoadStep::Commit(vec![staged(&[1, 2])])), LoadOutcome::Aborted);
-    assert!(matches!(machine.step(alive, LoadStep::LockTerms(SHARD)), LoadOutcome::Counters(..)));
+    assert!(matches!(machine.step(alive, LoadStep::StartTerms(SHARD)), LoadOutcome::Counters(..)));
 }

@@ -3,7 +3,9 @@
 //! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
 //! is refused while another is under way.
 
-use hexad_model::{Commit, Hub, Id, NodeId, Placement, TOKENS_MAX, Token};
+use std::collections::BTreeMap;
+
+use hexad_model::{Commit, GraphTarget, Hub, Id, NodeId, Placement, ShardChanges, TOKENS_MAX, Token};
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
 use crate::loads::LoadRecord;
@@ -151,10 +153,18 @@ impl Sequencer {
             let change = LayoutChange::new(&self.state.layout, draft.commit);
             draft.effect.layout = Some(change.with_hubs(hubs).with_loads(open));
         }
-        let adoptions = effects.adoptions.into_iter();
-        draft.events = adoptions
-            .map(|(load, staged)| (staged.shard, ShardEvent::Adopt { load, files: staged.files }))
-            .collect();
+        let cleared_graph = effects.cleared_graph;
+        let mut events = BTreeMap::new();
+        if let Some(graph) = cleared_graph {
+            // A shard that gets no files may still hold some of the graph.
+            let clear = ShardChanges { clears: vec![GraphTarget::One(graph)], ..ShardChanges::default() };
+            let shards = self.state.layout.placement.shards();
+            events.extend(shards.iter().map(|shard| (shard.id, ShardEvent::Changes(clear.clone()))));
+        }
+        for (load, staged) in effects.adoptions {
+            events.insert(staged.shard, ShardEvent::Adopt { load, files: staged.files, cleared_graph });
+        }
+        draft.events = events.into_iter().collect();
         Outcome::Load(outcome)
     }
 }

@@ -56,7 +56,8 @@ impl Call for GetLayout {
             let now = node.log().read_commit().await?;
             node.log().layout_at_least(now.layout_version).await?;
         }
-        Ok(Layout::clone(&node.log().layout()))
+        // A client has no use for the hashes of other clients' tokens.
+        Ok(Layout { tokens: Default::default(), ..Layout::clone(&node.log().layout()) })
     }
 }
 
@@ -126,7 +127,11 @@ impl Call for QuadsAfter {
 
     async fn answer(self, node: &Node) -> Result<Vec<Quad>> {
         let snapshot = node.replicas().snapshot(self.shard, self.at).await?;
-        let page = node.env().tasks.blocking(move || snapshot.quads_after(self.after, PAGE_QUADS)).await;
+        let page = node
+            .env()
+            .tasks
+            .blocking_in_background(move || snapshot.quads_after(self.after, PAGE_QUADS))
+            .await;
         page.inspect_err(|error| node.replicas().report_corrupt(self.shard, error))
     }
 }
@@ -180,19 +185,19 @@ impl Call for TermsOf {
     }
 }
 
-async fn read<T: Send + 'static>(
+pub(super) async fn read<T: Send + 'static>(
     node: &Node,
     shard: ShardId,
     at_least: Commit,
     read: impl FnOnce(Snapshot) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let snapshot = node.replicas().latest_snapshot(shard, at_least).await?;
-    let answer = node.env().tasks.blocking(move || read(snapshot)).await;
+    let answer = node.env().tasks.blocking_in_background(move || read(snapshot)).await;
     answer.inspect_err(|error| node.replicas().report_corrupt(shard, error))
 }
 
 /// The names of the whole, synced files that this node holds for one shard of a load.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ListStaged {
     pub load: LoadId,
     pub shard: ShardId,

@@ -57,6 +57,9 @@ pub(crate) async fn remove_ended(node: Arc<Node>) {
 
 async fn sweep(node: &Node) -> Result<()> {
     let layout = node.log().layout();
+    if layout.loads.is_empty() {
+        node.known_ids.clear();
+    }
     for load in node.env().disk.list(FOLDER)?.iter().filter_map(|name| name.parse::<LoadId>().ok()) {
         let has_ended = load <= layout.version && !layout.loads.contains(&load);
         if has_ended && has_applied(node, &layout) {

@@ -2,16 +2,29 @@
 //!
 //! The client parses, sorts and writes finished store files on its own cores. A node passes the client's
 //! records to the log, answers questions about terms, keeps the files that it is sent, and links them into a
-//! shard when the log says so. None of that needs memory in proportion to the load, or takes much from queries.
+//! shard when the log says so. None of that needs memory in proportion to the load, and the heavy parts run on
+//! threads of low priority.
+//!
+//! ```text
+//! calls      what a client may ask
+//! staging    files on their way in, and their adoption
+//! small      a load of a few quads, which is one ordinary write
+//! confined   a load by a client that is trusted with only one graph
+//! janitor    ends abandoned loads, and removes their files
+//! ```
 
 mod calls;
+pub mod confined;
 mod janitor;
+mod small;
 mod staging;
 
 pub use calls::{
     ADDRESSEE_HEADER, Call, CountQuads, GetEpoch, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit,
     TermsOf, addressee,
 };
+pub(crate) use confined::{KnownIdsCache, answer_peers};
 pub(crate) use janitor::{expire_abandoned, remove_ended};
+pub use small::WriteQuads;
 pub use staging::Upload;
 pub(crate) use staging::{FOLDER, adopt, intact_files};

@@ -1,19 +1,21 @@
 //! Staged files wait in `loads/<load>/<shard>/`. One has its name only once it is whole, checked and synced.
 
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hexad_log::LoadId;
-use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_model::{Commit, Error, Id, Result, ShardId};
 use hexad_runtime::{Disk, Env, File, MESSAGE_BYTES_MAX, Pool, Reservation};
 use hexad_store::ShardStore;
 
+use super::confined::Encoder;
 use crate::Node;
 
 pub(crate) const FOLDER: &str = "loads";
 
-const NAME_BYTES_MAX: usize = 32;
+const NAME_BYTES_MAX: usize = 64;
 const BUFFER_BYTES: usize = 256 << 10;
 /// What the HTTP library holds of an upload, beside our own buffer.
 const CONNECTION_BYTES: usize = 512 << 10;
@@ -67,12 +69,18 @@ pub(crate) fn intact_files(disk: &Disk) -> Result<Vec<(LoadId, ShardId, String)>
 }
 
 /// Makes staged files part of `store` from `commit` on. It fails if this replica missed or lost any of them.
-pub(crate) fn adopt(store: &ShardStore, commit: Commit, load: LoadId, files: &[String]) -> Result<()> {
+pub(crate) fn adopt(
+    store: &ShardStore,
+    commit: Commit,
+    load: LoadId,
+    files: &[String],
+    cleared_graph: Option<Id>,
+) -> Result<()> {
     if let Some(name) = files.iter().find(|name| !is_staged_name(name)) {
         return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
     }
     let folder = shard_folder(load, store.shard());
-    store.adopt(commit, &files.iter().map(|name| folder.join(name)).collect::<Vec<_>>())
+    store.adopt(commit, &files.iter().map(|name| folder.join(name)).collect::<Vec<_>>(), cleared_graph)
 }
 
 /// A file on its way in. If it is dropped before [`Upload::finish`], nothing is left of it.
@@ -82,6 +90,8 @@ pub struct Upload {
     path: PathBuf,
     buffer: Vec<u8>,
     unsynced_bytes: u64,
+    /// In a confined load, this makes the file out of the bytes that come. Otherwise they are the file.
+    encoder: Option<Box<Encoder>>,
     _memory: Reservation,
 }
 
@@ -98,7 +108,27 @@ impl Drop for Partial {
     }
 }
 
+/// Appends to a file that is on its way in.
+pub(super) struct PartialWriter(Arc<Partial>);
+
+impl Write for PartialWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.file.append(bytes).map_err(io::Error::other)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The longest term that a load may bring to this node.
+pub(super) fn term_bytes_max(env: &Env) -> usize {
+    (env.memory.budget() / TERM_BUDGET_PARTS).min(MESSAGE_BYTES_MAX / 4)
+}
+
 impl Upload {
+    /// Begins a finished store file, from a client that is trusted with its contents.
     pub async fn begin(
         node: &Node,
         load: LoadId,
@@ -127,9 +157,24 @@ impl Upload {
             Ok(Arc::new(Partial { file: disk.create(partial_path)?, disk }))
         };
         let partial = env.tasks.blocking(create).await?;
-        Ok(Self { env, partial, path, buffer: Vec::with_capacity(BUFFER_BYTES), unsynced_bytes: 0, _memory })
+        Ok(Self {
+            env,
+            partial,
+            path,
+            buffer: Vec::with_capacity(BUFFER_BYTES),
+            unsynced_bytes: 0,
+            encoder: None,
+            _memory,
+        })
     }
 
+    /// Has the file made by an encoder, which is given the file to write to.
+    pub(super) fn encoded_by(self, encoder: impl FnOnce(BufWriter<PartialWriter>) -> Encoder) -> Self {
+        let file = BufWriter::with_capacity(BUFFER_BYTES, PartialWriter(self.partial.clone()));
+        Self { encoder: Some(Box::new(encoder(file))), ..self }
+    }
+
+    /// Takes the next bytes that the client has sent.
     pub async fn append(&mut self, bytes: Bytes) -> Result<()> {
         let mut rest = &bytes[..];
         while !rest.is_empty() {
@@ -147,24 +192,32 @@ impl Upload {
         let (partial, mut buffer) = (self.partial.clone(), std::mem::take(&mut self.buffer));
         self.unsynced_bytes = (self.unsynced_bytes + buffer.len() as u64) % SYNC_EVERY_BYTES;
         let is_sync_due = self.unsynced_bytes == 0;
-        let write = move || -> Result<Vec<u8>> {
-            partial.file.append(&buffer)?;
+        let mut encoder = self.encoder.take();
+        let write = move || -> Result<_> {
+            match &mut encoder {
+                Some(encoder) => encoder.push(&buffer)?,
+                None => partial.file.append(&buffer)?,
+            }
             if is_sync_due {
                 partial.file.sync()?;
             }
             buffer.clear();
-            Ok(buffer)
+            Ok((buffer, encoder))
         };
-        self.buffer = self.env.tasks.blocking(write).await?;
+        (self.buffer, self.encoder) = self.env.tasks.blocking_in_background(write).await?;
         Ok(())
     }
 
+    /// Checks and syncs the file, and gives it its name. This must not be called after an error.
     pub async fn finish(mut self) -> Result<()> {
         self.write_buffer().await?;
-        let Self { env, partial, path, .. } = self;
-        let term_bytes_max = (env.memory.budget() / TERM_BUDGET_PARTS).min(MESSAGE_BYTES_MAX / 4);
+        let Self { env, partial, path, encoder, _memory, .. } = self;
+        let term_bytes_max = term_bytes_max(&env);
         let seal = move || {
             let Partial { disk, file } = &*partial;
+            if let Some(encoder) = encoder {
+                encoder.finish()?;
+            }
             file.sync()?;
             hexad_store::verify_file(disk, file.path(), term_bytes_max).map_err(|error| match error {
                 Error::UnknownFormat(reason) => {
@@ -175,6 +228,6 @@ impl Upload {
             disk.rename(file.path(), &path)?;
             disk.sync_dir(path.parent().expect("a staged file is in a folder"))
         };
-        env.tasks.blocking(seal).await
+        env.tasks.blocking_in_background(seal).await
     }
 }

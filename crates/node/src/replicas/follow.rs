@@ -109,7 +109,9 @@ pub(crate) fn apply_tick(store: &ShardStore, tick: &Tick) -> Applied {
     for (commit, event) in tick.events.iter().filter(|(commit, _)| *commit > store.applied()) {
         let applied = match event {
             ShardEvent::Changes(changes) => store.apply(*commit, changes),
-            ShardEvent::Adopt { load, files } => crate::load::adopt(store, *commit, *load, files),
+            ShardEvent::Adopt { load, files, cleared_graph } => {
+                crate::load::adopt(store, *commit, *load, files, *cleared_graph)
+            }
         };
         applied.map_err(|error| (*commit, error))?;
     }

@@ -7,6 +7,7 @@
 //! `HEXAD_SEEDS=0..100` runs each test with those seeds, and `HEXAD_SEEDS=7` replays one.
 
 mod audit;
+mod confined;
 mod failover;
 mod lagging_zone;
 mod leftovers;

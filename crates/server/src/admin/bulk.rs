@@ -2,27 +2,34 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{post, put};
+use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
+use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Call, CountQuads, GetEpoch, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit,
-    TermsOf, Upload, addressee,
+    TermsOf, Upload, WriteQuads, addressee,
 };
 use hexad_runtime::Pool;
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use tokio::time::timeout;
 
+use crate::access::Client;
 use crate::{Problem, Server};
 
 /// Memory for each byte of a call: itself, what it is decoded into, and the answer.
 const BYTES_PER_CALL_BYTE: usize = 3;
 
+const FILES_PATH: &str = "/load/files/{load}/{start}/{end}/{name}";
+/// The load, the start and the end of the shard, and the file's name.
+type FilePath = Path<(LoadId, Bucket, Bucket, String)>;
+
+/// The routes for a client with the admin role.
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route(LoadRecord::PATH, post(answer::<LoadRecord>))
@@ -34,7 +41,48 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
-        .route("/load/files/{load}/{start}/{end}/{name}", put(receive_file))
+        .route(WriteQuads::PATH, post(answer::<WriteQuads>))
+        .route(FILES_PATH, put(receive_file))
+}
+
+/// The routes for a client with the write role, whose loads are [confined] to one graph.
+pub fn confined_routes() -> Router<Arc<Server>> {
+    let path = |path| format!("{}{path}", confined::PATH_PREFIX);
+    Router::new()
+        .route(&path(GetEpoch::PATH), post(answer::<GetEpoch>))
+        .route(&path(GetLayout::PATH), post(answer::<GetLayout>))
+        .route(&path(IdsOf::PATH), post(answer::<IdsOf>))
+        .route(&path(ListStaged::PATH), post(answer::<ListStaged>))
+        .route(&path(LoadRecord::PATH), post(append_confined))
+        .route(&path(WriteQuads::PATH), post(write_confined))
+        .route(&path(FILES_PATH), put(receive_list))
+}
+
+/// Every request that can change anything comes through here, with the graph that its load is for.
+fn confine(client: &Client, headers: &HeaderMap) -> Result<ConfinedClient, Problem> {
+    let graph = headers.get(confined::GRAPH_HEADER).and_then(|value| str::from_utf8(value.as_bytes()).ok());
+    let graph = graph.ok_or_else(|| Problem::bad_request("the request names no graph"))?;
+    Ok(ConfinedClient::new(client.token_sha256.clone().unwrap_or_default(), graph)?)
+}
+
+async fn append_confined(
+    State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let client = confine(&client, &headers)?;
+    answer_with(&server, &headers, body, |record: LoadRecord| client.append(&server.node, record)).await
+}
+
+async fn write_confined(
+    State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    let client = confine(&client, &headers)?;
+    answer_with(&server, &headers, body, |write: WriteQuads| client.write(&server.node, write)).await
 }
 
 /// Refuses a call that was meant for another node, as if that node were down.
@@ -54,7 +102,16 @@ async fn answer<C: Call>(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
-    check_addressee(&server, &headers)?;
+    answer_with(&server, &headers, body, |call: C| call.answer(&server.node)).await
+}
+
+async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
+    server: &Server,
+    headers: &HeaderMap,
+    body: Body,
+    reply_to: impl FnOnce(C) -> F,
+) -> Result<Vec<u8>, Problem> {
+    check_addressee(server, headers)?;
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {
         let needed_bytes = size_bytes.saturating_mul(BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
@@ -65,7 +122,7 @@ async fn answer<C: Call>(
         let strange = |_| Problem::bad_request("the call does not decode; is the client another version?");
         let call: C = postcard::from_bytes(&request).map_err(strange)?;
         drop(request);
-        let reply = call.answer(&server.node).await?;
+        let reply = reply_to(call).await?;
         Ok(postcard::to_stdvec(&reply).map_err(|error| Error::Internal(error.to_string()))?)
     };
     timeout(C::TIMEOUT, answer).await.map_err(|_| Error::Timeout(C::PATH.into()))?
@@ -73,13 +130,30 @@ async fn answer<C: Call>(
 
 async fn receive_file(
     State(server): State<Arc<Server>>,
-    Path((load, start, end, name)): Path<(LoadId, Bucket, Bucket, String)>,
+    Path((load, start, end, name)): FilePath,
     headers: HeaderMap,
-    mut body: Body,
+    body: Body,
 ) -> Result<StatusCode, Problem> {
     check_addressee(&server, &headers)?;
     let size_bytes = declared_bytes(&body)?;
-    let mut upload = Upload::begin(&server.node, load, ShardId { start, end }, &name, size_bytes).await?;
+    let upload = Upload::begin(&server.node, load, ShardId { start, end }, &name, size_bytes).await?;
+    receive(&server, upload, body).await
+}
+
+async fn receive_list(
+    State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
+    Path((load, start, end, name)): FilePath,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<StatusCode, Problem> {
+    check_addressee(&server, &headers)?;
+    let (client, size_bytes) = (confine(&client, &headers)?, declared_bytes(&body)?);
+    let upload = client.upload(&server.node, load, ShardId { start, end }, &name, size_bytes).await?;
+    receive(&server, upload, body).await
+}
+
+async fn receive(server: &Server, mut upload: Upload, mut body: Body) -> Result<StatusCode, Problem> {
     let too_slow = |_| Error::Timeout("the file came too slowly".into());
     while let Some(frame) = timeout(server.settings.patience, body.frame()).await.map_err(too_slow)? {
         if let Ok(bytes) = frame.map_err(broke_off)?.into_data() {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use axum::Router;
 
+pub use self::bulk::confined_routes;
 pub use self::nodes::answer_peers;
 use crate::Server;
 

@@ -91,7 +91,7 @@ pub fn build(env: &Env, store: &ShardStore) -> Result<()> {
         rows.iter().try_for_each(|row| writer.push(*row))?;
         save(format!("{order:?}"), writer.finish()?, rows.len(), start)?;
     }
-    store.adopt(1, &files)?;
+    store.adopt(1, &files, None)?;
     files.iter().try_for_each(|file| env.disk.remove(file))?;
     let per_triple = |bytes: u64| bytes as f64 / own_triples as f64;
     let (total, text) = (per_triple(store.disk_bytes()), per_triple(text_bytes as u64));

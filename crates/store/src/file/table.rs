@@ -293,18 +293,26 @@ fn interpolate(lasts: &[Key], low: &Key, high: &Key, key: &Key) -> usize {
 pub(crate) struct Stream<B: Block> {
     position: Position<B>,
     block: Option<B>,
+    reads_ahead: bool,
 }
 
 impl<B: Block> Stream<B> {
     pub fn new() -> Self {
-        Self { position: Position::new(false), block: None }
+        Self { position: Position::new(false), block: None, reads_ahead: true }
+    }
+
+    /// For a reader that skips most blocks.
+    pub fn without_read_ahead() -> Self {
+        Self { reads_ahead: false, ..Self::new() }
     }
 
     /// Moves to the first block or the next, without reading it. False after the last.
     pub fn advance(&mut self, table: &Table<B>) -> Result<bool> {
         self.block = None;
         self.position.advance(table)?;
-        if let Some((index_page, 0)) = self.position.get() {
+        if self.reads_ahead
+            && let Some((index_page, 0)) = self.position.get()
+        {
             index_page.blocks.read_ahead(&table.file, 0);
         }
         Ok(self.position.get().is_some())
@@ -312,10 +320,15 @@ impl<B: Block> Stream<B> {
 
     /// The key of the block's only entry, if it has only one.
     pub fn lone_key(&self) -> Option<&Key> {
+        self.last_key_and_len().filter(|&(_, entries)| entries == 1).map(|(key, _)| key)
+    }
+
+    /// The block's last key and its number of entries, without reading it.
+    pub fn last_key_and_len(&self) -> Option<(&Key, u64)> {
         let (index_page, index) = self.position.get()?;
         let Directory { pages, end, .. } = &index_page.blocks;
         let end = pages.get(index + 1).map_or(end, |(_, start)| start);
-        (end.entries - pages[index].1.entries == 1).then(|| index_page.last(index))
+        Some((index_page.last(index), end.entries - pages[index].1.entries))
     }
 
     /// Reads the block, unless it has already. `None` before the first move and after the last block.

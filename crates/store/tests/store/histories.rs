@@ -126,11 +126,11 @@ impl History {
         let files = stage(&self.env, &quads, &terms);
         if self.random.random_bool(0.3) {
             self.world.disk(1).stop_process_after(self.random.random_range(0..40));
-            self.store.adopt(commit, &files).ok();
+            self.store.adopt(commit, &files, None).ok();
             self.restart();
             return Ok(());
         }
-        self.store.adopt(commit, &files)?;
+        self.store.adopt(commit, &files, None)?;
         assert_eq!(self.store.durable(), commit);
         files.iter().try_for_each(|file| self.env.disk.remove(file))
     }

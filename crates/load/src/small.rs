@@ -1,0 +1,40 @@
+//! A load of a few quads, which is sent as one ordinary write.
+
+use hexad_model::{Id, Inline, Result, Term};
+use hexad_node::load::WriteQuads;
+
+use crate::input::chunk::{LocalQuad, Parsed, segment_terms};
+
+/// Up to this size a load is always a write. It is no more than a live writer sends, whereas staged files cost every
+/// shard a flush and seven runs, and cost a replica that misses them a copy of its whole shard.
+pub(crate) const ALWAYS_WRITTEN_QUADS_MAX: u64 = 500;
+
+/// Whether one write can hold the whole input.
+pub(crate) fn fits_one_write(parsed: &Parsed) -> bool {
+    parsed.quad_count <= WriteQuads::QUADS_MAX as u64 && parsed.term_bytes <= WriteQuads::TERM_BYTES_MAX
+}
+
+/// Reads the chunks back.
+pub(crate) fn as_write(parsed: &Parsed, replaced_graph: Option<Term>) -> Result<WriteQuads> {
+    let mut write = WriteQuads { key: rand::random(), replaced_graph, terms: Vec::new(), quads: Vec::new() };
+    for (index, chunk) in parsed.chunks.iter().enumerate() {
+        // For each of the chunk's numbers, a position among the write's terms, or none for the default graph.
+        let mut positions = Vec::new();
+        let mut add = |term: Option<Term>| {
+            positions.push(term.is_some().then_some(write.terms.len() as u32));
+            write.terms.extend(term);
+        };
+        for segments in &parsed.segments {
+            segment_terms(&segments[index].read_compressed()?).for_each(|term| add(Some(term.to_owned())));
+        }
+        for id in bytemuck::pod_collect_to_vec::<u8, u64>(&chunk.known_ids.read()?) {
+            add(Inline::from_id(Id(id)).map(Inline::to_term));
+        }
+        for quad in bytemuck::pod_collect_to_vec::<u8, LocalQuad>(&chunk.quads.read()?) {
+            let [subject, predicate, object, graph] = quad.map(|number| positions[number as usize]);
+            let triple = [subject, predicate, object].map(|it| it.expect("only a graph can be the default"));
+            write.quads.push((triple, graph));
+        }
+    }
+    Ok(write)
+}

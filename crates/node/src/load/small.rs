@@ -1,0 +1,96 @@
+//! A load of a few quads, which goes through the commit log as one ordinary write.
+//!
+//! It then waits for nothing that a write does not wait for, and leaves no tiny runs on every shard.
+
+use std::time::Duration;
+
+use hexad_log::IdempotencyKey;
+use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result, Term, TermKind, TermRef};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::Call;
+use crate::{Node, WriteRequest};
+
+/// Inserts quads in one commit. Repeating it gives the same commit, and changes nothing more.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WriteQuads {
+    /// Random, and the same in every repeat.
+    pub key: u128,
+    /// The graph that is cleared first.
+    pub replaced_graph: Option<Term>,
+    pub terms: Vec<Term>,
+    /// The positions in `terms` of each triple, and of its graph unless that is the default one.
+    pub quads: Vec<([u32; 3], Option<u32>)>,
+}
+
+impl WriteQuads {
+    /// No larger load is taken. It fits in one write on a node with the least memory.
+    pub const QUADS_MAX: usize = 10_000;
+    /// The most text that the terms may have, for the same reason.
+    pub const TERM_BYTES_MAX: usize = 512 << 10;
+
+    /// Whether it changes no other graph than this one.
+    pub(super) fn is_within(&self, graph: &Term) -> bool {
+        let graph_of = |position: Option<u32>| self.terms.get(position? as usize);
+        self.replaced_graph.iter().all(|replaced| replaced == graph)
+            && self.quads.iter().all(|&(_, position)| graph_of(position) == Some(graph))
+    }
+
+    fn into_request(self, deadline: Instant) -> Result<WriteRequest> {
+        if self.quads.len() > Self::QUADS_MAX || self.terms.len() > 4 * Self::QUADS_MAX {
+            return Err(Error::Invalid("too many quads for one write".into()));
+        }
+        let mut request = WriteRequest::new(deadline);
+        request.key = Some(IdempotencyKey::new(format!("load {:032x}", self.key), 0));
+        let mut id_of = |term: &Term| check_term(term.as_ref()).map(|()| request.terms.id(term.as_ref()));
+        let ids: Vec<Id> = self.terms.iter().map(&mut id_of).collect::<Result<_>>()?;
+        let replaced_graph = self.replaced_graph.as_ref().map(id_of).transpose()?;
+        request.clears.extend(replaced_graph.map(GraphTarget::One));
+
+        let id_at = |position: u32| {
+            ids.get(position as usize).copied().ok_or_else(|| Error::Invalid("a quad lacks a term".into()))
+        };
+        for ([subject, predicate, object], graph) in self.quads {
+            let quad = Quad {
+                subject: id_at(subject)?,
+                predicate: id_at(predicate)?,
+                object: id_at(object)?,
+                graph: graph.map_or(Ok(Id::DEFAULT_GRAPH), id_at)?,
+            };
+            check_kinds(quad)?;
+            request.inserts.push(quad);
+        }
+        Ok(request)
+    }
+}
+
+impl Call for WriteQuads {
+    const PATH: &'static str = "/load/write";
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    const WORKING_BYTES: usize = 2 << 20;
+    type Reply = Commit;
+
+    async fn answer(self, node: &Node) -> Result<Commit> {
+        node.write(self.into_request(Instant::now() + Self::TIMEOUT)?).await
+    }
+}
+
+/// Refuses a term that is invalid, or that is not encoded in the one way that the store encodes it.
+pub(super) fn check_term(term: TermRef<'_>) -> Result<()> {
+    term.parts().check()?;
+    if Term::new(term.parts()).as_ref() != term {
+        return Err(Error::Invalid(format!("{:.200?} is not an encoded term", term.encoded())));
+    }
+    Ok(())
+}
+
+/// Refuses a quad that RDF does not allow, which would keep a backup from being restored.
+#[inline]
+pub(super) fn check_kinds(quad: Quad) -> Result<()> {
+    let is_literal = |id: Id| id.kind() == Some(TermKind::Literal);
+    if is_literal(quad.subject) || quad.predicate.kind() != Some(TermKind::Iri) || is_literal(quad.graph) {
+        return Err(Error::Invalid("a quad has a kind of term where RDF does not allow it".into()));
+    }
+    Ok(())
+}

@@ -1,0 +1,200 @@
+//! A loader without the admin role tries everything that could harm what is not its own graph.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
+use hexad_model::{Error, Id, Order, Result, ShardId, Term, TermKind, TermRef};
+use hexad_node::Node;
+use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
+use hexad_node::load::{Call, WriteQuads};
+use hexad_node::testing::{TestCluster, count_rows};
+use tokio::time::Instant;
+
+use crate::for_each_seed;
+
+type List = (String, Vec<u8>);
+
+struct Loader {
+    client: ConfinedClient,
+    nodes: Vec<Arc<Node>>,
+    load: LoadId,
+}
+
+impl Loader {
+    async fn open(cluster: &TestCluster, owner: &str, token: u64) -> Self {
+        let client = ConfinedClient::new(owner.into(), "urn:own").unwrap();
+        let opened = client.append(&cluster.node(1), LoadRecord::Open { token }).await;
+        let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+        Self { client, nodes: cluster.running(), load }
+    }
+
+    async fn step(&self, step: LoadStep) -> Result<LoadOutcome> {
+        self.client.append(&self.nodes[0], LoadRecord::Step(self.load, step)).await
+    }
+
+    async fn send(&self, (name, bytes): &List) -> Result<()> {
+        for node in &self.nodes {
+            let mut upload = self.client.upload(node, self.load, ShardId::ALL, name, 0).await?;
+            upload.append(bytes.clone().into()).await?;
+            upload.finish().await?;
+        }
+        Ok(())
+    }
+
+    /// Reserves one id for a term like this one.
+    async fn reserve(&self, term: TermRef<'_>) -> Id {
+        self.step(LoadStep::StartTerms(ShardId::ALL)).await.unwrap();
+        let place = (term.kind(), term.bucket());
+        let counts = ShardCounters::new(ShardId::ALL, |kind, bucket| u64::from((kind, bucket) == place));
+        let Ok(LoadOutcome::Counters(_, first)) = self.step(LoadStep::ReserveIds(counts)).await else {
+            panic!()
+        };
+        Id::stored(place.0, place.1, first.get(place.0, place.1))
+    }
+}
+
+fn terms(terms: &[TermRef<'_>]) -> List {
+    let mut bytes = Vec::new();
+    let mut writer = ListWriter::new(&mut bytes, ListKind::Terms);
+    terms.iter().for_each(|&term| writer.push_term(term).unwrap());
+    (writer.finish().unwrap(), bytes)
+}
+
+fn triples(order: Order, keys: &[[Id; 3]]) -> List {
+    let mut bytes = Vec::new();
+    let mut writer = ListWriter::new(&mut bytes, ListKind::Triples(order));
+    keys.iter().for_each(|&key| writer.push_triple(key).unwrap());
+    (writer.finish().unwrap(), bytes)
+}
+
+fn staged(lists: &[&List]) -> Staged {
+    let files = lists.iter().map(|(name, _)| name.clone()).collect();
+    Staged { shard: ShardId::ALL, files, holders: vec![1, 2, 3] }
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(outcome: Result<T>) {
+    assert!(matches!(outcome, Err(Error::Invalid(_))), "{outcome:?}");
+}
+
+async fn intern(node: &Node, iri: &str) -> Id {
+    let terms = [Term::iri(iri).as_ref()].into_iter().collect();
+    node.intern(&terms, Instant::now() + Duration::from_secs(5)).await.unwrap()[0]
+}
+
+#[test]
+fn a_confined_client_cannot_reach_other_loads_or_graphs() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let node = cluster.node(1);
+        let (own, rivals) =
+            (Loader::open(&cluster, "one", 1).await, Loader::open(&cluster, "other", 2).await);
+        let Ok(LoadOutcome::Done(admins)) = LoadRecord::Open { token: 3 }.answer(&node).await else {
+            panic!()
+        };
+        for load in [rivals.load, admins] {
+            let intruder = Loader { client: own.client.clone(), nodes: cluster.running(), load };
+            assert_refused(intruder.step(LoadStep::Abort).await);
+            assert_refused(intruder.send(&triples(Order::Spo, &[])).await);
+        }
+        assert_refused(own.client.append(&node, LoadRecord::Expire { idle_since: u64::MAX }).await);
+        assert_eq!(cluster.layout().loads.len(), 3);
+
+        let other_graph = intern(&node, "urn:other").await;
+        for graph in [other_graph, Id::DEFAULT_GRAPH] {
+            assert_refused(own.step(LoadStep::ClearAtCommit(graph)).await);
+        }
+        assert_refused(
+            own.step(LoadStep::ReserveIds(ShardCounters::new(ShardId::ALL, |_, _| 1 << 30))).await,
+        );
+        own.step(LoadStep::PinHubs(vec![other_graph])).await.unwrap();
+        assert_eq!(cluster.layout().hubs.iter().len(), 0);
+
+        let [own_graph, other] = ["urn:own", "urn:other"].map(Term::iri);
+        let write = |replaced: Option<&Term>, graph| WriteQuads {
+            key: 1,
+            replaced_graph: replaced.cloned(),
+            terms: vec![own_graph.clone(), other.clone()],
+            quads: vec![([0, 0, 0], graph)],
+        };
+        for write in
+            [write(Some(&other), Some(0)), write(None, Some(1)), write(None, None), write(None, Some(9))]
+        {
+            assert_refused(own.client.write(&node, write).await);
+        }
+        own.client.write(&node, write(Some(&own_graph), Some(0))).await.unwrap();
+    });
+}
+
+#[test]
+fn a_confined_client_cannot_spoil_the_dictionary() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let inline = Term::typed("1", "http://www.w3.org/2001/XMLSchema#integer");
+        for (token, bad) in (1..).zip(["<not an iri", "_a.", "@EN x", "?", inline.as_ref().encoded()]) {
+            let (loader, bad) = (Loader::open(&cluster, "one", token).await, TermRef::from_encoded(bad));
+            loader.reserve(bad).await;
+            assert_refused(loader.send(&terms(&[bad])).await);
+        }
+
+        let loader = Loader::open(&cluster, "one", 0).await;
+        let term = Term::iri("urn:term");
+        let mut others = (0..).map(|number| Term::iri(&format!("urn:{number}")));
+        let twin = others.find(|it| it.as_ref().bucket() == term.as_ref().bucket()).unwrap();
+        loader.reserve(term.as_ref()).await;
+        let [honest, rival] = [&term, &twin].map(|term| terms(&[term.as_ref()]));
+        for list in [
+            terms(&[]),
+            terms(&[term.as_ref(), twin.as_ref()]),
+            terms(&[Term::iri("urn:elsewhere").as_ref()]),
+            (honest.0.clone(), rival.1.clone()),
+        ] {
+            assert_refused(loader.send(&list).await);
+        }
+        let unsent = loader.step(LoadStep::AdoptTerms(staged(&[&honest]))).await;
+        assert!(matches!(unsent, Ok(LoadOutcome::Wait(_))), "{unsent:?}");
+        loader.send(&honest).await.unwrap();
+        loader.send(&rival).await.unwrap();
+        assert_refused(loader.step(LoadStep::AdoptTerms(staged(&[&honest, &rival]))).await);
+        loader.step(LoadStep::AdoptTerms(staged(&[&honest]))).await.unwrap();
+        loader.step(LoadStep::PinHubs(Vec::new())).await.unwrap();
+        assert_refused(loader.step(LoadStep::Commit(vec![staged(&[&rival])])).await);
+    });
+}
+
+#[test]
+fn a_confined_client_can_store_only_valid_triples_of_terms_that_exist() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let node = cluster.node(1);
+        let id = intern(&node, "urn:term").await;
+        let hole = Loader::open(&cluster, "one", 1).await.reserve(Term::iri("urn:term").as_ref()).await;
+        let loader = Loader::open(&cluster, "one", 2).await;
+        loader.step(LoadStep::PinHubs(Vec::new())).await.unwrap();
+
+        let (integer, unused) = (Id::from_parts(8, 5), Id::stored(TermKind::Iri, 0, 1000));
+        let objects = [hole, unused, Id::UNBOUND, Id::MAX, Id::temporary(TermKind::Iri, 0, 0)];
+        for keys in objects.map(|object| vec![[id, id, object]]).into_iter().chain([
+            vec![[integer, id, id]],
+            vec![[id, integer, id]],
+            vec![[id, id, id], [id, id, id]],
+            vec![[id, id, integer], [id, id, id]],
+        ]) {
+            assert_refused(loader.send(&triples(Order::Spo, &keys)).await);
+        }
+
+        let lists = Order::ALL.map(|order| triples(order, &[[id; 3]]));
+        let commit = LoadStep::Commit(vec![staged(&lists.each_ref())]);
+        assert!(
+            matches!(loader.step(commit.clone()).await, Ok(LoadOutcome::Wait(_))),
+            "nobody holds the files"
+        );
+        for list in &lists {
+            loader.send(list).await.unwrap();
+        }
+        assert!(matches!(loader.step(commit).await, Ok(LoadOutcome::Committed(_))));
+        assert_eq!(count_rows(&node, "GRAPH <urn:own> { ?s ?p ?o }").await, 1);
+        assert_eq!(count_rows(&node, "{ ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } }").await, 1);
+    });
+}

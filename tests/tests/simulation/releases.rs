@@ -1,0 +1,334 @@
+//! Pipelines that replace graphs by bulk loads, in the same storm as the usual clients, who write to those graphs too.
+//!
+//! The real loader is a program with threads and HTTP, so a small one stands in for it here. It takes the same steps,
+//! as a client without the admin role. Each load that commits goes into the history as the update that means the same.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
+use hexad_model::{Commit, Error, Id, Layout, Order, Quad, Result, ShardId, Side, Term};
+use hexad_node::Node;
+use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
+use hexad_node::load::{Call, GetLayout, IdsOf};
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+use crate::history::{Exchange, History, Moment, Write};
+use crate::requests::{BASE, WHOLE_STORE};
+use crate::{clients, scenario};
+
+const STORM: Duration = Duration::from_secs(30);
+const PIPELINES: usize = 3;
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const TRIES: usize = 6;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// These read the named graphs from the side of their objects, which a load builds apart from the subjects' side.
+const BY_OBJECT: [&str; 2] = [
+    "SELECT ?g ?s { GRAPH ?g { ?s <kind> <Common> } }",
+    "SELECT ?g ?s ?p ?o { VALUES ?o { <e0> <e1> <e2> <e3> <e4> <e5> <e6> <e7> } GRAPH ?g { ?s ?p ?o } }",
+];
+
+pub async fn run(world: World, seed: u64) -> History {
+    scenario::start_clock();
+    let cluster = Cluster::found(world, seed);
+    let failure = storm_and_recover(&cluster).await.err();
+    let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
+    History { failure: panic.or(failure), ..cluster.history.take() }
+}
+
+async fn storm_and_recover(cluster: &Cluster) -> Result<(), String> {
+    scenario::eventually(cluster, "come up", async || cluster.is_whole()).await?;
+    let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
+    let loads = RefCell::new(Vec::new());
+    let (_, _, _, _, pipelines) = futures::join!(
+        join_all((0..=cluster.random.below(2)).map(|_| faults.keep_striking(until))),
+        join_all((0..2).map(|_| clients::keep_writing(cluster, until))),
+        clients::keep_reading(cluster, until),
+        keep_reading_graphs(cluster, until),
+        join_all((0..PIPELINES).map(|_| keep_loading(cluster, until, &loads))),
+    );
+    pipelines.into_iter().collect::<Result<(), _>>()?;
+
+    cluster.ids().into_iter().for_each(|id| cluster.start(id));
+    let mut writes = Vec::new();
+    for load in loads.take() {
+        scenario::eventually(cluster, "end a load", async || load.end().await).await?;
+        writes.extend(load.into_write());
+    }
+    cluster.count("graphs replaced", writes.len());
+    scenario::recover(cluster).await?;
+    for text in BY_OBJECT {
+        let read = async || clients::read(cluster, text, cluster.any_id()).await;
+        scenario::eventually(cluster, "answer", read).await?;
+    }
+    // Only now, since clients send the history's writes again.
+    cluster.history.borrow_mut().writes.extend(writes);
+    Ok(())
+}
+
+async fn keep_reading_graphs(cluster: &Cluster, until: Instant) {
+    while Instant::now() < until {
+        let text = [WHOLE_STORE[1], BY_OBJECT[0], BY_OBJECT[1]][cluster.random.below(3) as usize];
+        clients::read(cluster, text, cluster.any_id()).await;
+        sleep(cluster.random.duration(Duration::ZERO, RETRY_PAUSE)).await;
+    }
+}
+
+async fn keep_loading<'a>(
+    cluster: &'a Cluster,
+    until: Instant,
+    loads: &RefCell<Vec<Load<'a>>>,
+) -> Result<(), String> {
+    while Instant::now() < until {
+        if let Some(load) = Load::open(cluster).await {
+            // An honest loader is delayed or turned away, but never found at fault.
+            if let Err(error @ (Error::Invalid(_) | Error::Internal(_))) = load.carry_out().await {
+                return Err(format!("load {} failed with: {error}", load.id));
+            }
+            load.end().await;
+            loads.borrow_mut().push(load);
+        }
+        // Shards split only while no load is open.
+        sleep(cluster.random.duration(RETRY_PAUSE, Duration::from_secs(4))).await;
+    }
+    Ok(())
+}
+
+struct Load<'a> {
+    cluster: &'a Cluster,
+    client: ConfinedClient,
+    id: LoadId,
+    graph: Term,
+    triples: Vec<[Term; 3]>,
+    began: Moment,
+    /// When the client learned how the load ended, and its commit if it has one.
+    ended: RefCell<Option<(Moment, Option<Commit>)>>,
+}
+
+fn iri(name: impl std::fmt::Display) -> Term {
+    Term::iri(&format!("{BASE}{name}"))
+}
+
+/// Asks one node after another, until one gives an answer that is not a passing failure.
+async fn ask<T, F>(cluster: &Cluster, request: impl Fn(Arc<Node>) -> F) -> Result<T>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    for _ in 0..TRIES * cluster.ids().len() {
+        match cluster.on(cluster.any_id(), CALL_TIMEOUT, &request).await {
+            answer @ (Ok(_) | Err(Error::Invalid(_) | Error::Internal(_))) => return answer,
+            Err(_) => sleep(RETRY_PAUSE / 10).await,
+        }
+    }
+    Err(Error::Unavailable("no node answered".into()))
+}
+
+async fn append(cluster: &Cluster, client: &ConfinedClient, record: LoadRecord) -> Result<LoadOutcome> {
+    let append = |node: Arc<Node>| {
+        let (client, record) = (client.clone(), record.clone());
+        async move { client.append(&node, record).await }
+    };
+    ask(cluster, append).await
+}
+
+fn unexpected(outcome: &LoadOutcome) -> Error {
+    match outcome {
+        LoadOutcome::Aborted | LoadOutcome::Wait(_) => Error::Unavailable(format!("{outcome:?}")),
+        _ => Error::Internal(format!("the log answered {outcome:?}")),
+    }
+}
+
+impl<'a> Load<'a> {
+    async fn open(cluster: &'a Cluster) -> Option<Self> {
+        let (random, graph_name) = (&cluster.random, format!("{BASE}g{}", cluster.random.below(2)));
+        // Writers are numbering the same new terms just now, and so are the other pipelines.
+        let recent = cluster.history.borrow().writes.len() as u64 / 4;
+        let triple = |_| match random.below(3) {
+            0 => [iri(format!("new{}", recent + random.below(3))), iri("kind"), iri("Common")],
+            1 => [
+                iri(format!("e{}", random.below(14))),
+                iri("p"),
+                iri(format!("new{}", recent + random.below(3))),
+            ],
+            _ => [iri(format!("e{}", random.below(14))), iri("p"), iri(format!("e{}", random.below(14)))],
+        };
+        let triples = (0..=random.below(12)).map(triple).collect();
+        let client = ConfinedClient::new("pipeline".into(), &graph_name).expect("it is an IRI");
+        let began = cluster.history.borrow_mut().tick();
+        let Ok(LoadOutcome::Done(id)) =
+            append(cluster, &client, LoadRecord::Open { token: random.u64() }).await
+        else {
+            return None;
+        };
+        Some(Self {
+            cluster,
+            client,
+            id,
+            graph: Term::iri(&graph_name),
+            triples,
+            began,
+            ended: RefCell::default(),
+        })
+    }
+
+    async fn step(&self, step: LoadStep) -> Result<LoadOutcome> {
+        append(self.cluster, &self.client, LoadRecord::Step(self.id, step)).await
+    }
+
+    async fn layout(&self, at_least: Commit) -> Result<Layout> {
+        ask(self.cluster, |node| async move { GetLayout { at_least }.answer(&node).await }).await
+    }
+
+    async fn carry_out(&self) -> Result<()> {
+        let shards: Vec<_> = self.layout(self.id).await?.placement.shards().iter().map(|it| it.id).collect();
+        let ids = try_join_all(shards.iter().map(|&shard| self.number_terms(shard))).await?;
+        let ids: BTreeMap<Term, Id> = ids.into_iter().flatten().collect();
+        let graph = ids[&self.graph];
+        for step in [LoadStep::ClearAtCommit(graph), LoadStep::PinHubs(Vec::new())] {
+            let outcome = self.step(step).await?;
+            let LoadOutcome::Done(_) = outcome else { return Err(unexpected(&outcome)) };
+        }
+        let outcome = self.step(LoadStep::KeepAlive).await?;
+        let LoadOutcome::Done(now) = outcome else { return Err(unexpected(&outcome)) };
+        let layout = self.layout(now).await?;
+
+        let mut runs: BTreeMap<ShardId, BTreeMap<Order, BTreeSet<[Id; 4]>>> = BTreeMap::new();
+        for [subject, predicate, object] in
+            self.triples.iter().map(|triple| triple.each_ref().map(|term| ids[term]))
+        {
+            for order in Order::ALL {
+                let is_with_object = order.side() == Side::Object && layout.hubs.get(object).is_none();
+                let shard =
+                    shards[layout.placement.index_of(if is_with_object { object } else { subject }.bucket())];
+                let key = order.key(Quad { subject, predicate, object, graph });
+                runs.entry(shard).or_default().entry(order).or_default().insert(key);
+            }
+        }
+        let list = |(order, keys): (Order, BTreeSet<[Id; 4]>)| {
+            let mut bytes = Vec::new();
+            let mut writer = ListWriter::new(&mut bytes, ListKind::Triples(order));
+            keys.into_iter().for_each(|[a, b, c, _]| writer.push_triple([a, b, c]).expect("it is in memory"));
+            (writer.finish().expect("it is in memory"), bytes)
+        };
+        let staged =
+            runs.into_iter().map(|(shard, runs)| self.stage(shard, runs.into_iter().map(list).collect()));
+        let staged = try_join_all(staged).await?;
+        for _ in 0..TRIES {
+            match self.step(LoadStep::Commit(staged.clone())).await? {
+                LoadOutcome::Committed(_) => break,
+                LoadOutcome::Wait(_) => sleep(RETRY_PAUSE).await,
+                other => return Err(unexpected(&other)),
+            }
+        }
+        Ok(())
+    }
+
+    async fn number_terms(&self, shard: ShardId) -> Result<Vec<(Term, Id)>> {
+        let terms = self.triples.iter().flatten().chain([&self.graph]);
+        let mut terms: Vec<Term> =
+            terms.filter(|term| shard.contains(term.as_ref().bucket())).cloned().collect();
+        terms.sort_by_key(|term| (term.as_ref().bucket(), term.clone()));
+        terms.dedup();
+        let look_up = async |at| {
+            let call = |node: Arc<Node>| {
+                let call = IdsOf { shard, at, terms: terms.iter().map(Term::as_ref).collect() };
+                async move { call.answer(&node).await }
+            };
+            ask(self.cluster, call).await
+        };
+
+        let outcome = self.step(LoadStep::StartTerms(shard)).await?;
+        let LoadOutcome::Counters(started_at, _) = outcome else { return Err(unexpected(&outcome)) };
+        let mut ids = look_up(started_at).await?;
+        let new: Vec<usize> = (0..terms.len()).filter(|&index| ids[index].is_none()).collect();
+        let mut counts = BTreeMap::new();
+        for term in new.iter().map(|&index| terms[index].as_ref()) {
+            *counts.entry((term.kind(), term.bucket())).or_default() += 1;
+        }
+        let counts =
+            ShardCounters::new(shard, |kind, bucket| counts.get(&(kind, bucket)).copied().unwrap_or(0));
+        let outcome = self.step(LoadStep::ReserveIds(counts)).await?;
+        let LoadOutcome::Counters(_, first) = &outcome else { return Err(unexpected(&outcome)) };
+
+        let (mut bytes, mut next) = (Vec::new(), BTreeMap::new());
+        let mut writer = ListWriter::new(&mut bytes, ListKind::Terms);
+        for &index in &new {
+            let term = terms[index].as_ref();
+            let counter = next.entry(term.bucket()).or_insert(first.get(term.kind(), term.bucket()));
+            ids[index] = Some(Id::stored(term.kind(), term.bucket(), *counter));
+            *counter += 1;
+            writer.push_term(term)?;
+        }
+        let list = (writer.finish()?, bytes);
+        let staged = self.stage(shard, if new.is_empty() { Vec::new() } else { vec![list] }).await?;
+        let outcome = self.step(LoadStep::AdoptTerms(staged)).await?;
+        let LoadOutcome::Adopted { commit, is_contested } = outcome else { return Err(unexpected(&outcome)) };
+        if is_contested {
+            let settled = look_up(commit).await?;
+            self.cluster
+                .count("races that a load lost", ids.iter().zip(&settled).filter(|(a, b)| a != b).count());
+            ids = settled;
+        }
+        Ok(terms
+            .iter()
+            .cloned()
+            .zip(ids.into_iter().map(|id| id.expect("every term has been adopted")))
+            .collect())
+    }
+
+    /// Sends each list once to each replica, and claims that all of them hold it. The nodes must find the truth.
+    async fn stage(&self, shard: ShardId, lists: Vec<(String, Vec<u8>)>) -> Result<Staged> {
+        let layout = self.layout(0).await?;
+        let replicas = layout.placement.shard(shard).into_iter().flat_map(|shard| &shard.replicas);
+        let holders: Vec<_> = replicas.map(|replica| replica.node).collect();
+        let send = async |holder| {
+            let (client, load, lists) = (self.client.clone(), self.id, lists.clone());
+            let upload = async move |node: Arc<Node>| {
+                for (name, bytes) in lists {
+                    let mut upload = client.upload(&node, load, shard, &name, bytes.len() as u64).await?;
+                    upload.append(bytes.into()).await?;
+                    upload.finish().await?;
+                }
+                Ok(())
+            };
+            match self.cluster.on(holder, CALL_TIMEOUT, upload).await {
+                Err(error @ (Error::Invalid(_) | Error::Internal(_))) => Err(error),
+                _ => Ok(()),
+            }
+        };
+        try_join_all(holders.iter().copied().map(send)).await?;
+        Ok(Staged { shard, files: lists.into_iter().map(|(name, _)| name).collect(), holders })
+    }
+
+    /// Aborts the load unless it has committed. False if no node could say which.
+    async fn end(&self) -> bool {
+        if self.ended.borrow().is_none() {
+            let commit = match self.step(LoadStep::Abort).await {
+                Ok(LoadOutcome::Committed(commit)) => Some(commit),
+                Ok(LoadOutcome::Aborted) => None,
+                _ => return false,
+            };
+            self.ended.replace(Some((self.cluster.history.borrow_mut().tick(), commit)));
+        }
+        true
+    }
+
+    fn into_write(self) -> Option<Write> {
+        let (ended, Some(commit)) = self.ended.take()? else { return None };
+        let text = |term: &Term| format!("{} ", term.as_ref().to_rdf());
+        let triples: String =
+            self.triples.iter().map(|it| it.iter().map(text).collect::<String>() + ". ").collect();
+        let graph = text(&self.graph);
+        Some(Write {
+            text: format!("DROP SILENT GRAPH {graph}; INSERT DATA {{ GRAPH {graph} {{ {triples} }} }}"),
+            sendings: vec![Exchange { node: 0, epoch: None, began: self.began, ended, outcome: Ok(commit) }],
+        })
+    }
+}
