@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use hexad_runtime::{Memory, Pool, Reservation, prefetch};
@@ -21,12 +21,14 @@ use crate::codec::LONG_BYTES;
 
 /// A page's reference counts, its place in the queue, and the allocator's headers.
 const PAGE_OVERHEAD_BYTES: usize = 96;
-/// The queue is not swept for the slots of dropped shelves while it is shorter than this.
+/// The queue is not swept for the slots of dropped directories while it is shorter than this.
 const SWEEP_LEN_MIN: usize = 1024;
 /// A full cache keeps one in this many blocks.
 const KEPT_ONE_IN: u64 = 8;
 /// It counts as full with less than this part of it free.
 const FULL_BELOW_PARTS: usize = 16;
+/// Bloom filters may take this part of it.
+const FILTERS_PART: usize = 8;
 
 /// One for each node, shared by its shards.
 #[derive(Clone)]
@@ -36,6 +38,19 @@ struct Inner {
     memory: Memory,
     queue: Mutex<Queue>,
     misses: AtomicU64,
+    filter_bytes: AtomicUsize,
+}
+
+/// The memory of one Bloom filter.
+pub(crate) struct FilterCharge {
+    cache: Cache,
+    charge: Reservation,
+}
+
+impl Drop for FilterCharge {
+    fn drop(&mut self) {
+        self.cache.0.filter_bytes.fetch_sub(self.charge.bytes(), Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -44,17 +59,13 @@ struct Queue {
     len_after_sweep: usize,
 }
 
+#[repr(C)]
 pub(crate) struct Page<T> {
     value: T,
-    _charge: Option<Reservation>,
+    _charge: Reservation,
 }
 
 impl<T> Page<T> {
-    /// A page that passes the cache by. Its reader has reserved the memory.
-    pub fn uncached(value: T) -> Arc<Self> {
-        Arc::new(Self { value, _charge: None })
-    }
-
     fn size_bytes(heap_bytes: usize) -> usize {
         heap_bytes + size_of::<Self>() + PAGE_OVERHEAD_BYTES
     }
@@ -71,36 +82,47 @@ impl<T> Deref for Page<T> {
 
 struct Slot<T> {
     page: Mutex<Option<Arc<Page<T>>>>,
-    was_used: AtomicBool,
+    /// The address at which the page was last seen, so that it can be prefetched without the lock. Its lowest bit
+    /// is CLOCK's mark: whether the page was used since the hand last passed.
+    hint: AtomicUsize,
 }
 
-pub(crate) struct CacheSlots<T>(Box<[Slot<T>]>);
+const WAS_USED: usize = 1;
+
+/// One place in the cache for each page of a directory. Dropping them frees their pages.
+pub(crate) struct CacheSlots<T> {
+    slots: Arc<[Slot<T>]>,
+    /// What CLOCK's queue points to. A weak pointer to the slots themselves would keep their memory allocated.
+    handle: Arc<Arc<[Slot<T>]>>,
+}
 
 impl<T> CacheSlots<T> {
     pub const SLOT_BYTES: usize = size_of::<Slot<T>>();
 
-    pub fn new(len: usize) -> Arc<Self> {
-        Arc::new(Self((0..len).map(|_| Slot { page: Mutex::new(None), was_used: false.into() }).collect()))
+    pub fn new(len: usize) -> Self {
+        let slots: Arc<[_]> = (0..len).map(|_| Slot { page: Mutex::new(None), hint: 0.into() }).collect();
+        Self { handle: Arc::new(slots.clone()), slots }
     }
 
     #[inline]
     pub fn prefetch_slot(&self, index: usize) {
-        prefetch(&self.0[index], 1);
+        prefetch(&self.slots[index], size_of::<Slot<T>>());
     }
 
     /// The page's reference count, just before it, is fetched too.
     #[inline]
     pub fn prefetch_page(&self, index: usize) {
-        if let Some(page) = &*self.0[index].page.lock() {
-            prefetch(Arc::as_ptr(page).wrapping_byte_sub(16), 16 + size_of::<Page<T>>());
+        let address = self.slots[index].hint.load(Relaxed) & !WAS_USED;
+        if address != 0 {
+            prefetch(std::ptr::without_provenance::<u8>(address - 16), 16 + size_of::<T>());
         }
     }
 
     #[inline]
     pub fn get(&self, index: usize) -> Option<Arc<Page<T>>> {
-        let slot = &self.0[index];
+        let slot = &self.slots[index];
         let page = slot.page.lock().clone()?;
-        slot.was_used.store(true, Relaxed);
+        slot.hint.store(Arc::as_ptr(&page).addr() | WAS_USED, Relaxed);
         Some(page)
     }
 }
@@ -110,12 +132,13 @@ trait Evict: Send + Sync {
     fn try_evict(&self, index: usize) -> bool;
 }
 
-impl<T: Send + Sync> Evict for CacheSlots<T> {
+impl<T: Send + Sync> Evict for Arc<[Slot<T>]> {
     fn try_evict(&self, index: usize) -> bool {
-        let slot = &self.0[index];
-        if slot.was_used.swap(false, Relaxed) {
+        let slot = &self[index];
+        if slot.hint.fetch_and(!WAS_USED, Relaxed) & WAS_USED != 0 {
             return false;
         }
+        slot.hint.store(0, Relaxed);
         let page = slot.page.lock().take();
         drop(page);
         true
@@ -124,7 +147,21 @@ impl<T: Send + Sync> Evict for CacheSlots<T> {
 
 impl Cache {
     pub fn new(memory: &Memory) -> Self {
-        Self(Arc::new(Inner { memory: memory.clone(), queue: Mutex::default(), misses: 0.into() }))
+        Self(Arc::new(Inner {
+            memory: memory.clone(),
+            queue: Mutex::default(),
+            misses: 0.into(),
+            filter_bytes: 0.into(),
+        }))
+    }
+
+    /// Makes room for a Bloom filter, unless it is too large or filters have used up their share.
+    pub(crate) fn charge_filter(&self, bytes: usize) -> Option<FilterCharge> {
+        let share = self.0.memory.limit(Pool::Cache) / FILTERS_PART;
+        // A few large filters must not keep out the many small ones, each of which saves as much.
+        let grow = |used: usize| (bytes <= share.saturating_sub(used) / 8).then_some(used + bytes);
+        self.0.filter_bytes.fetch_update(Relaxed, Relaxed, grow).ok()?;
+        Some(FilterCharge { cache: self.clone(), charge: self.charge(bytes) })
     }
 
     /// Blocks read from disk so far.
@@ -157,7 +194,7 @@ impl Cache {
     /// Takes a block whose slot was found empty, and may keep it there. A long one always has room made for it.
     pub(crate) fn offer<T: Send + Sync + 'static>(
         &self,
-        slots: &Arc<CacheSlots<T>>,
+        slots: &CacheSlots<T>,
         index: usize,
         value: T,
         heap_bytes: usize,
@@ -172,13 +209,13 @@ impl Cache {
         }
         let mut charge = self.0.memory.empty(Pool::Cache);
         charge.force_grow(bytes);
-        Arc::new(Page { value, _charge: Some(charge) })
+        Arc::new(Page { value, _charge: charge })
     }
 
     /// Fills a slot that was found empty.
     pub(crate) fn keep<T: Send + Sync + 'static>(
         &self,
-        slots: &Arc<CacheSlots<T>>,
+        slots: &CacheSlots<T>,
         index: usize,
         value: T,
         heap_bytes: usize,
@@ -188,9 +225,10 @@ impl Cache {
             return page;
         }
         let charge = self.make_room(&mut queue, Page::<T>::size_bytes(heap_bytes));
-        let page = Arc::new(Page { value, _charge: Some(charge) });
-        *slots.0[index].page.lock() = Some(page.clone());
-        queue.slots.push_back((Arc::downgrade(slots) as Weak<dyn Evict>, index));
+        let page = Arc::new(Page { value, _charge: charge });
+        *slots.slots[index].page.lock() = Some(page.clone());
+        slots.slots[index].hint.store(Arc::as_ptr(&page).addr(), Relaxed);
+        queue.slots.push_back((Arc::downgrade(&slots.handle) as Weak<dyn Evict>, index));
         if queue.slots.len() > SWEEP_LEN_MIN.max(2 * queue.len_after_sweep) {
             queue.slots.retain(|(slots, _)| slots.strong_count() > 0);
             queue.len_after_sweep = queue.slots.len();

@@ -108,7 +108,7 @@ impl ShardStore {
             ..Manifest::empty(child)
         };
         for number in 0..=dictionary {
-            let run = Run::open(&self.disk, dir, number, at, &self.cache)?;
+            let run = Run::open(&self.disk, dir, number, at, None, &self.cache)?;
             manifest.runs.extend((!run.is_empty()).then_some(run.file().name));
         }
         manifest.write(&self.disk, dir)

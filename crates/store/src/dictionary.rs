@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use hexad_model::{BUCKETS, Error, Id, Result, TermList, TermRef};
 
-use crate::codec::{TermBlock, Text};
+use crate::codec::{Symbols, TermBlock, Text};
 use crate::entry;
-use crate::file::{Sweep, Visit, bucket_of_term_key, hash_key, id_of_hash_entry, id_of_term_key, term_key};
+use crate::file::{Sweep, bucket_of_term_key, hash_key, id_of_hash_entry, id_of_term_key, term_key};
 use crate::run::DictionaryRun;
 use crate::snapshot::View;
 
@@ -26,7 +26,7 @@ fn key_of(wanted: &Wanted) -> [u64; 3] {
 fn find_terms(
     run: &DictionaryRun,
     wanted: &[Wanted],
-    mut found: impl FnMut(usize, &Visit<TermBlock>, Range<usize>) -> Result<bool>,
+    mut found: impl FnMut(usize, &TermBlock, &Symbols, Range<usize>) -> Result<bool>,
 ) -> Result<bool> {
     let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
     while sweep.next_group(&run.terms, wanted, key_of, None, &mut visits)? {
@@ -41,7 +41,8 @@ fn find_terms(
             }
         }
         for (visit_index, index, codes) in hits.drain(..) {
-            if !found(index, &visits[visit_index], codes)? {
+            let visit = &visits[visit_index];
+            if !found(index, &visit.block, sweep.shared(visit), codes)? {
                 return Ok(false);
             }
         }
@@ -72,8 +73,8 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
     // The terms in the order of the runs, and where each id's is. No term is empty.
     let (mut text, mut places) = (Text::default(), vec![0..0; ids.len()]);
     for run in &view.runs().dictionaries {
-        let fits = find_terms(run, &missing, |index, visit, codes| {
-            places[missing[index].1] = visit.block.read(codes, visit.shared(), &mut text)?;
+        let fits = find_terms(run, &missing, |index, block, symbols, codes| {
+            places[missing[index].1] = block.read(codes, symbols, &mut text)?;
             Ok(text.len() <= max_bytes)
         })?;
         if !fits {
@@ -104,9 +105,9 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
         let mut by_id: Vec<Wanted> = candidates.iter().map(|(key, _)| *key).zip(0..).collect();
         by_id.sort_unstable();
         let mut is_right = vec![false; candidates.len()];
-        find_terms(run, &by_id, |index, visit, codes| {
+        find_terms(run, &by_id, |index, block, symbols, codes| {
             text.clear();
-            visit.block.read(codes, visit.shared(), &mut text)?;
+            block.read(codes, symbols, &mut text)?;
             let candidate = by_id[index].1;
             is_right[candidate] = text.as_str()? == terms.get(candidates[candidate].1).encoded();
             Ok(true)
@@ -127,18 +128,18 @@ fn read_candidates(run: &DictionaryRun, wanted: &[Wanted]) -> Result<Vec<Wanted>
     let same_hashes: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
     let keys: Vec<[Id; 3]> = same_hashes.iter().map(|same| key_of(&same[0]).map(Id)).collect();
     let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
-    let (mut entries, mut candidates) = (Vec::new(), Vec::new());
+    let mut candidates = Vec::new();
     while sweep.next_group(&run.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
         visits.iter().for_each(|visit| visit.block.prefetch_join(1, &keys[visit.keys.clone()]));
         for (index, visit) in visits.iter().enumerate() {
             let same_hashes = &same_hashes[visit.keys.clone()];
-            visit.block.join(1, &keys[visit.keys.clone()], |position, span| {
-                hits.push((index, same_hashes[position], span))
+            visit.block.join(1, &keys[visit.keys.clone()], |position, entries| {
+                hits.push((index, same_hashes[position], entries))
             });
         }
-        for (index, same, span) in hits.drain(..) {
-            visits[index].block.read(1, &key_of(&same[0]), span, Some(0), &mut entries);
-            for id in entries.drain(..).map(|entry| id_of_hash_entry(&entry.key())) {
+        for (index, same, entries) in hits.drain(..) {
+            for id in entries.map(|entry| id_of_hash_entry(&[same[0].0, 0, visits[index].block.third(entry)]))
+            {
                 candidates.extend(same.iter().map(|(_, position)| (term_key(id), *position)));
             }
         }

@@ -14,7 +14,7 @@ use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
 use crate::manifest::Manifest;
 use crate::memtable::Memtable;
-use crate::run::{Run, Runs, run_name};
+use crate::run::{Run, RunFilter, Runs, run_name};
 use crate::store::ShardStore;
 
 /// What the folder holds.
@@ -25,13 +25,19 @@ pub(crate) struct Durable {
     pub maybe_listed: Vec<u64>,
 }
 
+/// A run that is written and synced, but not yet listed.
+pub(crate) struct NewRun {
+    pub number: u64,
+    pub filter: Option<RunFilter>,
+}
+
 /// One replacement of the manifest.
 struct Change {
     durable: Commit,
     horizon: Commit,
     /// The runs that the only new run replaces; otherwise new runs go to the ends of their lists.
     replaced: Vec<u64>,
-    added: Vec<u64>,
+    added: Vec<NewRun>,
     adopted_at: Commit,
     /// A graph that the adoption replaces.
     cleared_graph: Option<Id>,
@@ -47,9 +53,9 @@ impl ShardStore {
         Ok((number, Sink::create(&self.disk, &self.run_path(number))?))
     }
 
-    fn remove_runs(&self, numbers: &[u64]) {
+    fn remove_runs(&self, numbers: impl IntoIterator<Item = u64>) {
         for number in numbers {
-            if let Err(error) = self.disk.remove(self.run_path(*number)) {
+            if let Err(error) = self.disk.remove(self.run_path(number)) {
                 tracing::warn!(%error, "an unused run stays on disk until the shard is next opened");
             }
         }
@@ -87,7 +93,9 @@ impl ShardStore {
         };
         let _charge = self.charge_merge();
         let mut added = Vec::new();
-        let result = self.write_memtables(&memtables, &mut added).inspect_err(|_| self.remove_runs(&added));
+        let result = self
+            .write_memtables(&memtables, &mut added)
+            .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)));
         let change = Change {
             durable: commit,
             horizon: 0,
@@ -101,18 +109,23 @@ impl ShardStore {
         result
     }
 
-    fn write_memtables(&self, memtables: &[Arc<Memtable>], added: &mut Vec<u64>) -> Result<()> {
+    fn write_memtables(&self, memtables: &[Arc<Memtable>], added: &mut Vec<NewRun>) -> Result<()> {
         for order in Order::ALL {
             let mut inputs: Vec<&[Entry]> =
                 memtables.iter().map(|memtable| &*memtable.indexes[order as usize]).collect();
             if inputs.iter().any(|entries| !entries.is_empty()) {
                 let (number, sink) = self.create_run()?;
                 let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
+                let entries = inputs.iter().map(|entries| entries.len()).sum();
+                let mut filter = RunFilter::new(order, [entries; 3], &self.cache);
                 while merge_next(&mut inputs, &mut merged)? {
+                    if let Some(RunFilter { filter, .. }) = &mut filter {
+                        filter.add(order, &merged);
+                    }
                     merged.iter().try_for_each(|entry| writer.push_entry(*entry))?;
                 }
                 writer.finish()?.finish()?;
-                added.push(number);
+                added.push(NewRun { number, filter });
             }
         }
         let mut terms: Vec<_> = memtables.iter().flat_map(|memtable| memtable.terms.iter()).collect();
@@ -123,7 +136,7 @@ impl ShardStore {
             let mut writer = DictionaryWriter::new(sink);
             terms.into_iter().try_for_each(|(id, term)| writer.push(id, term))?;
             writer.finish()?.finish()?;
-            added.push(number);
+            added.push(NewRun { number, filter: None });
         }
         Ok(())
     }
@@ -145,11 +158,13 @@ impl ShardStore {
         // Every memtable must be older than the adopted runs, so none may be left.
         self.flush()?;
         let _flushing = self.flushing.lock();
-        let mut added = Vec::new();
+        let mut added = Vec::<NewRun>::new();
         for file in files {
             let number = self.next_run_number.fetch_add(1, Relaxed);
-            self.disk.hard_link(file, self.run_path(number)).inspect_err(|_| self.remove_runs(&added))?;
-            added.push(number);
+            self.disk
+                .hard_link(file, self.run_path(number))
+                .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
+            added.push(NewRun { number, filter: None });
         }
         self.publish(Change {
             durable: commit,
@@ -161,7 +176,7 @@ impl ShardStore {
         })
     }
 
-    pub(crate) fn publish_merge(&self, inputs: &[u64], output: u64, horizon: Commit) -> Result<()> {
+    pub(crate) fn publish_merge(&self, inputs: &[u64], output: NewRun, horizon: Commit) -> Result<()> {
         self.publish(Change {
             durable: 0,
             horizon,
@@ -173,9 +188,12 @@ impl ShardStore {
     }
 
     fn publish(&self, change: Change) -> Result<()> {
-        let open = |number: &u64| Run::open(&self.disk, &self.dir, *number, change.adopted_at, &self.cache);
-        let added = change.added.iter().map(open).collect::<Result<Vec<_>>>();
-        let added = added.inspect_err(|_| self.remove_runs(&change.added))?;
+        let numbers: Vec<u64> = change.added.iter().map(|run| run.number).collect();
+        let open = |run: NewRun| {
+            Run::open(&self.disk, &self.dir, run.number, change.adopted_at, run.filter, &self.cache)
+        };
+        let added = change.added.into_iter().map(open).collect::<Result<Vec<_>>>();
+        let added = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;
 
         let mut on_disk = self.on_disk.lock();
         let runs = Arc::new(if change.replaced.is_empty() {
@@ -205,7 +223,7 @@ impl ShardStore {
             clears,
             lineage,
         };
-        on_disk.maybe_listed.extend(&change.added);
+        on_disk.maybe_listed.extend(numbers);
         manifest.write(&self.disk, &self.dir)?;
 
         let arranging = self.arranging.lock();
@@ -222,7 +240,7 @@ impl ShardStore {
         unused.extend(change.replaced);
         unused.retain(|number| manifest.runs.iter().all(|name| name.number != *number));
         (on_disk.manifest, on_disk.runs) = (manifest, runs);
-        self.remove_runs(&unused);
+        self.remove_runs(unused);
         Ok(())
     }
 }

@@ -3,11 +3,14 @@
 //! Directories carry running totals and a block is a trie, so the number of entries before any key is one
 //! seek, and the size of a range is two.
 
+use std::ops::Range;
+
 use hexad_model::{Id, Order, Result};
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Entry, Key, precedes};
-use crate::file::Rank;
+use crate::file::{Rank, Summary};
+use crate::filter::Filter;
 use crate::run::IndexRun;
 use crate::snapshot::View;
 use crate::store::Layers;
@@ -31,38 +34,75 @@ pub(crate) fn estimate(view: &View, order: Order, prefix: &[Id]) -> Result<Estim
     }
     // No term has the greatest id, so nothing is lost by leaving `high` itself out of the range.
     high[2] = high[2].saturating_add(1);
+    estimate_between(view, order, prefix.len(), (!prefix.is_empty()).then_some(low..high))
+}
+
+/// `bounds` share a prefix of `prefix_len`. Without them it is the whole ordering.
+pub(crate) fn estimate_between(
+    view: &View,
+    order: Order,
+    prefix_len: usize,
+    bounds: Option<Range<Key>>,
+) -> Result<Estimate> {
+    let Range { start: low, end: high } = bounds.clone().unwrap_or([0; 3]..[u64::MAX; 3]);
+    let hash = Filter::hash(order, prefix_len, &low);
+    let may_have = |filter: &Filter| hash.is_none_or(|hash| filter.may_contain(hash));
     let mut total = Estimate::default();
     let mut add = |layer: Estimate| {
         total.entries += layer.entries;
         total.distinct_next += layer.distinct_next.max(1).min(layer.entries);
     };
-    for run in view.runs().index(order) {
-        add(in_run(run, prefix.len(), [low, high])?);
+    for run in view.runs().index(order).iter().filter(|run| run.filter().is_none_or(may_have)) {
+        add(in_run(run, prefix_len, bounds.as_ref())?);
     }
-    for memtable in view.memtables() {
+    for memtable in view.memtables().filter(|memtable| may_have(&memtable.filters[order as usize])) {
         let entries = &memtable.indexes[order as usize];
         let [start, end] =
             [low, high].map(|key| entries.partition_point(|entry| precedes(&entry.key(), &key)));
-        add(in_memtable(&entries[start..end], prefix.len()));
+        add(in_memtable(&entries[start..end], prefix_len));
     }
     Ok(total)
 }
 
-fn in_run(run: &IndexRun, prefix_len: usize, bounds: [Key; 2]) -> Result<Estimate> {
-    if prefix_len == 0 {
-        return Ok(Estimate { entries: run.summary.entries, distinct_next: run.summary.distinct_firsts });
-    }
-    let rank = |key: &Key| -> Result<Rank> {
-        let Some((block, start)) = run.table.block_at(key)? else { return Ok(run.table.end()) };
-        let (pairs, entries) = block.rank(key);
-        Ok(Rank { pairs: start.pairs + pairs as u64, entries: start.entries + entries as u64 })
+fn in_run(run: &IndexRun, prefix_len: usize, bounds: Option<&Range<Key>>) -> Result<Estimate> {
+    let Summary { entries: all_entries, distinct_firsts, .. } = run.summary;
+    let Some(bounds) = bounds else {
+        return Ok(Estimate { entries: all_entries, distinct_next: distinct_firsts });
     };
-    let ranks = [rank(&bounds[0])?, rank(&bounds[1])?];
-    let entries = ranks[1].entries - ranks[0].entries;
-    Ok(Estimate {
-        entries,
-        distinct_next: if prefix_len == 1 { ranks[1].pairs - ranks[0].pairs } else { entries },
-    })
+    let (start, end) = (rank(run, &bounds.start)?, rank(run, &bounds.end)?);
+    let entries = end.entries - start.entries;
+    let distinct_next = match prefix_len {
+        0 => (entries as f64 / all_entries as f64 * distinct_firsts as f64) as u64,
+        1 => end.pairs - start.pairs,
+        _ => entries,
+    };
+    Ok(Estimate { entries, distinct_next })
+}
+
+fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {
+    let Some((block, start)) = run.table.block_at(key)? else { return Ok(run.table.end()) };
+    let (pairs, entries) = block.rank(key);
+    Ok(Rank { pairs: start.pairs + pairs as u64, entries: start.entries + entries as u64 })
+}
+
+pub(crate) fn split_points(
+    view: &View,
+    order: Order,
+    prefix_len: usize,
+    bounds: Range<Key>,
+    parts: usize,
+) -> Result<Vec<Id>> {
+    let ranks = |run| Ok((run, rank(run, &bounds.start)?.entries..rank(run, &bounds.end)?.entries));
+    let in_runs = view.runs().index(order).iter().map(|run| ranks(&**run)).collect::<Result<Vec<_>>>()?;
+    let mut points = Vec::new();
+    if let Some((run, ranks)) = in_runs.into_iter().max_by_key(|(_, ranks)| ranks.end - ranks.start) {
+        for part in 1..parts as u64 {
+            let key = run.table.key_near(ranks.start + (ranks.end - ranks.start) * part / parts as u64)?;
+            points.extend(key.filter(|key| bounds.contains(key)).map(|key| Id(key[prefix_len])));
+        }
+    }
+    points.dedup();
+    Ok(points)
 }
 
 fn in_memtable(range: &[Entry], prefix_len: usize) -> Estimate {

@@ -26,6 +26,7 @@ mod durability;
 mod entry;
 mod estimate;
 mod file;
+mod filter;
 mod id_ranges;
 mod manifest;
 mod memtable;

@@ -85,7 +85,7 @@ impl Manifest {
     pub fn open_runs(&self, disk: &Disk, dir: &str, cache: &Cache) -> Result<Runs> {
         let mut runs = Runs::default();
         for name in &self.runs {
-            let run = Run::open(disk, dir, name.number, name.adopted_at, cache)?;
+            let run = Run::open(disk, dir, name.number, name.adopted_at, None, cache)?;
             if run.file().name != *name {
                 let name = run_name(name.number);
                 return Err(Error::Corrupt(format!("{dir}/{name} is not the file that the manifest lists")));

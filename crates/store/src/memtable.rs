@@ -3,15 +3,20 @@
 //! A memtable never changes, so readers take no lock. Each commit makes a new one, and neighbours of like size
 //! are merged, which keeps their number logarithmic.
 
-use hexad_model::{Commit, Id, ShardChanges, Side, TermList, TermRef};
+use hexad_model::{Commit, Id, Order, ShardChanges, Side, TermList, TermRef};
 use hexad_runtime::{Memory, Pool, Reservation};
 
 use crate::entry::Entry;
 use crate::file::{hash_key, term_key};
+use crate::filter::Filter;
+
+/// On average over the orderings, and rounded up.
+const FILTER_BYTES_PER_ENTRY: usize = 2;
 
 pub(crate) struct Memtable {
     pub first_commit: Commit,
     pub indexes: [Vec<Entry>; 6],
+    pub filters: [Filter; 6],
     pub terms: MemtableTerms,
     charge: Reservation,
 }
@@ -29,7 +34,7 @@ pub(crate) struct MemtableTerms {
 impl Memtable {
     /// About what [`Memtable::new`] will take.
     pub fn bytes_for(changes: &ShardChanges) -> usize {
-        (changes.deletes.len() + changes.inserts.len()) * 3 * size_of::<Entry>()
+        (changes.deletes.len() + changes.inserts.len()) * 3 * (size_of::<Entry>() + FILTER_BYTES_PER_ENTRY)
             + changes.terms.size_bytes()
             + changes.term_ids.len() * (size_of::<Id>() + 2 * size_of::<(u64, u32)>())
             + size_of::<Self>()
@@ -57,6 +62,7 @@ impl Memtable {
         }
         Self {
             first_commit: commit,
+            filters: filters_of(&indexes),
             indexes,
             terms: MemtableTerms::new(&changes.term_ids, &changes.terms),
             charge,
@@ -71,15 +77,20 @@ impl Memtable {
     pub fn merge(older: &Self, newer: &Self, memory: &Memory) -> Option<Self> {
         let charge = memory
             .try_reserve(Pool::Memtable, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
+        let indexes =
+            std::array::from_fn(|order| merge(&older.indexes[order], &newer.indexes[order], Entry::precedes));
         Some(Self {
             first_commit: older.first_commit,
-            indexes: std::array::from_fn(|order| {
-                merge(&older.indexes[order], &newer.indexes[order], Entry::precedes)
-            }),
+            filters: filters_of(&indexes),
+            indexes,
             terms: MemtableTerms::merge(&older.terms, &newer.terms),
             charge,
         })
     }
+}
+
+fn filters_of(indexes: &[Vec<Entry>; 6]) -> [Filter; 6] {
+    Order::ALL.map(|order| Filter::of(order, &indexes[order as usize]))
 }
 
 /// Merges two sorted slices. An item of `older` goes first only if `is_before` says so.

@@ -7,8 +7,10 @@ use hexad_runtime::{Disk, File, Reservation};
 use serde::{Deserialize, Serialize};
 
 use crate::Cache;
+use crate::cache::FilterCharge;
 use crate::codec::{IndexBlock, TermBlock};
 use crate::file::{Directory, Root, Summary, Table, unseal};
+use crate::filter::Filter;
 
 pub(crate) const RUN_EXTENSION: &str = ".run";
 
@@ -37,10 +39,36 @@ pub(crate) struct IndexRun {
     /// Its commits take `adopted_at` into account.
     pub summary: Summary,
     pub table: Table<IndexBlock>,
+    filter: Option<RunFilter>,
     _charge: Reservation,
 }
 
+/// A run's Bloom filter. It cannot be evicted, and counts against the cache.
+pub(crate) struct RunFilter {
+    pub filter: Filter,
+    _charge: FilterCharge,
+}
+
+impl RunFilter {
+    /// An empty filter for a run of these [sizes](IndexRun::sizes), unless filters have used up their share of the cache.
+    pub fn new(order: Order, sizes: [usize; 3], cache: &Cache) -> Option<Self> {
+        let bytes = Filter::bytes_for(order, sizes);
+        cache.charge_filter(bytes).map(|charge| Self { filter: Filter::new(bytes), _charge: charge })
+    }
+}
+
 impl IndexRun {
+    #[inline]
+    pub fn filter(&self) -> Option<&Filter> {
+        self.filter.as_ref().map(|held| &held.filter)
+    }
+
+    /// How many distinct values its first column has, how many its first two have, and how many entries there are.
+    pub fn sizes(&self) -> [usize; 3] {
+        [self.summary.distinct_firsts, self.table.end().pairs, self.summary.entries]
+            .map(|count| count as usize)
+    }
+
     /// The stamp that all entries have in place of their stored one.
     #[inline]
     pub fn adopted_stamp(&self) -> Option<u64> {
@@ -66,7 +94,14 @@ pub(crate) enum Run {
 }
 
 impl Run {
-    pub fn open(disk: &Disk, dir: &str, number: u64, adopted_at: Commit, cache: &Cache) -> Result<Self> {
+    pub fn open(
+        disk: &Disk,
+        dir: &str,
+        number: u64,
+        adopted_at: Commit,
+        filter: Option<RunFilter>,
+        cache: &Cache,
+    ) -> Result<Self> {
         let path = format!("{dir}/{}", run_name(number));
         if !disk.exists(&path)? {
             return Err(Error::Corrupt(format!("{path} is missing")));
@@ -87,7 +122,7 @@ impl Run {
                 let listed = summary.heavy_objects.len() + summary.graphs.as_ref().map_or(0, Vec::len);
                 let _charge = cache.charge(size_of::<IndexRun>() + listed * size_of::<(u64, u64)>());
                 let table = Table::new(file, entries, cache);
-                Self::Index(Arc::new(IndexRun { file: run_file, order, summary, table, _charge }))
+                Self::Index(Arc::new(IndexRun { file: run_file, order, summary, table, filter, _charge }))
             }
             Root::Dictionary { terms, hashes } => Self::Dictionary(Arc::new(DictionaryRun {
                 file: run_file,

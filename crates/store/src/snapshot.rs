@@ -1,14 +1,17 @@
 //! One shard as it was at one commit.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Commit, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
 use hexad_runtime::{Memory, Pool};
 
 use crate::clears::Clears;
+use crate::entry::Key;
 use crate::memtable::Memtable;
 use crate::run::Runs;
+use crate::scan::Request;
 use crate::store::Layers;
 use crate::{Estimate, Matches, Scan};
 
@@ -51,6 +54,17 @@ impl View {
     pub fn memtables(&self) -> impl Iterator<Item = &Memtable> {
         self.layers.memtables.iter().chain(&self.overlays).map(|memtable| &**memtable)
     }
+}
+
+/// The keys that start with `prefix`, and whose next column is within `next`.
+fn bounds(prefix: &[Id], next: Range<Id>) -> Range<Key> {
+    assert!(prefix.len() < 3);
+    let key = |next: Id| {
+        let mut key = [0; 3];
+        key.iter_mut().zip(prefix.iter().chain([&next])).for_each(|(column, id)| *column = id.0);
+        key
+    };
+    key(next.start)..key(next.end.max(next.start))
 }
 
 impl Snapshot {
@@ -98,14 +112,26 @@ impl Snapshot {
     /// The quads whose first `prefix_len` columns in `order` are one of `keys`. The keys are sorted and
     /// distinct, and zero in their other columns; so a scan of everything takes one key of zeros.
     pub fn scan(&self, order: Order, prefix_len: usize, keys: impl Into<Arc<Vec<[Id; 3]>>>) -> Scan {
-        Scan::new(self.0.clone(), order, prefix_len, keys.into())
+        let keys = keys.into();
+        debug_assert!(keys.iter().all(|key| key[prefix_len..].iter().all(|id| id.0 == 0)));
+        Scan::new(Request { view: self.0.clone(), order, prefix_len, keys, bounds: None })
+    }
+
+    /// The quads that start with `prefix`, which has at most two columns, and whose next column is within `next`.
+    pub fn scan_range(&self, order: Order, prefix: &[Id], next: Range<Id>) -> Scan {
+        self.scan_between(order, prefix.len(), bounds(prefix, next))
+    }
+
+    fn scan_between(&self, order: Order, prefix_len: usize, bounds: Range<Key>) -> Scan {
+        let keys = Arc::new(vec![bounds.start.map(Id)]);
+        Scan::new(Request { view: self.0.clone(), order, prefix_len, keys, bounds: Some(bounds) })
     }
 
     /// A page of the quads whose subjects are here, in SPO order: up to `max_quads` that follow `after`.
     pub fn quads_after(&self, after: Option<Quad>, max_quads: usize) -> Result<Vec<Quad>> {
-        // Without a prefix, the key only says where to start. Runs start at the beginning of that block.
-        let start = after.map_or([Id(0); 3], |quad| [quad.subject, quad.predicate, quad.object]);
-        let (mut scan, mut matches) = (self.scan(Order::Spo, 0, vec![start]), Matches::default());
+        let start = after.map_or([0; 3], |quad| [quad.subject.0, quad.predicate.0, quad.object.0]);
+        let (mut scan, mut matches) =
+            (self.scan_between(Order::Spo, 0, start..[u64::MAX; 3]), Matches::default());
         let mut quads = Vec::new();
         while quads.len() < max_quads && scan.next(&mut matches, max_quads - quads.len())? {
             let rows = (0..matches.len()).map(|row| matches.columns.each_ref().map(|column| column[row]));
@@ -117,6 +143,17 @@ impl Snapshot {
     /// The size of the range that starts with `prefix`, from two seeks in each layer.
     pub fn estimate(&self, order: Order, prefix: &[Id]) -> Result<Estimate> {
         crate::estimate::estimate(&self.0, order, prefix)
+    }
+
+    /// The size of what [`Self::scan_range`] would read.
+    pub fn estimate_range(&self, order: Order, prefix: &[Id], next: Range<Id>) -> Result<Estimate> {
+        crate::estimate::estimate_between(&self.0, order, prefix.len(), Some(bounds(prefix, next)))
+    }
+
+    /// Rising values of the column after `prefix` that cut its range into at most `parts` of about the same size.
+    /// They come from the directory of the run that has most of the range, so a short range is not cut.
+    pub fn split_points(&self, order: Order, prefix: &[Id], parts: usize) -> Result<Vec<Id>> {
+        crate::estimate::split_points(&self.0, order, prefix.len(), bounds(prefix, Id(0)..Id::MAX), parts)
     }
 
     /// The id of each term that this shard's dictionary holds.

@@ -15,7 +15,7 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use hexad_model::Result;
+use hexad_model::{Id, Result};
 use hexad_runtime::{CACHE_LINE_BYTES, prefetch};
 
 use super::{Reader, malformed};
@@ -44,6 +44,16 @@ fn word(bytes: &[u8], offset: usize) -> u64 {
 #[inline(always)]
 fn mask(bits: u8) -> u64 {
     u64::MAX.checked_shr(64 - u32::from(bits)).unwrap_or(0)
+}
+
+/// Appends `value` `count` times. Most counts are small, and a loop that mostly runs once is never mispredicted.
+#[inline(always)]
+pub(crate) fn repeat<T: Copy>(out: &mut Vec<T>, value: T, count: usize) {
+    let end = out.len() + count;
+    while out.len() < end {
+        out.extend([value; 16]);
+    }
+    out.truncate(end);
 }
 
 impl Column {
@@ -101,18 +111,39 @@ impl Column {
 
     #[inline(always)]
     fn in_cluster(&self, bytes: &[u8], index: usize) -> u64 {
-        let code = self.code(bytes, index);
+        self.cluster_value(bytes, self.code(bytes, index))
+    }
+
+    #[inline(always)]
+    fn cluster_value(&self, bytes: &[u8], code: u64) -> u64 {
         let base = word(bytes, self.base as usize + (code >> self.low_bits) as usize * 8);
         base.wrapping_add(code & mask(self.low_bits))
     }
 
-    /// Appends what `make` turns each value of `range` into.
+    /// Appends the values of `range`.
     #[inline(always)]
-    pub fn extend<T>(self, bytes: &[u8], range: Range<usize>, out: &mut Vec<T>, make: impl Fn(u64) -> T) {
+    pub fn extend(self, bytes: &[u8], range: Range<usize>, out: &mut Vec<Id>) {
+        if let Some(value) = self.constant() {
+            return repeat(out, Id(value), range.len());
+        }
+        let (bits, mask) = (usize::from(self.bits), mask(self.bits));
+        let start = self.codes_offset as usize;
+        // One check for the whole range. It fails only for a malformed block, which lacks its padding.
+        let Some(codes) = bytes.get(start..start + range.end * bits / 8 + 8) else {
+            return repeat(out, Id(0), range.len());
+        };
+        let code = move |index: usize| {
+            let bit = index * bits;
+            // SAFETY: `index` is below `range.end`, so the eight bytes from `bit / 8` on are within `codes`.
+            let word = unsafe { codes.as_ptr().add(bit / 8).cast::<u64>().read_unaligned() };
+            (u64::from_le(word) >> (bit % 8)) & mask
+        };
         if self.has_clusters() {
-            out.extend(range.map(move |index| make(self.in_cluster(bytes, index))));
+            out.extend(range.map(move |index| Id(self.cluster_value(bytes, code(index)))));
+        } else if self.slope == 0 {
+            out.extend(range.map(move |index| Id(self.base.wrapping_add(code(index)))));
         } else {
-            out.extend(range.map(move |index| make(self.on_line(bytes, index))));
+            out.extend(range.map(move |index| Id(self.line(index).wrapping_add(code(index)))));
         }
     }
 

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use hexad_model::{Id, Result};
 
-use super::column::Column;
+use super::column::{Column, repeat};
 use super::column_encoder::ColumnEncoder;
 use super::{Block, PADDING, Reader, put_varint};
 use crate::entry::{Entry, Key, gallop};
@@ -40,26 +40,6 @@ pub(crate) struct IndexBlock {
     thirds: Column,
     graphs: Column,
     stamps: Column,
-}
-
-/// The entries of one block that share a prefix.
-#[derive(Clone, Copy)]
-pub(crate) struct Span {
-    first: u16,
-    start: u16,
-    end: u16,
-}
-
-impl Span {
-    #[inline]
-    fn new(first: usize, start: usize, end: usize) -> Self {
-        Self { first: first as u16, start: start as u16, end: end as u16 }
-    }
-
-    #[inline]
-    pub fn entries(self) -> Range<usize> {
-        self.start.into()..self.end.into()
-    }
 }
 
 impl Block for IndexBlock {
@@ -108,20 +88,26 @@ impl IndexBlock {
         self.flags & DISTINCT_QUADS != 0
     }
 
-    /// Clears the insert bit of the tombstones among the last entries, which [`IndexBlock::read`] appended for
-    /// `span`. Says whether there were any.
+    /// Whether every entry inserts a different quad.
+    #[inline]
+    pub fn has_only_distinct_inserts(&self) -> bool {
+        self.flags == DISTINCT_QUADS | ONLY_INSERTS
+    }
+
+    /// The graph, if all entries have the same.
+    #[inline]
+    pub fn only_graph(&self) -> Option<u64> {
+        self.graphs.constant()
+    }
+
     #[inline(always)]
-    pub fn mark_tombstones(&self, span: Span, entries: &mut [Entry]) -> bool {
-        if self.flags & ONLY_INSERTS != 0 {
-            return false;
-        }
-        let mut all = 1;
-        for (entry, index) in entries.iter_mut().rev().zip(span.entries().rev()) {
-            let bit = self.stamps.get(&self.bytes, index) & 1;
-            entry.stamp &= !1 | bit;
-            all &= bit;
-        }
-        all == 0
+    pub fn stamp(&self, entry: usize) -> u64 {
+        self.stamps.get(&self.bytes, entry)
+    }
+
+    #[inline(always)]
+    pub fn third(&self, entry: usize) -> u64 {
+        self.thirds.get(&self.bytes, entry)
     }
 
     #[inline(always)]
@@ -134,8 +120,30 @@ impl IndexBlock {
         self.second_starts.get(&self.bytes, second).min(self.entry_count.into()) as usize
     }
 
-    pub fn whole(&self) -> Span {
-        Span::new(0, 0, self.len())
+    /// The nodes on the first and second level of the trie that lead to an entry.
+    #[inline]
+    fn path_to(&self, entry: usize) -> (usize, usize) {
+        let parent = |starts: &Column, parents: u16, child: usize| match parents {
+            0 | 1 => 0,
+            _ => starts.lower_bound(&self.bytes, 1..parents.into(), child as u64 + 1).0 - 1,
+        };
+        let second = parent(&self.second_starts, self.second_count, entry);
+        (parent(&self.first_starts, self.first_count, second), second)
+    }
+
+    /// The columns of an entry.
+    pub fn quad(&self, entry: usize) -> [u64; 4] {
+        let ((first, second), bytes) = (self.path_to(entry), &*self.bytes);
+        let (first, second) = (self.firsts.get(bytes, first), self.seconds.get(bytes, second));
+        [first, second, self.third(entry), self.graphs.get(bytes, entry)]
+    }
+
+    /// How many entries do not come after `quad`.
+    pub fn count_through(&self, &[first, second, third, graph]: &[u64; 4]) -> usize {
+        let (_, entries, is_there) = self.locate(&[first, second, third]);
+        let is_through =
+            |entry: &usize| self.third(*entry) == third && self.graphs.get(&self.bytes, *entry) <= graph;
+        entries.start + if is_there { entries.take_while(is_through).count() } else { 0 }
     }
 
     fn seconds_of(&self, first: usize) -> Range<usize> {
@@ -169,25 +177,25 @@ impl IndexBlock {
     /// Calls `found` with the position of each key that has entries here, and those entries. The keys are
     /// sorted and distinct, and only their first `prefix_len` columns count.
     #[inline]
-    pub fn join(&self, prefix_len: usize, keys: &[[Id; 3]], mut found: impl FnMut(usize, Span)) {
+    pub fn join(&self, prefix_len: usize, keys: &[[Id; 3]], mut found: impl FnMut(usize, Range<usize>)) {
         if prefix_len == 0 {
-            return found(0, self.whole());
+            return found(0, 0..self.len());
         }
         let bytes = &*self.bytes;
-        let mut found_and_ask = |position: usize, span: Span| {
+        let mut found_and_ask = |position: usize, entries: Range<usize>| {
             if prefix_len < 3 {
-                self.thirds.prefetch(bytes, span.entries());
+                self.thirds.prefetch(bytes, entries.clone());
             }
-            if self.flags != DISTINCT_QUADS | ONLY_INSERTS {
-                self.stamps.prefetch(bytes, span.entries());
+            if !self.has_only_distinct_inserts() {
+                self.stamps.prefetch(bytes, entries.clone());
             }
-            found(position, span);
+            found(position, entries);
         };
         if prefix_len == 1 {
             return intersect(&self.firsts, bytes, 0..self.first_count.into(), keys, 0, |position, first| {
                 let seconds = self.seconds_of(first);
-                let span = Span::new(first, self.second_start(seconds.start), self.second_start(seconds.end));
-                found_and_ask(position, span);
+                self.seconds.prefetch(bytes, seconds.clone());
+                found_and_ask(position, self.second_start(seconds.start)..self.second_start(seconds.end));
             });
         }
         // Mostly all keys share their leading columns, and each of these loops runs once.
@@ -199,10 +207,7 @@ impl IndexBlock {
             let seconds = self.seconds_of(first);
             if prefix_len == 2 {
                 intersect(&self.seconds, bytes, seconds, keys, 1, |position, second| {
-                    found_and_ask(
-                        start + position,
-                        Span::new(first, self.second_start(second), self.second_start(second + 1)),
-                    );
+                    found_and_ask(start + position, self.entries_of(second));
                 });
                 continue;
             }
@@ -221,112 +226,99 @@ impl IndexBlock {
                     {
                         end += 1;
                     }
-                    found_and_ask(start + offset + position, Span::new(first, entry, end));
+                    found_and_ask(start + offset + position, entry..end);
                 });
             }
         }
     }
 
-    /// Appends what [`IndexBlock::join`] found for `key`. `stamp` stands in for the stored ones.
+    /// Appends the columns after the prefix of some entries that share it.
     #[inline(always)]
-    pub fn read(&self, prefix_len: usize, key: &Key, span: Span, stamp: Option<u64>, out: &mut Vec<Entry>) {
-        let (start, graph) = (out.len(), self.graphs.constant());
-        let template =
-            Entry { columns: [key[0], key[1], key[2], graph.unwrap_or(0)], stamp: stamp.unwrap_or(0) };
-        match prefix_len {
-            3 => span.entries().for_each(|_| out.push(template)),
-            2 => self.read_thirds(template, span.entries(), out),
-            _ => self.read_subtrees(prefix_len, template, span, out),
+    pub fn read(&self, prefix_len: usize, entries: Range<usize>, columns: &mut [Vec<Id>; 4]) {
+        if prefix_len < 2 {
+            self.read_branches(prefix_len, entries.clone(), columns);
         }
-        if graph.is_none() {
-            for (entry, index) in out[start..].iter_mut().zip(span.entries()) {
-                entry.columns[3] = self.graphs.get(&self.bytes, index);
-            }
+        if prefix_len < 3 {
+            self.thirds.extend(&self.bytes, entries.clone(), &mut columns[2]);
         }
-        if stamp.is_none() {
-            for (entry, index) in out[start..].iter_mut().zip(span.entries()) {
-                entry.stamp = self.stamps.get(&self.bytes, index);
-            }
-        }
+        self.graphs.extend(&self.bytes, entries, &mut columns[3]);
     }
 
-    #[inline(always)]
-    fn read_thirds(&self, template: Entry, entries: Range<usize>, out: &mut Vec<Entry>) {
-        let Entry { columns: [first, second, _, graph], stamp } = template;
-        self.thirds.extend(&self.bytes, entries, out, |third| Entry {
-            columns: [first, second, third, graph],
-            stamp,
-        });
-    }
-
-    fn read_subtrees(&self, prefix_len: usize, template: Entry, span: Span, out: &mut Vec<Entry>) {
-        let start = out.len();
-        self.read_thirds(template, span.entries(), out);
-        let first = usize::from(span.first);
-        let firsts = if prefix_len == 0 { 0..self.first_count.into() } else { first..first + 1 };
-        let (mut second, mut index) = (self.first_start(first), usize::from(span.start));
-        let mut entries = out[start..].iter_mut();
-        for first in firsts {
-            let (first_value, seconds_end) =
-                (self.firsts.get(&self.bytes, first), self.first_start(first + 1));
-            while second < seconds_end {
-                let (second_value, end) =
-                    (self.seconds.get(&self.bytes, second), self.second_start(second + 1));
-                for entry in entries.by_ref().take(end.saturating_sub(index)) {
-                    (entry.columns[0], entry.columns[1]) = (first_value, second_value);
-                }
-                (second, index) = (second + 1, end);
-            }
+    fn read_branches(&self, prefix_len: usize, entries: Range<usize>, columns: &mut [Vec<Id>; 4]) {
+        let ends = [0, 1].map(|column| columns[column].len() + entries.len());
+        if prefix_len == 0 {
+            self.sum(0, 1, entries.clone(), |[first, _], times| repeat(&mut columns[0], Id(first), times));
         }
+        self.sum(1, 2, entries, |[_, second], times| repeat(&mut columns[1], Id(second), times));
+        // The branches of a malformed block may not add up.
+        (prefix_len..2).for_each(|column| columns[column].resize(ends[column], Id(0)));
     }
 
-    /// Its first and last quad, if it holds only inserts of different quads into one graph.
-    pub fn ends_if_plain(&self) -> Option<[[u64; 4]; 2]> {
-        let graph = self.graphs.constant().filter(|_| self.flags == DISTINCT_QUADS | ONLY_INSERTS)?;
-        let last = |count: u16| usize::from(count).checked_sub(1);
-        let quad = |first, second, third| {
-            let bytes = &*self.bytes;
-            [
-                self.firsts.get(bytes, first),
-                self.seconds.get(bytes, second),
-                self.thirds.get(bytes, third),
-                graph,
-            ]
-        };
-        let last = quad(last(self.first_count)?, last(self.second_count)?, last(self.entry_count)?);
-        Some([quad(0, 0, 0), last])
+    /// Replaces `out` with all entries. `stamp` stands in for the stored ones, and `columns` is scratch space.
+    pub fn read_all(&self, stamp: Option<u64>, columns: &mut [Vec<Id>; 4], out: &mut Vec<Entry>) {
+        columns.iter_mut().for_each(Vec::clear);
+        self.read(0, 0..self.len(), columns);
+        let [a, b, c, d] = columns.each_ref().map(|column| &column[..self.len()]);
+        let stamp = stamp.or(self.stamps.constant());
+        out.clear();
+        out.extend((0..self.len()).map(|row| Entry {
+            columns: [a[row].0, b[row].0, c[row].0, d[row].0],
+            stamp: stamp.unwrap_or_else(|| self.stamp(row)),
+        }));
     }
 
-    /// Calls `found` for each stretch of `span` that agrees in its first `columns`, with the first two columns and
+    /// Calls `found` for each stretch of `entries` that agrees in its first `columns`, with the first two columns and
     /// the length. Only the columns after the prefix and among those are filled in.
-    pub fn sum(&self, prefix_len: usize, columns: usize, span: Span, mut found: impl FnMut([u64; 2], usize)) {
-        if columns == prefix_len {
-            return found([0, 0], span.entries().len());
+    #[inline]
+    pub fn sum(
+        &self,
+        prefix_len: usize,
+        columns: usize,
+        entries: Range<usize>,
+        mut found: impl FnMut([u64; 2], usize),
+    ) {
+        if entries.is_empty() {
+            return;
         }
-        let first = usize::from(span.first);
-        for first in if prefix_len == 0 { 0..self.first_count.into() } else { first..first + 1 } {
-            let (value, seconds) = (self.firsts.get(&self.bytes, first), self.seconds_of(first));
-            if columns == 1 {
-                found([value, 0], (self.second_start(seconds.start)..self.second_start(seconds.end)).len());
-                continue;
+        if columns <= prefix_len {
+            return found([0, 0], entries.len());
+        }
+        let ((mut first, mut second), mut start) = (self.path_to(entries.start), entries.start);
+        while start < entries.end && first < self.first_count.into() {
+            let seconds_end =
+                if prefix_len == 0 { self.first_start(first + 1) } else { self.second_count.into() };
+            let first_value = if prefix_len == 0 { self.firsts.get(&self.bytes, first) } else { 0 };
+            while second < seconds_end && start < entries.end {
+                let value = if columns == 2 { self.seconds.get(&self.bytes, second) } else { 0 };
+                second = if columns == 2 { second + 1 } else { seconds_end };
+                let end = self.second_start(second).clamp(start, entries.end);
+                found([first_value, value], end - start);
+                start = end;
             }
-            for second in seconds {
-                found([value, self.seconds.get(&self.bytes, second)], self.entries_of(second).len());
-            }
+            first += 1;
         }
     }
 
     /// How many distinct pairs of first and second column, and how many entries, sort before `key`.
     pub fn rank(&self, key: &Key) -> (usize, usize) {
+        let (pairs, entries, _) = self.locate(key);
+        (pairs, entries.start)
+    }
+
+    /// How many pairs sort before `key`; the entries from `key` to the end of its pair; and whether it is there.
+    fn locate(&self, key: &Key) -> (usize, Range<usize>, bool) {
+        let absent = |second: usize| (second, self.second_start(second)..self.second_start(second), false);
         let (first, is_there) = self.firsts.lower_bound(&self.bytes, 0..self.first_count.into(), key[0]);
         if !is_there {
-            return (self.first_start(first), self.second_start(self.first_start(first)));
+            return absent(self.first_start(first));
         }
         let (second, is_there) = self.seconds.lower_bound(&self.bytes, self.seconds_of(first), key[1]);
         if !is_there {
-            return (second, self.second_start(second));
+            return absent(second);
         }
-        (second, self.thirds.lower_bound(&self.bytes, self.entries_of(second), key[2]).0)
+        let entries = self.entries_of(second);
+        let (entry, is_there) = self.thirds.lower_bound(&self.bytes, entries.clone(), key[2]);
+        (second, entry..entries.end, is_there)
     }
 }
 
@@ -357,8 +349,13 @@ fn intersect(
     if range.is_empty() {
         return;
     }
-    if keys.len() > 2 * range.len() {
-        let mut position = 0;
+    let mut position = 0;
+    // A young run's first block is dealt all the keys of older terms, which need no search each.
+    if keys.len() > HITS_PER_ROUND {
+        let least = Id(column.get(bytes, range.start));
+        position = gallop(keys, |key| key[level] < least);
+    }
+    if keys.len() - position > 2 * range.len() {
         for index in range {
             let value = Id(column.get(bytes, index));
             position += gallop(&keys[position..], |key| key[level] < value);
@@ -371,7 +368,6 @@ fn intersect(
         return;
     }
     let search = column.search(bytes, range);
-    let mut position = 0;
     while position < keys.len() {
         // Without a branch on each outcome, whose mispredictions would cost more than the searches.
         let (mut hits, mut count) = ([(0, 0); HITS_PER_ROUND], 0);

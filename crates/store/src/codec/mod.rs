@@ -13,10 +13,11 @@ mod term_block;
 
 use hexad_model::{Error, Id, Result};
 
-pub(crate) use index_block::{BLOCK_ENTRIES_MAX, IndexBlock, IndexEncoder, Span};
-pub(crate) use term_block::{TermBlock, TermEncoder, Text};
+pub(crate) use column::repeat;
+pub(crate) use index_block::{BLOCK_ENTRIES_MAX, IndexBlock, IndexEncoder};
+pub(crate) use term_block::{Symbols, TermBlock, TermEncoder, Text};
 
-use crate::entry::key_of;
+use crate::entry::{Key, key_of};
 
 /// A kind of block that a table can hold.
 pub(crate) trait Block: Sized + Send + Sync + 'static {
@@ -25,6 +26,11 @@ pub(crate) trait Block: Sized + Send + Sync + 'static {
 
     fn decode(bytes: Vec<u8>) -> Result<Self>;
     fn decode_shared(bytes: &[u8]) -> Result<Self::Shared>;
+
+    /// The block's first key, if the directory's record of its `last` tells that too.
+    fn first_key(_last: &Key) -> Option<Key> {
+        None
+    }
 }
 
 /// A longer term or block is handled alone, so that nobody holds a group of them.
@@ -81,8 +87,9 @@ impl Reader<'_> {
 #[doc(hidden)]
 pub fn exercise_decoders(bytes: &[u8]) {
     if let Ok(block) = IndexBlock::decode(bytes.to_vec()) {
-        let mut entries = Vec::new();
-        block.read(0, &[0; 3], block.whole(), None, &mut entries);
+        let (mut entries, mut columns) = (Vec::new(), Default::default());
+        block.read_all(None, &mut columns, &mut entries);
+        (0..block.len()).step_by(97).for_each(|index| _ = block.count_through(&block.quad(index)));
         let sample = entries.iter().step_by(entries.len() / 8 + 1);
         let mut keys: Vec<_> = sample.map(|entry| entry.key().map(Id)).chain([[Id(1); 3]]).collect();
         keys.sort_unstable();
@@ -91,8 +98,9 @@ pub fn exercise_decoders(bytes: &[u8]) {
             keys.iter_mut().for_each(|key| key[prefix_len..].fill(Id(0)));
             keys.dedup();
             block.prefetch_join(prefix_len, &keys);
-            block.join(prefix_len, &keys, |key, span| {
-                block.read(prefix_len, &key_of(&keys[key]), span, None, &mut entries)
+            block.join(prefix_len, &keys, |_, found| {
+                block.sum(prefix_len, 2, found.clone(), |_, _| {});
+                block.read(prefix_len, found, &mut columns);
             });
         }
     }

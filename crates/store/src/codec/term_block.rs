@@ -16,12 +16,15 @@ use hexad_runtime::prefetch;
 use super::column::Column;
 use super::column_encoder::ColumnEncoder;
 use super::{Block, LONG_BYTES, PADDING, Reader, malformed, put_varint};
+use crate::entry::Key;
 
 const BLOCK_TERMS_MAX: usize = 256;
 /// Before compression. A block is cut once it has this much.
 const BLOCK_TEXT_BYTES: usize = 8 << 10;
 /// A shorter block is not cut at a gap in the keys.
 const BLOCK_TERMS_MIN: usize = 48;
+/// The previous index page's symbols are kept while the codes are at most this much longer than they were at first.
+const STALE_SYMBOLS_RATIO: f64 = 1.03;
 const TEXT_GROWTH_BYTES: usize = 4 << 10;
 
 pub(crate) struct TermBlock {
@@ -61,6 +64,12 @@ impl Block for TermBlock {
             (symbols.lens[code], symbols.texts[code]) = ((*len).min(8), *text);
         }
         Ok(symbols)
+    }
+
+    /// A term's key is one column, which leaves the second free for the first key of the block.
+    #[inline]
+    fn first_key(last: &Key) -> Option<Key> {
+        Some([last[1], 0, 0])
     }
 }
 
@@ -161,6 +170,8 @@ pub(crate) struct TermEncoder {
     ends: Vec<usize>,
     /// The index of each block's first term.
     block_starts: Vec<usize>,
+    /// The symbols of the previous index page, and by how much they shrank the text that they were chosen for.
+    symbols: Option<(Compressor, f64)>,
 }
 
 impl TermEncoder {
@@ -202,8 +213,10 @@ impl TermEncoder {
         self.ends.push(self.text.len());
     }
 
-    /// Hands each block to `write` with its last key and its number of terms. Returns the index page's symbols.
-    pub fn finish(self, mut write: impl FnMut(&[u8], u64, usize) -> Result<()>) -> Result<Vec<u8>> {
+    /// Hands each block to `write` with its first and last key and its number of terms, and starts anew. Returns
+    /// the index page's symbols.
+    pub fn finish(&mut self, mut write: impl FnMut(&[u8], [u64; 2], usize) -> Result<()>) -> Result<Vec<u8>> {
+        let previous = self.symbols.take();
         let block_ends = self.block_starts.iter().skip(1).copied().chain([self.keys.len()]);
         let mut blocks = Vec::new();
         let mut suffixes = Vec::with_capacity(self.keys.len());
@@ -215,25 +228,42 @@ impl TermEncoder {
             suffixes.extend((start..end).map(|term| &self.term(term)[prefix.len()..]));
             blocks.push((start..end, prefix));
         }
-        let compressor = Compressor::train(&suffixes);
-        let (mut encoder, mut bytes, mut codes) = (ColumnEncoder::default(), Vec::new(), Vec::new());
-        for (terms, prefix) in blocks {
-            let mut starts = vec![0];
-            for suffix in &suffixes[terms.clone()] {
+        let text_bytes = suffixes.iter().map(|suffix| suffix.len()).sum::<usize>().max(1) as f64;
+        let (mut codes, mut ends) = (Vec::new(), Vec::new());
+        let mut compress = |compressor: &Compressor| {
+            codes.clear();
+            ends = vec![0];
+            for suffix in &suffixes {
                 codes.extend(compressor.compress(suffix));
-                starts.push(codes.len() as u64);
+                ends.push(codes.len());
             }
+            codes.len() as f64 / text_bytes
+        };
+        // Readers keep one copy of symbols that are the same, and so find them in the processor's caches.
+        let kept = previous.filter(|(compressor, ratio)| compress(compressor) <= ratio * STALE_SYMBOLS_RATIO);
+        let (compressor, ratio) = kept.unwrap_or_else(|| {
+            let compressor = Compressor::train(&suffixes);
+            let ratio = compress(&compressor);
+            (compressor, ratio)
+        });
+        let (mut encoder, mut bytes) = (ColumnEncoder::default(), Vec::new());
+        for (terms, prefix) in blocks {
+            let ends = &ends[terms.start..=terms.end];
+            let starts: Vec<u64> = ends.iter().map(|end| (end - ends[0]) as u64).collect();
             bytes.clear();
             put_varint(&mut bytes, terms.len() as u64);
             put_varint(&mut bytes, prefix.len() as u64);
             encoder.encode(&self.keys[terms.clone()], &mut bytes);
             encoder.encode(&starts, &mut bytes);
             bytes.extend(prefix);
-            bytes.append(&mut codes);
+            bytes.extend(&codes[ends[0]..ends[terms.len()]]);
             bytes.extend(PADDING);
-            write(&bytes, self.keys[terms.end - 1], terms.len())?;
+            write(&bytes, [self.keys[terms.start], self.keys[terms.end - 1]], terms.len())?;
         }
         let symbols = compressor.symbol_lengths().iter().zip(compressor.symbol_table());
-        Ok(symbols.flat_map(|(len, text)| [*len].into_iter().chain(text.to_u64().to_le_bytes())).collect())
+        let symbols =
+            symbols.flat_map(|(len, text)| [*len].into_iter().chain(text.to_u64().to_le_bytes())).collect();
+        *self = Self { symbols: Some((compressor, ratio)), ..Self::default() };
+        Ok(symbols)
     }
 }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Result};
+use hexad_model::{Commit, Id, Order, Result};
 
 use crate::clears::{Clears, LastGraph};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
 use crate::entry::Entry;
 use crate::file::{RunWriter, Sink, Stream, Table};
-use crate::run::IndexRun;
+use crate::run::{IndexRun, RunFilter};
 
 /// Entries in index order, a piece at a time.
 pub(crate) trait Sorted {
@@ -63,13 +63,14 @@ pub(crate) fn merge_next(inputs: &mut [impl Sorted], merged: &mut Vec<Entry>) ->
 /// Reads a table from end to end.
 pub(super) struct EntryReader {
     blocks: Stream<IndexBlock>,
+    columns: [Vec<Id>; 4],
     entries: Vec<Entry>,
     pub taken: usize,
 }
 
 impl EntryReader {
     pub fn new() -> Self {
-        Self { blocks: Stream::new(), entries: Vec::new(), taken: 0 }
+        Self { blocks: Stream::new(), columns: Default::default(), entries: Vec::new(), taken: 0 }
     }
 
     #[inline]
@@ -79,7 +80,7 @@ impl EntryReader {
             self.taken = 0;
             self.blocks.advance(table)?;
             if let Some((block, ())) = self.blocks.block(table)? {
-                block.read(0, &[0; 3], block.whole(), stamp, &mut self.entries);
+                block.read_all(stamp, &mut self.columns, &mut self.entries);
             }
         }
         Ok(&self.entries[self.taken..])
@@ -104,7 +105,9 @@ impl Sorted for Input {
 
 pub(crate) struct IndexMerge {
     inputs: Vec<Input>,
+    order: Order,
     writer: RunWriter<Sink>,
+    filter: Option<RunFilter>,
     /// No snapshot can tell the commits up to here apart, so they all become this one, which takes no space.
     /// It is before the next run's first commit, so that runs stay in order of age.
     settled: Commit,
@@ -122,10 +125,13 @@ impl IndexMerge {
         settled: Commit,
         clears: Clears,
         sink: Sink,
+        filter: Option<RunFilter>,
     ) -> Self {
         Self {
             inputs: runs.iter().map(|run| Input { run: run.clone(), reader: EntryReader::new() }).collect(),
             writer: RunWriter::new(sink, runs[0].order),
+            order: runs[0].order,
+            filter,
             settled,
             clears,
             last_graph: None,
@@ -140,6 +146,9 @@ impl IndexMerge {
         while done < entries {
             if !merge_next(&mut self.inputs, &mut merged)? {
                 return Ok(true);
+            }
+            if let Some(RunFilter { filter, .. }) = &mut self.filter {
+                filter.add(self.order, &merged);
             }
             let last = merged.last().copied();
             let mut previous = self.previous.as_ref();
@@ -158,7 +167,7 @@ impl IndexMerge {
         Ok(false)
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.writer.finish()?.finish()
+    pub fn finish(self) -> Result<Option<RunFilter>> {
+        self.writer.finish()?.finish().map(|()| self.filter)
     }
 }

@@ -17,8 +17,9 @@ pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
 pub(crate) use index_merge::{IndexMerge, merge_next};
 
 use crate::clears::ClearLog;
+use crate::durability::NewRun;
 use crate::file::Sink;
-use crate::run::{IndexRun, RunFile};
+use crate::run::{IndexRun, RunFile, RunFilter};
 use crate::store::{Layers, ShardStore};
 
 /// A merge holds a block and an index page of each input.
@@ -170,11 +171,11 @@ impl ShardStore {
             jobs.push(job);
             return Ok(true);
         }
-        match job.merge {
+        let filter = match job.merge {
             Merge::Index(merge) => merge.finish()?,
-            Merge::Dictionary(merge) => merge.finish()?,
-        }
-        self.publish_merge(&job.inputs, job.output, job.horizon)?;
+            Merge::Dictionary(merge) => merge.finish().map(|()| None)?,
+        };
+        self.publish_merge(&job.inputs, NewRun { number: job.output, filter }, job.horizon)?;
         Ok(true)
     }
 
@@ -189,7 +190,14 @@ impl ShardStore {
                     .map_or(horizon, |next| horizon.min(next.summary.first_commit.saturating_sub(1)));
                 let runs = &runs[plan.range.clone()];
                 let clears = layers.clears.up_to(horizon);
-                Merge::Index(Box::new(IndexMerge::new(runs, plan.range.start == 0, settled, clears, sink)))
+                // Most keys are in the oldest run, so a filter would only slow its scans.
+                let has_oldest_run = plan.range.start == 0;
+                let sizes = runs
+                    .iter()
+                    .map(|run| run.sizes())
+                    .fold([0; 3], |sum, sizes| [0, 1, 2].map(|i| sum[i] + sizes[i]));
+                let filter = if has_oldest_run { None } else { RunFilter::new(order, sizes, &self.cache) };
+                Merge::Index(Box::new(IndexMerge::new(runs, has_oldest_run, settled, clears, sink, filter)))
             }
             None => {
                 let runs = &layers.runs.dictionaries[plan.range];

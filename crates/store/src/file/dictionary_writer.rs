@@ -76,9 +76,9 @@ impl<W: Write> DictionaryWriter<W> {
     }
 
     fn end_index_page(&mut self) -> Result<()> {
-        let symbols = std::mem::take(&mut self.index_page).finish(|bytes, last, terms| {
+        let symbols = self.index_page.finish(|bytes, [first, last], terms| {
             let size = Rank { entries: terms as u64, pairs: 0 };
-            self.terms.write_block(&mut self.output, bytes, [last, 0, 0], size)
+            self.terms.write_block(&mut self.output, bytes, [last, first, 0], size)
         })?;
         self.terms.end_index_page(&mut self.output, &symbols)
     }

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use hexad_model::{Error, Result};
 use hexad_runtime::{File, Reservation};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, CacheSlots, Page};
 use crate::codec::{Block, LONG_BYTES};
-use crate::entry::{Key, gallop, precedes};
+use crate::entry::{Key, precedes};
 
 /// How much of a table comes before some point. Estimates are differences of these.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -34,6 +36,12 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn len(&self) -> usize {
         self.lasts.len()
+    }
+
+    /// The last key of each page.
+    #[inline]
+    pub fn lasts(&self) -> &[Key] {
+        &self.lasts
     }
 
     pub(super) fn last(&self) -> Option<Key> {
@@ -64,7 +72,7 @@ impl Directory {
         let is_sound = |(blocks, _): &(Self, _)| {
             blocks.pages.len() == blocks.len() && blocks.last() == Some(self.lasts[index])
         };
-        index_page.filter(is_sound).ok_or_else(|| corrupt(file.path(), "an index_page is malformed"))
+        index_page.filter(is_sound).ok_or_else(|| corrupt(file.path(), "an index page is malformed"))
     }
 
     /// Starts fetching its pages from `start` on, for a reader that will go through them.
@@ -92,15 +100,15 @@ impl Directory {
 #[repr(C)]
 pub(super) struct IndexPage<B: Block> {
     blocks: Directory,
-    pub slots: Arc<CacheSlots<B>>,
+    pub slots: CacheSlots<B>,
     pub has_long_block: bool,
-    pub shared: B::Shared,
+    pub shared: Arc<B::Shared>,
 }
 
 impl<B: Block> IndexPage<B> {
     #[inline]
-    pub fn last(&self, block: usize) -> &Key {
-        &self.blocks.lasts[block]
+    pub fn lasts(&self) -> &[Key] {
+        &self.blocks.lasts
     }
 
     fn extent(&self, block: usize) -> Extent {
@@ -116,7 +124,10 @@ impl<B: Block> IndexPage<B> {
 pub(crate) struct Table<B: Block> {
     file: Arc<File>,
     index_pages: Directory,
-    slots: Arc<CacheSlots<IndexPage<B>>>,
+    slots: CacheSlots<IndexPage<B>>,
+    /// The shared bytes that were decoded last, by their checksum. Most index pages of a table have the same, and
+    /// one copy of them stays in the processor's caches.
+    last_shared: Mutex<Option<(u128, Arc<B::Shared>)>>,
     cache: Cache,
     _charge: Reservation,
 }
@@ -127,6 +138,7 @@ impl<B: Block> Table<B> {
         Self {
             file,
             slots: CacheSlots::new(index_pages.len()),
+            last_shared: Mutex::default(),
             index_pages,
             cache: cache.clone(),
             _charge: charge,
@@ -142,20 +154,32 @@ impl<B: Block> Table<B> {
     }
 
     #[inline]
-    fn index_page(&self, index: usize, uses_cache: bool) -> Result<Arc<Page<IndexPage<B>>>> {
-        if let Some(index_page) = uses_cache.then(|| self.slots.get(index)).flatten() {
+    pub(super) fn prefetch_index_page(&self, index: usize) {
+        self.slots.prefetch_page(index);
+    }
+
+    #[inline]
+    pub(super) fn index_page(&self, index: usize) -> Result<Arc<Page<IndexPage<B>>>> {
+        if let Some(index_page) = self.slots.get(index) {
             return Ok(index_page);
         }
-        let (blocks, shared) = self.index_pages.read_index_page(&self.file, index)?;
-        let heap_bytes = blocks.size_bytes() + blocks.len() * CacheSlots::<B>::SLOT_BYTES;
-        let (slots, has_long_block) =
-            (CacheSlots::new(blocks.len()), blocks.longest_page_bytes() > LONG_BYTES);
-        let index_page = IndexPage { blocks, slots, has_long_block, shared: B::decode_shared(&shared)? };
-        Ok(if uses_cache {
-            self.cache.keep(&self.slots, index, index_page, heap_bytes)
-        } else {
-            Page::uncached(index_page)
-        })
+        let index_page = self.read_index_page(index)?;
+        let blocks = &index_page.blocks;
+        // Shared bytes are counted for every page, since they may all differ.
+        let heap_bytes =
+            blocks.size_bytes() + blocks.len() * CacheSlots::<B>::SLOT_BYTES + size_of::<B::Shared>();
+        Ok(self.cache.keep(&self.slots, index, index_page, heap_bytes))
+    }
+
+    fn read_index_page(&self, index: usize) -> Result<IndexPage<B>> {
+        let (blocks, bytes) = self.index_pages.read_index_page(&self.file, index)?;
+        let (checksum, mut last_shared) = (xxh3_128(&bytes), self.last_shared.lock());
+        let shared = match &*last_shared {
+            Some((last, shared)) if *last == checksum => shared.clone(),
+            _ => last_shared.insert((checksum, Arc::new(B::decode_shared(&bytes)?))).1.clone(),
+        };
+        let has_long_block = blocks.longest_page_bytes() > LONG_BYTES;
+        Ok(IndexPage { slots: CacheSlots::new(blocks.len()), blocks, has_long_block, shared })
     }
 
     #[inline]
@@ -199,106 +223,40 @@ impl<B: Block> Table<B> {
 
     /// The first block that ends at or after `key`, and the rank of its first entry.
     pub fn block_at(&self, key: &Key) -> Result<Option<(Arc<Page<B>>, Rank)>> {
-        let mut position = Position::new(true);
-        position.seek(self, key)?;
-        let Some((index_page, index)) = position.get() else { return Ok(None) };
-        Ok(Some((self.block(index_page, index)?, index_page.blocks.pages[index].1)))
+        let position = |lasts: &[Key]| lasts.partition_point(|last| precedes(last, key));
+        let index = position(&self.index_pages.lasts);
+        if index == self.index_pages.len() {
+            return Ok(None);
+        }
+        let index_page = self.index_page(index)?;
+        let index = position(index_page.lasts());
+        Ok(Some((self.block(&index_page, index)?, index_page.blocks.pages[index].1)))
+    }
+
+    /// The last key of the block that holds the entry with `rank` entries before it.
+    pub fn key_near(&self, rank: u64) -> Result<Option<Key>> {
+        let position = |directory: &Directory| {
+            directory.pages.partition_point(|(_, start)| start.entries <= rank).checked_sub(1)
+        };
+        let Some(index) = position(&self.index_pages) else { return Ok(None) };
+        let index_page = self.index_page(index)?;
+        Ok(position(&index_page.blocks).map(|block| index_page.lasts()[block]))
     }
 }
 
-/// Moves forward through the directory of one table, which every call must name. It reads no block.
-pub(super) struct Position<B: Block> {
-    uses_cache: bool,
-    index_page_index: usize,
-    block_index: usize,
-    index_page: Option<Arc<Page<IndexPage<B>>>>,
-}
-
-impl<B: Block> Position<B> {
-    pub fn new(uses_cache: bool) -> Self {
-        Self { uses_cache, index_page_index: 0, block_index: 0, index_page: None }
-    }
-
-    /// `None` before the first move and after the last block.
-    #[inline]
-    pub fn get(&self) -> Option<(&Arc<Page<IndexPage<B>>>, usize)> {
-        Some((self.index_page.as_ref()?, self.block_index))
-    }
-
-    /// Moves to the first block that ends at or after `key`, unless it is further already.
-    #[inline]
-    pub fn seek(&mut self, table: &Table<B>, key: &Key) -> Result<()> {
-        let is_before = |last: &Key| precedes(last, key);
-        let index_pages = &table.index_pages.lasts[self.index_page_index..];
-        match &self.index_page {
-            Some(index_page) if !is_before(&index_pages[0]) => {
-                self.block_index += gallop(&index_page.blocks.lasts[self.block_index..], is_before);
-                return Ok(());
-            }
-            Some(_) => self.open(table, self.index_page_index + gallop(index_pages, is_before))?,
-            None => self.open(table, self.index_page_index + index_pages.partition_point(is_before))?,
-        }
-        if let Some(index_page) = &self.index_page {
-            let lasts = &table.index_pages.lasts;
-            let low = self
-                .index_page_index
-                .checked_sub(1)
-                .map_or(&index_page.blocks.lasts[0], |previous| &lasts[previous]);
-            self.block_index = interpolate(&index_page.blocks.lasts, low, &lasts[self.index_page_index], key);
-        }
-        Ok(())
-    }
-
-    /// Moves to the first block, or to the next one.
-    pub fn advance(&mut self, table: &Table<B>) -> Result<()> {
-        match &self.index_page {
-            None => self.open(table, self.index_page_index)?,
-            Some(index_page) if self.block_index + 1 < index_page.blocks.len() => self.block_index += 1,
-            Some(_) => self.open(table, self.index_page_index + 1)?,
-        }
-        Ok(())
-    }
-
-    fn open(&mut self, table: &Table<B>, index: usize) -> Result<()> {
-        (self.index_page_index, self.block_index, self.index_page) = (index, 0, None);
-        if index < table.index_pages.len() {
-            self.index_page = Some(table.index_page(index, self.uses_cache)?);
-        }
-        Ok(())
-    }
-}
-
-/// The first of `lasts` at or after `key`. Ids are spread evenly by their hash buckets, so the place of `key`
-/// between `low` and `high` is a good first guess, which spares the cache misses of a binary search.
-#[inline]
-fn interpolate(lasts: &[Key], low: &Key, high: &Key, key: &Key) -> usize {
-    let is_before = |last: &Key| precedes(last, key);
-    let column = (0..3).find(|column| low[*column] != high[*column]).unwrap_or(0);
-    let [offset, span] = [key, high].map(|key| key[column].saturating_sub(low[column]) as f32);
-    let guess = ((offset / span * lasts.len() as f32) as usize).min(lasts.len() - 1);
-    if is_before(&lasts[guess]) {
-        return guess + 1 + gallop(&lasts[guess + 1..], is_before);
-    }
-    let (mut end, mut step) = (guess, 1);
-    while end >= step && !is_before(&lasts[end - step]) {
-        end -= step;
-        step *= 2;
-    }
-    let start = (end + 1).saturating_sub(step);
-    start + lasts[start..end].partition_point(is_before)
-}
-
-/// Reads a table once from end to end. It passes the cache by, which it would otherwise empty of everything
-/// useful.
+/// Reads a table once from end to end, which every call must name. It passes the cache by, which it would
+/// otherwise empty of everything useful.
 pub(crate) struct Stream<B: Block> {
-    position: Position<B>,
+    next_index_page: usize,
+    /// With the position of the current block in it. `None` before the first move and after the last block.
+    index_page: Option<(IndexPage<B>, usize)>,
     block: Option<B>,
     reads_ahead: bool,
 }
 
 impl<B: Block> Stream<B> {
     pub fn new() -> Self {
-        Self { position: Position::new(false), block: None, reads_ahead: true }
+        Self { next_index_page: 0, index_page: None, block: None, reads_ahead: true }
     }
 
     /// For a reader that skips most blocks.
@@ -309,13 +267,19 @@ impl<B: Block> Stream<B> {
     /// Moves to the first block or the next, without reading it. False after the last.
     pub fn advance(&mut self, table: &Table<B>) -> Result<bool> {
         self.block = None;
-        self.position.advance(table)?;
-        if self.reads_ahead
-            && let Some((index_page, 0)) = self.position.get()
-        {
-            index_page.blocks.read_ahead(&table.file, 0);
+        match &mut self.index_page {
+            Some((index_page, index)) if *index + 1 < index_page.blocks.len() => *index += 1,
+            _ if self.next_index_page == table.index_pages.len() => self.index_page = None,
+            _ => {
+                let index_page = table.read_index_page(self.next_index_page)?;
+                if self.reads_ahead {
+                    index_page.blocks.read_ahead(&table.file, 0);
+                }
+                self.index_page = Some((index_page, 0));
+                self.next_index_page += 1;
+            }
         }
-        Ok(self.position.get().is_some())
+        Ok(self.index_page.is_some())
     }
 
     /// The key of the block's only entry, if it has only one.
@@ -325,19 +289,19 @@ impl<B: Block> Stream<B> {
 
     /// The block's last key and its number of entries, without reading it.
     pub fn last_key_and_len(&self) -> Option<(&Key, u64)> {
-        let (index_page, index) = self.position.get()?;
-        let Directory { pages, end, .. } = &index_page.blocks;
+        let (index_page, index) = self.index_page.as_ref()?;
+        let Directory { pages, end, lasts } = &index_page.blocks;
         let end = pages.get(index + 1).map_or(end, |(_, start)| start);
-        Some((index_page.last(index), end.entries - pages[index].1.entries))
+        Some((&lasts[*index], end.entries - pages[*index].1.entries))
     }
 
     /// Reads the block, unless it has already. `None` before the first move and after the last block.
     #[inline]
     pub fn block(&mut self, table: &Table<B>) -> Result<Option<(&B, &B::Shared)>> {
-        let Some((index_page, index)) = self.position.get() else { return Ok(None) };
+        let Some((index_page, index)) = &self.index_page else { return Ok(None) };
         if self.block.is_none() {
-            self.block = Some(B::decode(index_page.extent(index).read(&table.file)?)?);
+            self.block = Some(B::decode(index_page.extent(*index).read(&table.file)?)?);
         }
-        Ok(self.block.as_ref().map(|block| (block, &index_page.shared)))
+        Ok(self.block.as_ref().map(|block| (block, &*index_page.shared)))
     }
 }

@@ -1,296 +1,359 @@
-//! The join of a scan's keys with one run or memtable.
+//! One run or memtable of a scan: which keys it may have, and turning its hits into rows.
 
-use hexad_model::{Commit, Id, Order, Result};
+use std::ops::Range;
 
-use super::Matches;
-use super::seeker::Seeker;
-use crate::clears::{Clears, LastGraph};
-use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
-use crate::run::IndexRun;
-use crate::snapshot::View;
+use hexad_model::{Commit, Id, Result};
+use smallvec::SmallVec;
 
-/// The newest version of a quad that the snapshot can see in one layer; it may be a tombstone. Layers are
-/// ordered by age, so its commit no longer matters, and the position of its key is kept there instead.
-pub(super) type Row = Entry;
+use super::Request;
+use super::matches::{Matches, TOMBSTONE};
+use super::search::{Hit, MemtableSearch, RunSearch, Visibility};
+use crate::clears::LastGraph;
+use crate::codec::{IndexBlock, repeat};
+use crate::entry::{Entry, key_of};
+use crate::filter::Filter;
 
-#[inline]
-pub(super) fn key_position(row: &Row) -> u32 {
-    row.commit() as u32
+/// With more keys than this, filters are not asked. A search then passes over many keys at a time, and is cheaper.
+const FILTERED_KEYS_MAX: usize = 256;
+
+/// A quad in the scan's ordering.
+type Columns = [u64; 4];
+
+#[expect(clippy::large_enum_variant, reason = "a box would cost every scan an allocation")]
+enum Search {
+    Run(RunSearch),
+    Memtable(MemtableSearch),
 }
 
-#[inline]
-fn row_stamp(key_position: u32, is_insert: bool) -> u64 {
-    u64::from(key_position) << 1 | u64::from(is_insert)
-}
-
-pub(super) struct Join<'a> {
-    pub view: &'a View,
-    pub order: Order,
-    pub prefix_len: usize,
-    pub keys: &'a [[Id; 3]],
-}
-
-impl Join<'_> {
-    #[inline]
-    fn sees_all(&self, run: &IndexRun) -> bool {
-        run.summary.last_commit <= self.view.at && self.view.clears.latest() <= run.summary.first_commit
-    }
-
-    /// Whether the snapshot sees the run's entries that have this graph and stamp.
-    #[inline]
-    fn sees(&self, run: &IndexRun, (graph, stamp): (u64, u64)) -> bool {
-        let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
-        sample.commit() <= self.view.at && !self.view.clears.hide(&sample, &mut None)
-    }
-}
-
-enum Source {
-    Run { index: usize, seeker: Seeker },
-    Memtable { index: usize, position: usize },
+/// The keys that passed a layer's filter, and their positions among the scan's.
+struct Candidates {
+    keys: Vec<[Id; 3]>,
+    positions: Vec<u32>,
 }
 
 pub(super) struct Layer {
-    source: Source,
-    batch: Batch,
-    taken: usize,
-}
-
-#[derive(Default)]
-struct Batch {
-    /// The position of the key being matched in a memtable. Past the last key, the layer is done.
-    key: usize,
-    rows: Vec<Row>,
-    has_tombstones: bool,
-    /// The versions of a quad can straddle two blocks or two batches.
-    previous: Option<[u64; 4]>,
+    /// The key of the current hit, or `u32::MAX` once there is none.
+    key: u32,
+    hits: Vec<Hit>,
+    current: usize,
+    search: Search,
+    /// `None` stands for all keys.
+    candidates: Option<Candidates>,
     last_graph: LastGraph,
 }
 
 impl Layer {
-    /// Oldest first.
-    pub fn all(view: &View, order: Order) -> Vec<Self> {
-        let runs = view.runs().index(order);
-        let mut layers = Vec::with_capacity(runs.len() + view.memtable_count());
-        let mut add = |source| layers.push(Self { source, batch: Batch::default(), taken: 0 });
-        for index in (0..runs.len()).filter(|index| runs[*index].summary.first_commit <= view.at) {
-            add(Source::Run { index, seeker: Seeker::new() });
+    /// The layers that have a hit, oldest first.
+    pub fn open_all(request: &Request) -> Result<Vec<Self>> {
+        let Request { view, order, keys, .. } = request;
+        let runs = view.runs().index(*order);
+        let mut hashes = SmallVec::<[u64; 8]>::new();
+        if keys.len() <= FILTERED_KEYS_MAX {
+            hashes
+                .extend(keys.iter().filter_map(|key| Filter::hash(*order, request.prefix_len, &key_of(key))));
+        }
+        // All filters are asked for before the first is read, so that their cache misses overlap.
+        let run_filters = runs.iter().filter_map(|run| run.filter());
+        for filter in run_filters.chain(view.memtables().map(|memtable| &memtable.filters[*order as usize])) {
+            hashes.iter().take(hashes.inline_size()).for_each(|hash| filter.prefetch(*hash));
+        }
+
+        let mut layers = Vec::new();
+        let mut open = |filter: Option<&Filter>, search: &dyn Fn() -> Search| -> Result<()> {
+            let mut candidates = None;
+            if let Some(filter) = filter.filter(|_| !hashes.is_empty()) {
+                let (mut passed, mut count) = ([0u8; FILTERED_KEYS_MAX], 0);
+                for (position, hash) in hashes.iter().enumerate() {
+                    passed[count] = position as u8;
+                    count += usize::from(filter.may_contain(*hash));
+                }
+                if count == 0 {
+                    return Ok(());
+                }
+                candidates = (count < keys.len()).then(|| Candidates {
+                    keys: passed[..count].iter().map(|position| keys[usize::from(*position)]).collect(),
+                    positions: passed[..count].iter().map(|position| u32::from(*position)).collect(),
+                });
+            }
+            let mut layer =
+                Self { key: 0, hits: Vec::new(), current: 0, search: search(), candidates, last_graph: None };
+            layer.find_hits(request)?;
+            if !layer.is_done() {
+                layers.push(layer);
+            }
+            Ok(())
+        };
+        for (index, run) in runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at) {
+            open(run.filter(), &|| Search::Run(RunSearch::new(index, run)))?;
         }
         for index in 0..view.memtable_count() {
             let (memtable, at) = view.memtable(index);
-            if memtable.first_commit <= at && !memtable.indexes[order as usize].is_empty() {
-                add(Source::Memtable { index, position: 0 });
+            if memtable.first_commit <= at {
+                open(Some(&memtable.filters[*order as usize]), &|| {
+                    Search::Memtable(MemtableSearch::new(index))
+                })?;
             }
         }
-        layers
+        Ok(layers)
+    }
+
+    /// The position of the next key that has entries here.
+    #[inline]
+    pub fn key(&self) -> u32 {
+        self.key
     }
 
     #[inline]
-    pub fn rows(&self) -> &[Row] {
-        &self.batch.rows[self.taken..]
-    }
-
-    #[inline]
-    pub fn take_through(&mut self, bound: (u128, u128)) -> &[Row] {
-        let start = self.taken;
-        self.taken += self.rows().partition_point(|row| row.quad() <= bound);
-        &self.batch.rows[start..self.taken]
-    }
-
-    /// Trades its buffer for an empty one, which saves a copy, if that is the same as taking through `bound`.
-    #[inline]
-    pub fn swap_if_all_within(&mut self, bound: (u128, u128), empty: &mut Vec<Row>) -> bool {
-        let is_whole = self.taken == 0 && self.rows().last().is_some_and(|row| row.quad() <= bound);
-        if is_whole {
-            std::mem::swap(&mut self.batch.rows, empty);
-        }
-        is_whole
-    }
-
-    #[inline]
-    pub fn has_tombstones(&self) -> bool {
-        self.batch.has_tombstones
+    pub fn is_done(&self) -> bool {
+        self.key == u32::MAX
     }
 
     pub fn buffer_bytes(&self) -> usize {
-        let hits = if let Source::Run { seeker, .. } = &self.source { seeker.buffer_bytes() } else { 0 };
-        self.batch.rows.capacity() * size_of::<Row>() + hits
+        self.hits.capacity() * size_of::<Hit>()
     }
 
-    /// Adds up a run's next block, if each of its entries is a visible quad that comes before `limit`. Gives the
-    /// number that matched.
-    pub fn sum_block(
-        &mut self,
-        join: &Join<'_>,
-        columns: usize,
-        limit: Option<(u128, u128)>,
-        matches: &mut Matches,
-    ) -> Result<Option<usize>> {
-        let Source::Run { index, seeker } = &mut self.source else { return Ok(None) };
-        let run = &join.view.runs().index(join.order)[*index];
-        let Some((block, hits)) = seeker.peek(join, run)? else { return Ok(None) };
-        let Some([first, last]) = block.ends_if_plain() else { return Ok(None) };
-        let is_visible = block.uniform().map_or(join.sees_all(run), |all| join.sees(run, all));
-        let is_alone = limit.is_none_or(|limit| Row { columns: last, stamp: 0 }.quad() < limit);
-        if !is_visible || !is_alone || self.batch.previous == Some(first) {
-            return Ok(None);
+    fn find_hits(&mut self, request: &Request) -> Result<()> {
+        let keys = self.candidates.as_ref().map_or(&request.keys[..], |candidates| &candidates.keys);
+        self.hits.clear();
+        match &mut self.search {
+            Search::Run(search) => search.find(request, keys, &mut self.hits)?,
+            Search::Memtable(search) => search.find(request, keys, &mut self.hits),
         }
-        for &(position, span) in hits {
-            block.sum(join.prefix_len, columns, span, |[a, b], times| {
-                matches.push_sum(position, [a, b, 0, first[3]], times, join.prefix_len);
-            });
+        if let Some(candidates) = &self.candidates {
+            self.hits.iter_mut().for_each(|hit| hit.key = candidates.positions[hit.key as usize]);
         }
-        let entries = hits.iter().map(|(_, span)| span.entries().len()).sum();
-        self.batch.previous = Some(last);
-        seeker.next(join, run)?;
-        Ok(Some(entries))
-    }
-
-    /// Replaces the rows with at least `min_rows` more, or with all that are left.
-    pub fn fill(&mut self, join: &Join<'_>, min_rows: usize) -> Result<()> {
-        self.batch.rows.clear();
-        (self.taken, self.batch.has_tombstones) = (0, false);
-        if self.batch.key == join.keys.len() {
-            return Ok(());
-        }
-        match &mut self.source {
-            Source::Run { index, seeker } => {
-                self.batch.join_run(join, &join.view.runs().index(join.order)[*index], seeker, min_rows)
-            }
-            Source::Memtable { index, position } => {
-                let (memtable, at) = join.view.memtable(*index);
-                self.batch.join_memtable(
-                    join,
-                    &memtable.indexes[join.order as usize],
-                    at,
-                    position,
-                    min_rows,
-                );
-                Ok(())
-            }
-        }
-    }
-}
-
-impl Batch {
-    fn join_run(
-        &mut self,
-        join: &Join<'_>,
-        run: &IndexRun,
-        seeker: &mut Seeker,
-        min_rows: usize,
-    ) -> Result<()> {
-        let (at, clears) = (join.view.at, &join.view.clears);
-        let is_all_visible = join.sees_all(run);
-        while self.rows.len() < min_rows {
-            let Some((block, hits)) = seeker.next(join, run)? else {
-                self.key = join.keys.len();
-                break;
-            };
-            let key = |position: u32| key_of(&join.keys[position as usize]);
-            if hits.is_empty() || block.uniform().is_some_and(|all| !join.sees(run, all)) {
-                continue;
-            }
-            if block.uniform().is_none() && !is_all_visible {
-                for &(position, span) in hits {
-                    let start = self.rows.len();
-                    block.read(join.prefix_len, &key(position), span, run.adopted_stamp(), &mut self.rows);
-                    self.keep_visible(start, position, at, clears);
-                }
-                continue;
-            }
-            // The usual case: the first entry of each quad is a row, and no commit needs to be looked at.
-            let start = self.rows.len();
-            for &(position, span) in hits {
-                block.read(
-                    join.prefix_len,
-                    &key(position),
-                    span,
-                    Some(row_stamp(position, true)),
-                    &mut self.rows,
-                );
-                self.has_tombstones |= block.mark_tombstones(span, &mut self.rows);
-            }
-            let repeats_previous = self.rows.get(start).is_some_and(|row| Some(row.columns) == self.previous);
-            if repeats_previous || !block.has_distinct_quads() {
-                self.drop_older_versions(start);
-            }
-            self.previous = self.rows.last().map(|row| row.columns).or(self.previous);
-        }
+        (self.current, self.key) = (0, self.hits.first().map_or(u32::MAX, |hit| hit.key));
         Ok(())
     }
 
-    fn join_memtable(
-        &mut self,
-        join: &Join<'_>,
-        entries: &[Entry],
-        at: Commit,
-        position: &mut usize,
-        min_rows: usize,
-    ) {
-        while self.key < join.keys.len() && self.rows.len() < min_rows {
-            let key = key_of(&join.keys[self.key]);
-            let is_before = |entry: &Entry| precedes(&entry.key(), &key);
-            *position += match *position {
-                0 => entries.partition_point(is_before),
-                _ => gallop(&entries[*position..], is_before),
-            };
-            let rest = &entries[*position..];
-            let len = rest
-                .iter()
-                .take(min_rows)
-                .take_while(|e| share_prefix(&e.key(), &key, join.prefix_len))
-                .count();
-            if len > 0 {
-                let start = self.rows.len();
-                self.rows.extend_from_slice(&rest[..len]);
-                self.keep_visible(start, self.key as u32, at, &join.view.clears);
-                *position += len;
-                self.key += usize::from(len < min_rows);
-            } else if let Some(next) = rest.first() {
-                let mut next = next.key();
-                next[join.prefix_len..].fill(0);
-                self.skip_keys_before(join, &next);
-            } else {
-                self.key = join.keys.len();
+    /// Makes the hit at `index` the current one, and searches on if there is none.
+    #[inline]
+    fn move_to(&mut self, request: &Request, index: usize) -> Result<()> {
+        let Some(hit) = self.hits.get(index) else { return self.find_hits(request) };
+        (self.current, self.key) = (index, hit.key);
+        Ok(())
+    }
+
+    /// Moves past the current hit's entries before `end`.
+    #[inline]
+    fn consume(&mut self, request: &Request, end: usize) -> Result<()> {
+        let hit = &mut self.hits[self.current];
+        hit.start = end as u32;
+        if hit.start == hit.end { self.move_to(request, self.current + 1) } else { Ok(()) }
+    }
+
+    #[inline]
+    fn source<'a>(&'a self, request: &'a Request) -> Source<'a> {
+        match &self.search {
+            Search::Run(search) => {
+                let block = usize::from(self.hits[self.current].block);
+                Source::Block(&search.visits[block].block, search.visibility[block], search.adopted_stamp)
+            }
+            Search::Memtable(search) => {
+                let (memtable, at) = request.view.memtable(search.index);
+                Source::Memtable(&memtable.indexes[request.order as usize], at)
             }
         }
     }
 
-    /// Gives up the current key, and any others below `next`.
+    /// The usual case: appends the rows of whole keys before `end_key`, which no other layer has, for as long as
+    /// their blocks are plain and about `room` rows allow. False if it could not take one.
     #[inline]
-    fn skip_keys_before(&mut self, join: &Join<'_>, next: &Key) {
-        self.key += 1;
-        self.key += gallop(&join.keys[self.key..], |key| precedes(&key_of(key), next));
-    }
-
-    fn drop_older_versions(&mut self, start: usize) {
-        let (mut kept, mut previous) = (start, self.previous.map(|columns| Row { columns, stamp: 0 }));
-        for index in start..self.rows.len() {
-            let row = self.rows[index];
-            self.rows[kept] = row;
-            kept += usize::from(!previous.replace(row).is_some_and(|newer| newer.is_of_same_quad(&row)));
+    pub fn take_plain_keys(
+        &mut self,
+        request: &Request,
+        end_key: u32,
+        room: usize,
+        matches: &mut Matches,
+    ) -> Result<bool> {
+        let Search::Run(search) = &self.search else { return Ok(false) };
+        let (mut index, end_row) = (self.current, matches.len() + room);
+        while let Some(hit) = self.hits.get(index)
+            && hit.key < end_key
+            && !hit.may_continue
+            && search.visibility[usize::from(hit.block)] == Visibility::Plain
+            && matches.len() + hit.entries().len() <= end_row
+        {
+            let block = &search.visits[usize::from(hit.block)].block;
+            repeat(&mut matches.key, hit.key, hit.entries().len());
+            block.read(request.prefix_len, hit.entries(), &mut matches.columns);
+            index += 1;
         }
-        self.rows.truncate(kept);
+        if index == self.current {
+            return Ok(false);
+        }
+        self.move_to(request, index).map(|()| true)
     }
 
-    /// Turns the stored entries from `start` on into rows. A cleared version needs no tombstone in its place,
-    /// because every older one is cleared too.
+    /// The last quad that can be taken now, unless that is all of the current key and at most `room` entries.
     #[inline]
-    fn keep_visible(&mut self, start: usize, key_position: u32, at: Commit, clears: &Clears) {
-        let mut kept = start;
-        for index in start..self.rows.len() {
-            let entry = self.rows[index];
-            if entry.commit() <= at
-                && self.previous != Some(entry.columns)
-                && !clears.hide(&entry, &mut self.last_graph)
+    pub fn bound(&self, request: &Request, room: usize) -> Option<Columns> {
+        let hit = &self.hits[self.current];
+        if !hit.may_continue && hit.entries().len() <= room {
+            return None;
+        }
+        let last = hit.start as usize + hit.entries().len().min(room) - 1;
+        Some(match self.source(request) {
+            Source::Block(block, ..) => block.quad(last),
+            Source::Memtable(entries, _) => entries[last].columns,
+        })
+    }
+
+    /// The entries of the current hit that do not come after `bound`.
+    #[inline]
+    pub fn entries_through(&self, request: &Request, bound: Option<Columns>) -> Range<usize> {
+        let entries = self.hits[self.current].entries();
+        let Some(bound) = bound else { return entries };
+        let end = match self.source(request) {
+            Source::Block(block, ..) => block.count_through(&bound).clamp(entries.start, entries.end),
+            Source::Memtable(all, _) => {
+                entries.start + all[entries.clone()].partition_point(|entry| entry.columns <= bound)
+            }
+        };
+        entries.start..end
+    }
+
+    /// Appends sums in place of the current hit's entries through `bound`, if they are plain and in one graph. No
+    /// other layer may have any entry there. Returns how many it summed.
+    pub fn take_sums(
+        &mut self,
+        request: &Request,
+        bound: Option<Columns>,
+        columns: usize,
+        matches: &mut Matches,
+    ) -> Result<usize> {
+        let Source::Block(block, Visibility::Plain, _) = self.source(request) else { return Ok(0) };
+        let Some(graph) = block.only_graph() else { return Ok(0) };
+        let mut entries = self.entries_through(request, bound);
+        // The block's last quad may have older versions in the next block, so it is read as a row.
+        entries.end = entries.end.min(block.len() - 1);
+        block.sum(request.prefix_len, columns, entries.clone(), |[first, second], times| {
+            matches.push_sum(self.key, &[first, second, 0, graph], times, request.prefix_len);
+        });
+        self.consume(request, entries.end).map(|()| entries.len())
+    }
+
+    /// Appends the newest visible version of each quad of the current key, through `bound`. Returns whether any
+    /// of them is a tombstone.
+    #[inline]
+    pub fn take_through(
+        &mut self,
+        request: &Request,
+        bound: Option<Columns>,
+        matches: &mut Matches,
+    ) -> Result<bool> {
+        let (key, start, last_graph) = (self.key, matches.len(), self.last_graph);
+        let mut rows = Rows { request, matches, key, start, last_graph, has_tombstones: false };
+        // The versions of the last quad may go on in the following hits.
+        while self.key == key {
+            let entries = self.entries_through(request, bound);
+            if entries.is_empty() {
+                break;
+            }
+            match self.source(request) {
+                Source::Block(block, visibility, stamp) => {
+                    rows.read_block(block, visibility, stamp, entries.clone());
+                }
+                Source::Memtable(all, at) => rows.read_memtable(&all[entries.clone()], at),
+            }
+            let is_cut = entries.end < self.hits[self.current].end as usize;
+            self.consume(request, entries.end)?;
+            if is_cut {
+                break;
+            }
+        }
+        self.last_graph = rows.last_graph;
+        Ok(rows.has_tombstones)
+    }
+}
+
+/// What a hit's positions refer to.
+enum Source<'a> {
+    /// With the stamp that stands in for the stored ones.
+    Block(&'a IndexBlock, Visibility, Option<u64>),
+    /// With the last commit that is visible in it.
+    Memtable(&'a [Entry], Commit),
+}
+
+/// The rows that one layer is appending for one key. A cleared version needs no tombstone in its place, because
+/// every older one is cleared too.
+struct Rows<'a> {
+    request: &'a Request,
+    matches: &'a mut Matches,
+    key: u32,
+    /// The first of these rows.
+    start: usize,
+    last_graph: LastGraph,
+    has_tombstones: bool,
+}
+
+impl Rows<'_> {
+    #[inline]
+    fn read_block(
+        &mut self,
+        block: &IndexBlock,
+        visibility: Visibility,
+        adopted_stamp: Option<u64>,
+        entries: Range<usize>,
+    ) {
+        let (first_row, prefix_len) = (self.matches.len(), self.request.prefix_len);
+        repeat(&mut self.matches.key, self.key, entries.len());
+        block.read(prefix_len, entries.clone(), &mut self.matches.columns);
+        let repeats_previous =
+            first_row > self.start && self.matches.compare(first_row - 1, first_row, prefix_len).is_eq();
+        if visibility == Visibility::Plain && !repeats_previous {
+            return;
+        }
+        let may_repeat = |thirds: &[Id]| prefix_len == 3 || thirds.windows(2).any(|pair| pair[0] == pair[1]);
+        if visibility == Visibility::Versioned
+            && !repeats_previous
+            && (block.has_distinct_quads()
+                || !may_repeat(self.matches.columns[2].get(first_row..).unwrap_or_default()))
+        {
+            for (key, entry) in self.matches.key[first_row..].iter_mut().zip(entries) {
+                let is_tombstone = block.stamp(entry) & 1 == 0;
+                *key = if is_tombstone { TOMBSTONE } else { *key };
+                self.has_tombstones |= is_tombstone;
+            }
+            return;
+        }
+        let (view, mut kept) = (&*self.request.view, first_row);
+        for (row, entry) in (first_row..).zip(entries) {
+            let stamp = adopted_stamp.unwrap_or_else(|| block.stamp(entry));
+            let entry = Entry { columns: [0, 0, 0, self.matches.columns[3][row].0], stamp };
+            if entry.commit() <= view.at
+                && (kept == self.start || self.matches.compare(kept - 1, row, prefix_len).is_ne())
+                && !view.clears.hide(&entry, &mut self.last_graph)
             {
-                self.previous = Some(entry.columns);
-                self.rows[kept] =
-                    Row { columns: entry.columns, stamp: row_stamp(key_position, entry.is_insert()) };
-                self.has_tombstones |= !entry.is_insert();
+                self.matches.copy_row(row, kept, prefix_len);
+                self.matches.key[kept] = self.mark(&entry);
                 kept += 1;
             }
         }
-        self.rows.truncate(kept);
+        self.matches.truncate(kept);
+    }
+
+    #[inline]
+    fn read_memtable(&mut self, entries: &[Entry], at: Commit) {
+        let prefix_len = self.request.prefix_len;
+        for entry in entries {
+            let is_of_last_row = |matches: &Matches| {
+                (prefix_len..4).all(|index| matches.columns[index].last() == Some(&Id(entry.columns[index])))
+            };
+            if entry.commit() <= at
+                && (self.matches.len() == self.start || !is_of_last_row(self.matches))
+                && !self.request.view.clears.hide(entry, &mut self.last_graph)
+            {
+                let key = self.mark(entry);
+                self.matches.push(key, &entry.columns, prefix_len);
+            }
+        }
+    }
+
+    /// What goes in the `key` of the entry's row.
+    #[inline]
+    fn mark(&mut self, entry: &Entry) -> u32 {
+        self.has_tombstones |= !entry.is_insert();
+        if entry.is_insert() { self.key } else { TOMBSTONE }
     }
 }

@@ -95,6 +95,32 @@ pub fn check_order(snapshot: &Snapshot, quads: &Quads, order: Order, random: &mu
         let count = expected.iter().filter(|row| prefix(row) == key).count() as u64;
         assert!(snapshot.estimate(order, &key[..prefix_len]).unwrap().entries >= count);
     }
+    check_ranges(snapshot, &rows, order, random);
+}
+
+/// Scans a range of the column after a prefix of each length, and all parts of the prefix's own range.
+fn check_ranges(snapshot: &Snapshot, rows: &[[Id; 4]], order: Order, random: &mut StdRng) {
+    for prefix_len in (0..3).filter(|_| !rows.is_empty()) {
+        let [a, b, c, _] = rows[random.random_range(0..rows.len())];
+        let (key, prefix) = ([a, b, c], &[a, b, c][..prefix_len]);
+        let of_prefix: Vec<_> = rows.iter().copied().filter(|row| row.starts_with(prefix)).collect();
+        let read = |next: std::ops::Range<Id>| {
+            let (mut scan, mut matches) = (snapshot.scan_range(order, prefix, next), Matches::default());
+            let mut found = Vec::new();
+            while scan.next(&mut matches, 700).unwrap() {
+                found.extend(whole_rows(&matches, prefix_len, &[key]));
+            }
+            found
+        };
+        let [start, end] = [(); 2].map(|()| of_prefix[random.random_range(0..of_prefix.len())][prefix_len]);
+        let expected: Vec<_> =
+            of_prefix.iter().copied().filter(|row| (start..end).contains(&row[prefix_len])).collect();
+        assert!(read(start..end) == expected, "{order:?}/{prefix_len}");
+        assert!(snapshot.estimate_range(order, prefix, start..end).unwrap().entries >= expected.len() as u64);
+
+        let cuts = [vec![Id(0)], snapshot.split_points(order, prefix, 4).unwrap(), vec![Id::MAX]].concat();
+        assert!(cuts.windows(2).flat_map(|cut| read(cut[0]..cut[1])).eq(of_prefix));
+    }
 }
 
 pub fn check_page(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {

@@ -179,6 +179,10 @@ fn estimates_and_heavy_objects_come_from_counts() {
             assert!((4200..5400).contains(&estimate(Order::Pos, &[Id(2)]).distinct_next));
             settle(&store);
         }
+        let snapshot = store.snapshot(1).unwrap();
+        let cuts = snapshot.split_points(Order::Spo, &[], 3).unwrap();
+        let middle = snapshot.estimate_range(Order::Spo, &[], cuts[0]..cuts[1]).unwrap();
+        assert!((9_000..11_000).contains(&middle.entries));
     });
 }
 

@@ -1,0 +1,113 @@
+//! Bloom filters over the keys of a young run or a memtable, so that a scan of a few keys can skip it.
+//!
+//! All bits of a key are in one word (a *register-blocked* filter; Lang and others, 2019), so a test is one read.
+//! Filters are kept in memory only. A run that was written before the node started has none, until it is merged.
+
+use hexad_model::Order;
+use hexad_runtime::prefetch;
+
+use crate::entry::{Entry, Key, share_prefix};
+
+/// With four bits set for each key, about 2% of the absent keys pass.
+const BITS_PER_KEY: usize = 10;
+
+/// The prefix lengths that an ordering's filter holds. A scan uses the longest that its keys cover.
+///
+/// A predicate alone would rule out little. In POS a class has new members in every layer, so whole triples are
+/// held too, for patterns such as `?x a :Class` that only test.
+fn prefix_lens(order: Order) -> &'static [usize] {
+    match order {
+        Order::Pso => &[2],
+        Order::Pos => &[3, 2],
+        _ => &[1],
+    }
+}
+
+pub(crate) struct Filter {
+    words: Box<[u64]>,
+}
+
+impl Filter {
+    /// The size of a filter for `entries` entries, among which are `firsts` distinct values of the first column
+    /// and `pairs` of the first two.
+    pub fn bytes_for(order: Order, [firsts, pairs, entries]: [usize; 3]) -> usize {
+        let keys: usize = prefix_lens(order).iter().map(|len| [firsts, pairs, entries][len - 1]).sum();
+        (keys * BITS_PER_KEY).div_ceil(64) * size_of::<u64>()
+    }
+
+    /// A filter of `bytes`, as [`Filter::bytes_for`] gives them, that holds nothing yet.
+    pub fn new(bytes: usize) -> Self {
+        Self { words: vec![0; bytes / size_of::<u64>()].into() }
+    }
+
+    /// A filter of sorted `entries`, with the room that so many could need at most.
+    pub fn of(order: Order, entries: &[Entry]) -> Self {
+        let mut filter = Self::new(Self::bytes_for(order, [entries.len(); 3]));
+        filter.add(order, entries);
+        filter
+    }
+
+    /// Adds the keys of sorted `entries`.
+    pub fn add(&mut self, order: Order, entries: &[Entry]) {
+        for &len in prefix_lens(order) {
+            for group in entries.chunk_by(|a, b| share_prefix(&a.key(), &b.key(), len)) {
+                let hash = hash_prefix(&group[0].key(), len);
+                self.words[self.word_of(hash)] |= bits_of(hash);
+            }
+        }
+    }
+
+    /// What to ask a filter for a scan's key. `None` if the key is too short for this ordering's filters.
+    #[inline]
+    pub fn hash(order: Order, prefix_len: usize, key: &Key) -> Option<u64> {
+        prefix_lens(order).iter().find(|len| **len <= prefix_len).map(|len| hash_prefix(key, *len))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(self.words.as_ptr().wrapping_add(self.word_of(hash)), 1);
+    }
+
+    /// False only if no entry has the key.
+    #[inline]
+    pub fn may_contain(&self, hash: u64) -> bool {
+        self.words.get(self.word_of(hash)).is_some_and(|word| word & bits_of(hash) == bits_of(hash))
+    }
+
+    #[inline]
+    fn word_of(&self, hash: u64) -> usize {
+        ((u128::from(hash) * self.words.len() as u128) >> 64) as usize
+    }
+}
+
+#[inline]
+fn bits_of(hash: u64) -> u64 {
+    (0..4).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63))
+}
+
+/// Multiplies each column in, and folds the high half of the product onto the low half.
+#[inline]
+fn hash_prefix(key: &Key, len: usize) -> u64 {
+    key[..len].iter().fold(0x2D35_8DCC_AA6C_78A5, |hash, column| {
+        let product = u128::from(hash ^ column) * 0x9E37_79B9_7F4A_7C15;
+        product as u64 ^ (product >> 64) as u64
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_that_was_added_passes_and_few_others_do() {
+        let key = |number: u64| [1 << 60 | 7, 1 << 60 | number, 5];
+        let entries: Vec<Entry> = (0..10_000)
+            .map(|number| key(2 * number))
+            .map(|[a, b, c]| Entry::new([a, b, c, 0], 1, true))
+            .collect();
+        let filter = Filter::of(Order::Pso, &entries);
+        let passes = |number| filter.may_contain(Filter::hash(Order::Pso, 2, &key(number)).unwrap());
+        assert!((0..10_000).all(|number| passes(2 * number)));
+        assert!((0..10_000).filter(|number| passes(2 * number + 1)).count() < 400);
+    }
+}

@@ -1,0 +1,178 @@
+//! The rows that a scan returns, and how the rows of several layers are put in order among them.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use hexad_model::Id;
+
+/// Stands in a row's `key` while layers are merged, if the row is a tombstone. No caller ever sees it.
+pub(super) const TOMBSTONE: u32 = u32::MAX;
+
+/// Visible quads in index order, as columns.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Matches {
+    /// For each row, the position of its key among the scan's keys.
+    pub key: Vec<u32>,
+    /// In the scan's order, with the graph last. The columns of the prefix stay empty.
+    pub columns: [Vec<Id>; 4],
+    /// How many quads each row stands for. Empty if that is one for all.
+    pub times: Vec<u64>,
+}
+
+/// Buffers that [`Matches::merge`] reuses.
+#[derive(Default)]
+pub(super) struct MergeBuffers {
+    rows: Vec<u32>,
+    keys: Vec<u32>,
+    ids: Vec<Id>,
+}
+
+impl MergeBuffers {
+    pub fn size_bytes(&self) -> usize {
+        (self.rows.capacity() + self.keys.capacity()) * size_of::<u32>()
+            + self.ids.capacity() * size_of::<Id>()
+    }
+}
+
+impl Matches {
+    /// The number of rows.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.key.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.key.is_empty()
+    }
+
+    /// How many quads a row stands for.
+    pub fn times(&self, row: usize) -> u64 {
+        self.times.get(row).copied().unwrap_or(1)
+    }
+
+    /// How many quads all rows stand for.
+    pub fn quads(&self) -> usize {
+        if self.times.is_empty() { self.len() } else { self.times.iter().sum::<u64>() as usize }
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        let ids: usize = self.columns.iter().map(Vec::capacity).sum();
+        self.key.capacity() * size_of::<u32>() + (ids + self.times.capacity()) * size_of::<Id>()
+    }
+
+    /// Makes room for `rows` in all.
+    pub(super) fn reserve(&mut self, rows: usize, prefix_len: usize) {
+        self.key.reserve_exact(rows.saturating_sub(self.key.len()));
+        for column in &mut self.columns[prefix_len..] {
+            column.reserve_exact(rows.saturating_sub(column.len()));
+        }
+    }
+
+    pub(super) fn truncate(&mut self, rows: usize) {
+        self.key.truncate(rows);
+        self.times.truncate(rows);
+        self.columns.iter_mut().for_each(|column| column.truncate(rows));
+    }
+
+    /// Moves `rows` to the end of `to`, which has no sums.
+    pub(super) fn move_rows(&mut self, rows: Range<usize>, prefix_len: usize, to: &mut Self) {
+        if !self.times.is_empty() {
+            to.times.extend(self.times.drain(rows.clone()));
+        }
+        to.key.extend(self.key.drain(rows.clone()));
+        for (from, to) in self.columns.iter_mut().zip(&mut to.columns).skip(prefix_len) {
+            to.extend(from.drain(rows.clone()));
+        }
+    }
+
+    #[inline]
+    pub(super) fn push(&mut self, key: u32, columns: &[u64; 4], prefix_len: usize) {
+        self.key.push(key);
+        (prefix_len..4).for_each(|index| self.columns[index].push(Id(columns[index])));
+    }
+
+    pub(super) fn push_sum(&mut self, key: u32, columns: &[u64; 4], times: usize, prefix_len: usize) {
+        self.times.resize(self.len(), 1);
+        self.times.push(times as u64);
+        self.push(key, columns, prefix_len);
+    }
+
+    /// Orders two rows of one key.
+    #[inline]
+    pub(super) fn compare(&self, a: usize, b: usize, prefix_len: usize) -> Ordering {
+        let mut orders = self.columns[prefix_len..].iter().map(|column| column[a].cmp(&column[b]));
+        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    #[inline]
+    pub(super) fn copy_row(&mut self, from: usize, to: usize, prefix_len: usize) {
+        self.columns[prefix_len..].iter_mut().for_each(|column| column[to] = column[from]);
+    }
+
+    /// Merges the sorted rows `older` with the sorted rows after them, which are of the same key and from newer
+    /// layers. A quad that is in both is taken from the newer. With `is_last`, the newer tombstones have then
+    /// done their work and are left out.
+    pub(super) fn merge(
+        &mut self,
+        older: Range<usize>,
+        prefix_len: usize,
+        is_last: bool,
+        buffers: &mut MergeBuffers,
+    ) {
+        let leading = &self.columns[prefix_len][..older.end];
+        let first_newer = self.columns[prefix_len][older.end];
+        let start = older.start + leading[older.start..].partition_point(|id| *id < first_newer);
+        let (rows, mut next) = (&mut buffers.rows, start);
+        rows.clear();
+        for newer in older.end..self.len() {
+            let (from, id) = (next, self.columns[prefix_len][newer]);
+            // The leading column nearly always decides, so the others are compared only on a tie.
+            next += leading[next..].iter().take_while(|older| **older < id).count();
+            let mut is_replaced = false;
+            while leading.get(next) == Some(&id) {
+                match self.compare(next, newer, prefix_len) {
+                    Ordering::Less => next += 1,
+                    order => {
+                        is_replaced = order.is_eq();
+                        break;
+                    }
+                }
+            }
+            rows.extend(from as u32..next as u32);
+            next += usize::from(is_replaced);
+            if !is_last || self.key[newer] != TOMBSTONE {
+                rows.push(newer as u32);
+            }
+        }
+        rows.extend(next as u32..older.end as u32);
+        gather(&mut self.key, start, rows, &mut buffers.keys);
+        for column in &mut self.columns[prefix_len..] {
+            gather(column, start, rows, &mut buffers.ids);
+        }
+    }
+
+    /// Removes the tombstones among the rows from `start` on.
+    pub(super) fn drop_tombstones(&mut self, start: usize, prefix_len: usize) {
+        let Some(offset) = self.key[start..].iter().position(|key| *key == TOMBSTONE) else { return };
+        let (start, mut kept) = (start + offset, 0);
+        for column in &mut self.columns[prefix_len..] {
+            let (column, keys) = (&mut column[start..], &self.key[start..]);
+            kept = 0;
+            for (row, key) in keys.iter().enumerate() {
+                column[kept] = column[row];
+                kept += usize::from(*key != TOMBSTONE);
+            }
+        }
+        let key = self.key[start..].iter().copied().find(|key| *key != TOMBSTONE);
+        self.truncate(start + kept);
+        self.key[start..].fill(key.unwrap_or_default());
+    }
+}
+
+/// Replaces the values from `start` on with those at `rows`.
+fn gather<T: Copy>(column: &mut Vec<T>, start: usize, rows: &[u32], buffer: &mut Vec<T>) {
+    buffer.clear();
+    buffer.extend(rows.iter().map(|row| column[*row as usize]));
+    column.truncate(start);
+    column.extend_from_slice(buffer);
+}

@@ -1,0 +1,172 @@
+//! Finding where a scan's keys have entries in one run or memtable, some way ahead of reading them.
+
+use std::ops::Range;
+
+use hexad_model::{Id, Result};
+
+use super::Request;
+use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
+use crate::entry::{Entry, gallop, key_of, precedes, share_prefix};
+use crate::file::{GROUP_BLOCKS, Sweep, Visit};
+use crate::run::IndexRun;
+
+/// A memtable is searched until it has this many hits in hand.
+const MEMTABLE_HITS: usize = 256;
+
+/// Entries that match one key. There is at least one.
+#[derive(Clone, Copy)]
+pub(super) struct Hit {
+    /// The key's position among those of the scan.
+    pub key: u32,
+    /// Positions in a block or in a memtable.
+    pub start: u32,
+    pub end: u32,
+    /// In a run, which block of the group in hand.
+    pub block: u8,
+    /// Whether the layer's next hit may be of the same key.
+    pub may_continue: bool,
+}
+
+impl Hit {
+    #[inline]
+    pub fn entries(&self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+/// How much of a block a snapshot sees, as far as its header tells.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Visibility {
+    /// Every entry is a visible insert of a different quad, so no stamp needs to be read.
+    Plain,
+    /// Every entry is visible, but there are tombstones or several versions of a quad.
+    Versioned,
+    /// Entries may be too new, or cleared.
+    Partial,
+}
+
+/// The search of one run, a group of blocks at a time.
+pub(super) struct RunSearch {
+    /// The run's position in its list.
+    pub index: usize,
+    pub adopted_stamp: Option<u64>,
+    pub visits: Vec<Visit<IndexBlock>>,
+    pub visibility: [Visibility; GROUP_BLOCKS],
+    sweep: Sweep<IndexBlock>,
+    is_past_bounds: bool,
+}
+
+impl RunSearch {
+    pub fn new(index: usize, run: &IndexRun) -> Self {
+        Self {
+            index,
+            adopted_stamp: run.adopted_stamp(),
+            visits: Vec::new(),
+            visibility: [Visibility::Partial; _],
+            sweep: Sweep::new(),
+            is_past_bounds: false,
+        }
+    }
+
+    /// Fills the empty `hits` from the next group of blocks that has any. They stay empty at the end.
+    pub fn find(&mut self, request: &Request, keys: &[[Id; 3]], hits: &mut Vec<Hit>) -> Result<()> {
+        let (run, prefix_len) = (&request.view.runs().index(request.order)[self.index], request.prefix_len);
+        while hits.is_empty()
+            && !self.is_past_bounds
+            && self.sweep.next_group(&run.table, keys, key_of, Some(prefix_len), &mut self.visits)?
+        {
+            for visit in &self.visits {
+                visit.block.prefetch_join(prefix_len, &keys[visit.keys.clone()]);
+            }
+            hits.reserve(keys.len().min(BLOCK_ENTRIES_MAX));
+            for (index, Visit { block, keys: visiting, .. }) in self.visits.iter().enumerate() {
+                let mut within = 0..block.len();
+                if let Some(bounds) = &request.bounds {
+                    within = block.rank(&bounds.start).1..block.rank(&bounds.end).1;
+                    self.is_past_bounds |= within.end < block.len();
+                }
+                let Some(visibility) = visibility(request, run, block) else { continue };
+                self.visibility[index] = visibility;
+                block.join(prefix_len, &keys[visiting.clone()], |position, entries| {
+                    let (start, end) = (entries.start.max(within.start), entries.end.min(within.end));
+                    if start < end {
+                        hits.push(Hit {
+                            key: (visiting.start + position) as u32,
+                            start: start as u32,
+                            end: end as u32,
+                            block: index as u8,
+                            may_continue: end == block.len(),
+                        });
+                    }
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `None` if the snapshot sees nothing of the block.
+#[inline]
+fn visibility(request: &Request, run: &IndexRun, block: &IndexBlock) -> Option<Visibility> {
+    let (at, clears) = (request.view.at, &request.view.clears);
+    if run.summary.last_commit > at || clears.latest() > run.summary.first_commit {
+        let Some((graph, stamp)) = block.uniform() else { return Some(Visibility::Partial) };
+        let sample = Entry { columns: [0, 0, 0, graph], stamp: run.adopted_stamp().unwrap_or(stamp) };
+        if sample.commit() > at || clears.hide(&sample, &mut None) {
+            return None;
+        }
+    }
+    Some(if block.has_only_distinct_inserts() { Visibility::Plain } else { Visibility::Versioned })
+}
+
+/// The search of one memtable or overlay.
+pub(super) struct MemtableSearch {
+    /// As [`crate::snapshot::View::memtable`] counts.
+    pub index: usize,
+    next_key: usize,
+    position: usize,
+}
+
+impl MemtableSearch {
+    pub fn new(index: usize) -> Self {
+        Self { index, next_key: 0, position: 0 }
+    }
+
+    /// Fills the empty `hits`, which stay empty at the end. Keys and entries each gallop to the other's next.
+    pub fn find(&mut self, request: &Request, keys: &[[Id; 3]], hits: &mut Vec<Hit>) {
+        let mut entries = &request.view.memtable(self.index).0.indexes[request.order as usize][..];
+        if let Some(bounds) = &request.bounds {
+            entries = &entries[..entries.partition_point(|entry| precedes(&entry.key(), &bounds.end))];
+        }
+        while self.next_key < keys.len() && hits.len() < MEMTABLE_HITS {
+            let key = key_of(&keys[self.next_key]);
+            let is_before = |entry: &Entry| precedes(&entry.key(), &key);
+            self.position += match self.position {
+                0 => entries.partition_point(is_before),
+                position => gallop(&entries[position..], is_before),
+            };
+            let rest = &entries[self.position..entries.len().min(self.position + BLOCK_ENTRIES_MAX)];
+            let Some(next) = rest.first() else {
+                self.next_key = keys.len();
+                return;
+            };
+            let len = gallop(rest, |entry| share_prefix(&entry.key(), &key, request.prefix_len));
+            if len == 0 {
+                let mut next = next.key();
+                next[request.prefix_len..].fill(0);
+                self.next_key += 1 + gallop(&keys[self.next_key + 1..], |key| precedes(&key_of(key), &next));
+                continue;
+            }
+            let (start, may_continue) = (self.position as u32, len == BLOCK_ENTRIES_MAX);
+            hits.push(Hit {
+                key: self.next_key as u32,
+                start,
+                end: start + len as u32,
+                block: 0,
+                may_continue,
+            });
+            self.position += len;
+            self.next_key += usize::from(!may_continue);
+        }
+    }
+}
