@@ -55,6 +55,11 @@ impl Entry {
         (ours.0 < theirs.0) | ((ours.0 == theirs.0) & (ours.1 < theirs.1))
     }
 
+    #[inline(always)]
+    pub fn is_of_same_quad(&self, other: &Self) -> bool {
+        (0..4).fold(0, |bits, column| bits | (self.columns[column] ^ other.columns[column])) == 0
+    }
+
     /// Index order: by columns, and the newest version of a quad first.
     #[inline]
     pub fn order(&self, other: &Self) -> Ordering {

@@ -6,23 +6,25 @@
 use hexad_model::Order;
 use hexad_runtime::prefetch;
 
-use crate::entry::{Entry, Key, share_prefix};
+use crate::entry::{Entry, Key};
 
-/// With four bits set for each key, about 2% of the absent keys pass.
-const BITS_PER_KEY: usize = 10;
+/// At least; sizes are powers of two. With four bits set for each key, 3% of the absent keys pass at most.
+const BITS_PER_KEY: usize = 8;
 
 /// The prefix lengths that an ordering's filter holds. A scan uses the longest that its keys cover.
 ///
 /// A predicate alone would rule out little. In POS a class has new members in every layer, so whole triples are
-/// held too, for patterns such as `?x a :Class` that only test.
+/// held too, for patterns such as `?x a :Class` that only test. SOP and OSP are seldom read, and have no filter.
 fn prefix_lens(order: Order) -> &'static [usize] {
     match order {
         Order::Pso => &[2],
         Order::Pos => &[3, 2],
-        _ => &[1],
+        Order::Spo | Order::Ops => &[1],
+        Order::Sop | Order::Osp => &[],
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Filter {
     words: Box<[u64]>,
 }
@@ -32,7 +34,7 @@ impl Filter {
     /// and `pairs` of the first two.
     pub fn bytes_for(order: Order, [firsts, pairs, entries]: [usize; 3]) -> usize {
         let keys: usize = prefix_lens(order).iter().map(|len| [firsts, pairs, entries][len - 1]).sum();
-        (keys * BITS_PER_KEY).div_ceil(64) * size_of::<u64>()
+        if keys == 0 { 0 } else { (keys * BITS_PER_KEY).div_ceil(64).next_power_of_two() * size_of::<u64>() }
     }
 
     /// A filter of `bytes`, as [`Filter::bytes_for`] gives them, that holds nothing yet.
@@ -40,18 +42,21 @@ impl Filter {
         Self { words: vec![0; bytes / size_of::<u64>()].into() }
     }
 
-    /// A filter of sorted `entries`, with the room that so many could need at most.
+    /// A filter of `entries`, with the room that so many could need at most.
     pub fn of(order: Order, entries: &[Entry]) -> Self {
         let mut filter = Self::new(Self::bytes_for(order, [entries.len(); 3]));
         filter.add(order, entries);
         filter
     }
 
-    /// Adds the keys of sorted `entries`.
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&*self.words)
+    }
+
+    /// Adds the keys of `entries`. Setting a repeated key's bits again is cheaper than a branch.
     pub fn add(&mut self, order: Order, entries: &[Entry]) {
         for &len in prefix_lens(order) {
-            for group in entries.chunk_by(|a, b| share_prefix(&a.key(), &b.key(), len)) {
-                let hash = hash_prefix(&group[0].key(), len);
+            for hash in entries.iter().map(|entry| hash_prefix(&entry.key(), len)) {
                 self.words[self.word_of(hash)] |= bits_of(hash);
             }
         }
@@ -88,10 +93,16 @@ fn bits_of(hash: u64) -> u64 {
 /// Multiplies each column in, and folds the high half of the product onto the low half.
 #[inline]
 fn hash_prefix(key: &Key, len: usize) -> u64 {
-    key[..len].iter().fold(0x2D35_8DCC_AA6C_78A5, |hash, column| {
+    let mix = |hash: u64, column: u64| {
         let product = u128::from(hash ^ column) * 0x9E37_79B9_7F4A_7C15;
         product as u64 ^ (product >> 64) as u64
-    })
+    };
+    let first = mix(0x2D35_8DCC_AA6C_78A5, key[0]);
+    match len {
+        1 => first,
+        2 => mix(first, key[1]),
+        _ => mix(mix(first, key[1]), key[2]),
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use crate::entry::Entry;
 use crate::file::{hash_key, term_key};
 use crate::filter::Filter;
 
-/// On average over the orderings, and rounded up.
+/// At most, on average over the orderings.
 const FILTER_BYTES_PER_ENTRY: usize = 2;
 
 pub(crate) struct Memtable {
@@ -62,7 +62,7 @@ impl Memtable {
         }
         Self {
             first_commit: commit,
-            filters: filters_of(&indexes),
+            filters: Order::ALL.map(|order| Filter::of(order, &indexes[order as usize])),
             indexes,
             terms: MemtableTerms::new(&changes.term_ids, &changes.terms),
             charge,
@@ -79,18 +79,23 @@ impl Memtable {
             .try_reserve(Pool::Memtable, older.size_bytes() + newer.size_bytes() - size_of::<Self>())?;
         let indexes =
             std::array::from_fn(|order| merge(&older.indexes[order], &newer.indexes[order], Entry::precedes));
+        let filters = Order::ALL.map(|order| {
+            let (merged, filter): (&Vec<_>, _) = (&indexes[order as usize], &older.filters[order as usize]);
+            if filter.size_bytes() < Filter::bytes_for(order, [merged.len(); 3]) {
+                return Filter::of(order, merged);
+            }
+            let mut filter = filter.clone();
+            filter.add(order, &newer.indexes[order as usize]);
+            filter
+        });
         Some(Self {
             first_commit: older.first_commit,
-            filters: filters_of(&indexes),
+            filters,
             indexes,
             terms: MemtableTerms::merge(&older.terms, &newer.terms),
             charge,
         })
     }
-}
-
-fn filters_of(indexes: &[Vec<Entry>; 6]) -> [Filter; 6] {
-    Order::ALL.map(|order| Filter::of(order, &indexes[order as usize]))
 }
 
 /// Merges two sorted slices. An item of `older` goes first only if `is_before` says so.

@@ -37,7 +37,7 @@ pub(super) struct Column {
 }
 
 #[inline(always)]
-fn word(bytes: &[u8], offset: usize) -> u64 {
+pub(super) fn word(bytes: &[u8], offset: usize) -> u64 {
     bytes.get(offset..offset + 8).and_then(|word| word.try_into().ok()).map_or(0, u64::from_le_bytes)
 }
 
@@ -155,7 +155,7 @@ impl Column {
         }
         let [start, len] = [range.start, range.len()].map(|count| count * usize::from(self.bits) / 8);
         let codes = bytes.as_ptr().wrapping_add(self.codes_offset as usize + start);
-        prefetch(codes, len.min(8 * CACHE_LINE_BYTES) + 8);
+        prefetch(codes, len.min(24 * CACHE_LINE_BYTES) + 8);
         if self.has_clusters() {
             prefetch(bytes.as_ptr().wrapping_add(self.base as usize), 1);
         }

@@ -14,8 +14,9 @@
 use std::ops::Range;
 
 use hexad_model::{Id, Result};
+use hexad_runtime::prefetch;
 
-use super::column::{Column, repeat};
+use super::column::{Column, word};
 use super::column_encoder::ColumnEncoder;
 use super::{Block, PADDING, Reader, put_varint};
 use crate::entry::{Entry, Key, gallop};
@@ -24,7 +25,12 @@ pub(crate) const BLOCK_ENTRIES_MAX: usize = 1024;
 /// Flags in a block's last byte, which spare readers a look at the stamps.
 const DISTINCT_QUADS: u8 = 1;
 const ONLY_INSERTS: u8 = 2;
+/// The block ends with a bitmap of its dead entries. See [`IndexBlock::for_each_dead`].
+const LISTS_DEAD: u8 = 4;
 const SEARCH_LANES: usize = 4;
+/// With more keys than this in a block, or with no more values than this, a whole column is prefetched.
+const PREFETCHED_KEYS_MAX: usize = 6;
+const SHORT_COLUMN_LEN: u16 = 128;
 const HITS_PER_ROUND: usize = 32;
 
 pub(crate) struct IndexBlock {
@@ -82,10 +88,30 @@ impl IndexBlock {
         self.graphs.constant().zip(self.stamps.constant())
     }
 
-    /// Whether no quad has two versions here.
+    /// Whether [`IndexBlock::for_each_dead`] can be used.
     #[inline]
-    pub fn has_distinct_quads(&self) -> bool {
-        self.flags & DISTINCT_QUADS != 0
+    pub fn lists_dead(&self) -> bool {
+        self.flags & LISTS_DEAD != 0
+    }
+
+    /// Calls `visit` with each of `entries` that is a tombstone, or follows a newer version of its quad. A reader
+    /// that sees the whole block needs to know no more, and so reads no stamp.
+    #[inline(always)]
+    pub fn for_each_dead(&self, entries: Range<usize>, mut visit: impl FnMut(usize)) {
+        for start in entries.clone().step_by(56) {
+            let len = (entries.end - start).min(56);
+            let mut dead =
+                word(&self.bytes, self.dead_offset() + start / 8) >> (start % 8) & ((1 << len) - 1);
+            while dead != 0 {
+                visit(start + dead.trailing_zeros() as usize);
+                dead &= dead - 1;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn dead_offset(&self) -> usize {
+        self.bytes.len().saturating_sub(self.len().div_ceil(8) + PADDING.len() + 1)
     }
 
     /// Whether every entry inserts a different quad.
@@ -158,19 +184,23 @@ impl IndexBlock {
     #[inline]
     pub fn prefetch_join(&self, prefix_len: usize, keys: &[[Id; 3]]) {
         let bytes = &*self.bytes;
-        let ask = |column: &Column, count: u16, level: usize| {
+        let ask = |column: &Column, count: u16, level: usize, starts: Option<&Column>| {
+            if keys.len() > PREFETCHED_KEYS_MAX || count <= SHORT_COLUMN_LEN {
+                column.prefetch(bytes, 0..count.into());
+                return starts.into_iter().for_each(|starts| starts.prefetch(bytes, 0..count.into()));
+            }
             let search = column.search(bytes, 0..count.into());
-            let window =
-                search.window(keys[0][level].0).start..search.window(keys[keys.len() - 1][level].0).end;
-            column.prefetch(bytes, window.clone());
-            window
+            for window in keys.iter().map(|key| search.window(key[level].0)) {
+                column.prefetch(bytes, window.clone());
+                starts.into_iter().for_each(|starts| starts.prefetch(bytes, window.clone()));
+            }
         };
         if self.first_count > 1 {
-            self.first_starts.prefetch(bytes, ask(&self.firsts, self.first_count, 0));
+            ask(&self.firsts, self.first_count, 0, Some(&self.first_starts));
         } else if self.second_count > 1 {
-            self.second_starts.prefetch(bytes, ask(&self.seconds, self.second_count, 1));
+            ask(&self.seconds, self.second_count, 1, Some(&self.second_starts));
         } else if prefix_len == 3 {
-            ask(&self.thirds, self.entry_count, 2);
+            ask(&self.thirds, self.entry_count, 2, None);
         }
     }
 
@@ -186,8 +216,8 @@ impl IndexBlock {
             if prefix_len < 3 {
                 self.thirds.prefetch(bytes, entries.clone());
             }
-            if !self.has_only_distinct_inserts() {
-                self.stamps.prefetch(bytes, entries.clone());
+            if self.lists_dead() {
+                prefetch(bytes.as_ptr().wrapping_add(self.dead_offset() + entries.start / 8), 1);
             }
             found(position, entries);
         };
@@ -216,7 +246,7 @@ impl IndexBlock {
                     continue;
                 };
                 let entries = self.entries_of(second);
-                let may_repeat = !self.has_distinct_quads() || self.graphs.constant().is_none();
+                let may_repeat = self.flags & DISTINCT_QUADS == 0 || self.graphs.constant().is_none();
                 intersect(&self.thirds, bytes, entries.clone(), keys, 2, |position, entry| {
                     // One triple has several entries only if they differ in graph or in stamp.
                     let mut end = entry + 1;
@@ -245,13 +275,19 @@ impl IndexBlock {
     }
 
     fn read_branches(&self, prefix_len: usize, entries: Range<usize>, columns: &mut [Vec<Id>; 4]) {
-        let ends = [0, 1].map(|column| columns[column].len() + entries.len());
-        if prefix_len == 0 {
-            self.sum(0, 1, entries.clone(), |[first, _], times| repeat(&mut columns[0], Id(first), times));
+        if entries.is_empty() {
+            return;
         }
-        self.sum(1, 2, entries, |[_, second], times| repeat(&mut columns[1], Id(second), times));
-        // The branches of a malformed block may not add up.
-        (prefix_len..2).for_each(|column| columns[column].resize(ends[column], Id(0)));
+        let (bytes, (first, second)) = (&*self.bytes, self.path_to(entries.start));
+        let (last_first, last_second) = self.path_to(entries.end - 1);
+        if prefix_len == 0 {
+            let start_of = |first| self.second_start(self.first_start(first));
+            self.firsts.extend(bytes, first..last_first.max(first) + 1, &mut columns[0]);
+            spread(&mut columns[0], first..last_first.max(first) + 1, entries.clone(), start_of);
+        }
+        let seconds = second..last_second.max(second) + 1;
+        self.seconds.extend(bytes, seconds.clone(), &mut columns[1]);
+        spread(&mut columns[1], seconds, entries, |second| self.second_start(second));
     }
 
     /// Replaces `out` with all entries. `stamp` stands in for the stored ones, and `columns` is scratch space.
@@ -319,6 +355,28 @@ impl IndexBlock {
         let entries = self.entries_of(second);
         let (entry, is_there) = self.thirds.lower_bound(&self.bytes, entries.clone(), key[2]);
         (second, entry..entries.end, is_there)
+    }
+}
+
+/// Replaces the last values of `column`, which are those of the trie's `nodes`, with one for each of `entries`.
+fn spread(
+    column: &mut Vec<Id>,
+    nodes: Range<usize>,
+    entries: Range<usize>,
+    start_of: impl Fn(usize) -> usize,
+) {
+    let start = column.len() - nodes.len();
+    if nodes.len() == entries.len() {
+        return;
+    }
+    let mut is_start = [false; BLOCK_ENTRIES_MAX + 1];
+    nodes.clone().skip(1).for_each(|node| is_start[start_of(node)] = true);
+    column.resize(start + entries.len(), Id(0));
+    // From the end, so that no value is overwritten before it has been copied. This has no branch to mispredict.
+    let (values, mut node) = (&mut column[start..], nodes.len().min(entries.len()) - 1);
+    for (row, is_start) in is_start[entries].iter().enumerate().rev() {
+        values[row] = values[node];
+        node = node.saturating_sub(usize::from(*is_start));
     }
 }
 
@@ -423,10 +481,21 @@ impl IndexEncoder {
         for column in &self.columns {
             self.encoder.encode(column, out);
         }
-        let is_distinct = entries.windows(2).all(|pair| pair[0].quad() != pair[1].quad());
-        let only_inserts = entries.iter().all(Entry::is_insert);
+        let (mut flags, mut dead) = (DISTINCT_QUADS | ONLY_INSERTS, [0u8; BLOCK_ENTRIES_MAX / 8]);
+        for (index, entry) in entries.iter().enumerate() {
+            let is_repeat = index > 0 && entries[index - 1].is_of_same_quad(entry);
+            if is_repeat || !entry.is_insert() {
+                dead[index / 8] |= 1 << (index % 8);
+                flags |= LISTS_DEAD;
+                flags &= !if is_repeat { DISTINCT_QUADS } else { 0 }
+                    & !if entry.is_insert() { 0 } else { ONLY_INSERTS };
+            }
+        }
+        if flags & LISTS_DEAD != 0 {
+            out.extend(&dead[..entries.len().div_ceil(8)]);
+        }
         out.extend(PADDING);
-        out.push(if is_distinct { DISTINCT_QUADS } else { 0 } | if only_inserts { ONLY_INSERTS } else { 0 });
+        out.push(flags);
         pairs
     }
 }

@@ -99,6 +99,7 @@ pub fn exercise_decoders(bytes: &[u8]) {
             keys.dedup();
             block.prefetch_join(prefix_len, &keys);
             block.join(prefix_len, &keys, |_, found| {
+                block.for_each_dead(found.clone(), drop);
                 block.sum(prefix_len, 2, found.clone(), |_, _| {});
                 block.read(prefix_len, found, &mut columns);
             });

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Id, Order, Result};
+use hexad_model::{Commit, Id, Result};
 
 use crate::clears::{Clears, LastGraph};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
@@ -73,9 +73,14 @@ impl EntryReader {
         Self { blocks: Stream::new(), columns: Default::default(), entries: Vec::new(), taken: 0 }
     }
 
+    /// Whether the next [`EntryReader::peek`] reads another block.
+    fn is_used_up(&self) -> bool {
+        self.taken == self.entries.len()
+    }
+
     #[inline]
     pub fn peek(&mut self, table: &Table<IndexBlock>, stamp: Option<u64>) -> Result<&[Entry]> {
-        if self.taken == self.entries.len() {
+        if self.is_used_up() {
             self.entries.clear();
             self.taken = 0;
             self.blocks.advance(table)?;
@@ -90,6 +95,8 @@ impl EntryReader {
 struct Input {
     run: Arc<IndexRun>,
     reader: EntryReader,
+    /// Whether its keys have yet to be added to the output's filter.
+    feeds_filter: bool,
 }
 
 impl Sorted for Input {
@@ -105,7 +112,6 @@ impl Sorted for Input {
 
 pub(crate) struct IndexMerge {
     inputs: Vec<Input>,
-    order: Order,
     writer: RunWriter<Sink>,
     filter: Option<RunFilter>,
     /// No snapshot can tell the commits up to here apart, so they all become this one, which takes no space.
@@ -125,12 +131,21 @@ impl IndexMerge {
         settled: Commit,
         clears: Clears,
         sink: Sink,
-        filter: Option<RunFilter>,
+        mut filter: Option<RunFilter>,
     ) -> Self {
+        let mut inputs: Vec<_> = runs
+            .iter()
+            .map(|run| Input { run: run.clone(), reader: EntryReader::new(), feeds_filter: true })
+            .collect();
+        // The oldest input has most of the keys, and its filter mostly has room for the rest.
+        if let (Some(RunFilter { filter, .. }), Some(oldest)) = (&mut filter, runs[0].filter())
+            && oldest.size_bytes() == filter.size_bytes()
+        {
+            (*filter, inputs[0].feeds_filter) = (oldest.clone(), false);
+        }
         Self {
-            inputs: runs.iter().map(|run| Input { run: run.clone(), reader: EntryReader::new() }).collect(),
+            inputs,
             writer: RunWriter::new(sink, runs[0].order),
-            order: runs[0].order,
             filter,
             settled,
             clears,
@@ -144,18 +159,22 @@ impl IndexMerge {
     pub fn step(&mut self, entries: usize) -> Result<bool> {
         let (mut merged, mut done) = (Vec::new(), 0);
         while done < entries {
+            for input in
+                self.inputs.iter_mut().filter(|input| input.feeds_filter && input.reader.is_used_up())
+            {
+                if let Some(RunFilter { filter, .. }) = &mut self.filter {
+                    filter.add(input.run.order, input.peek()?);
+                }
+            }
             if !merge_next(&mut self.inputs, &mut merged)? {
                 return Ok(true);
-            }
-            if let Some(RunFilter { filter, .. }) = &mut self.filter {
-                filter.add(self.order, &merged);
             }
             let last = merged.last().copied();
             let mut previous = self.previous.as_ref();
             for entry in &merged {
                 let commit = entry.commit().max(self.settled);
                 let is_superseded = previous.replace(entry).is_some_and(|newer| {
-                    newer.quad() == entry.quad() && newer.commit().max(self.settled) == commit
+                    newer.is_of_same_quad(entry) && newer.commit().max(self.settled) == commit
                 });
                 let is_spent = !entry.is_insert() && commit == self.settled && self.has_oldest_run;
                 if !is_superseded && !is_spent && !self.clears.hide(entry, &mut self.last_graph) {

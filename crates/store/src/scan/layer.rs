@@ -157,7 +157,7 @@ impl Layer {
     }
 
     /// The usual case: appends the rows of whole keys before `end_key`, which no other layer has, for as long as
-    /// their blocks are plain and about `room` rows allow. False if it could not take one.
+    /// their entries are plain and about `room` rows allow. False if it could not take one.
     #[inline]
     pub fn take_plain_keys(
         &mut self,
@@ -171,10 +171,10 @@ impl Layer {
         while let Some(hit) = self.hits.get(index)
             && hit.key < end_key
             && !hit.may_continue
-            && search.visibility[usize::from(hit.block)] == Visibility::Plain
             && matches.len() + hit.entries().len() <= end_row
+            && let block = &search.visits[usize::from(hit.block)].block
+            && is_plain(block, search.visibility[usize::from(hit.block)], hit.entries())
         {
-            let block = &search.visits[usize::from(hit.block)].block;
             repeat(&mut matches.key, hit.key, hit.entries().len());
             block.read(request.prefix_len, hit.entries(), &mut matches.columns);
             index += 1;
@@ -267,6 +267,16 @@ impl Layer {
     }
 }
 
+/// Whether `entries` are all visible inserts of different quads.
+#[inline(always)]
+fn is_plain(block: &IndexBlock, visibility: Visibility, entries: Range<usize>) -> bool {
+    let mut is_plain = visibility != Visibility::Partial;
+    if visibility == Visibility::Versioned {
+        block.for_each_dead(entries, |_| is_plain = false);
+    }
+    is_plain
+}
+
 /// What a hit's positions refer to.
 enum Source<'a> {
     /// With the stamp that stands in for the stored ones.
@@ -304,18 +314,12 @@ impl Rows<'_> {
         if visibility == Visibility::Plain && !repeats_previous {
             return;
         }
-        let may_repeat = |thirds: &[Id]| prefix_len == 3 || thirds.windows(2).any(|pair| pair[0] == pair[1]);
-        if visibility == Visibility::Versioned
-            && !repeats_previous
-            && (block.has_distinct_quads()
-                || !may_repeat(self.matches.columns[2].get(first_row..).unwrap_or_default()))
-        {
-            for (key, entry) in self.matches.key[first_row..].iter_mut().zip(entries) {
-                let is_tombstone = block.stamp(entry) & 1 == 0;
-                *key = if is_tombstone { TOMBSTONE } else { *key };
-                self.has_tombstones |= is_tombstone;
-            }
-            return;
+        if visibility == Visibility::Versioned && !repeats_previous {
+            // An older version can pass for a tombstone: only the first row of a quad hides anything.
+            return block.for_each_dead(entries.clone(), |entry| {
+                self.matches.key[first_row + entry - entries.start] = TOMBSTONE;
+                self.has_tombstones = true;
+            });
         }
         let (view, mut kept) = (&*self.request.view, first_row);
         for (row, entry) in (first_row..).zip(entries) {

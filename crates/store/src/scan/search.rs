@@ -39,9 +39,9 @@ impl Hit {
 pub(super) enum Visibility {
     /// Every entry is a visible insert of a different quad, so no stamp needs to be read.
     Plain,
-    /// Every entry is visible, but there are tombstones or several versions of a quad.
+    /// Every entry is visible, and the block lists those that are tombstones or older versions.
     Versioned,
-    /// Entries may be too new, or cleared.
+    /// Every stamp must be read, mostly because entries may be too new, or cleared.
     Partial,
 }
 
@@ -116,7 +116,11 @@ fn visibility(request: &Request, run: &IndexRun, block: &IndexBlock) -> Option<V
             return None;
         }
     }
-    Some(if block.has_only_distinct_inserts() { Visibility::Plain } else { Visibility::Versioned })
+    Some(match (block.has_only_distinct_inserts(), block.lists_dead()) {
+        (true, _) => Visibility::Plain,
+        (false, true) => Visibility::Versioned,
+        (false, false) => Visibility::Partial,
+    })
 }
 
 /// The search of one memtable or overlay.
