@@ -11,13 +11,17 @@
 //! Clusters suit columns that mix IRIs, literals and inline numbers, whose ids are close within a tag and
 //! 2^60 apart between tags. With no low bits they are a dictionary, which suits predicates. The encoder
 //! prices each way and takes the smallest. A constant column takes no bits at all.
+//!
+//! A column may also have [frequent values](super::frequent). Its line or clusters then hold only the others.
 
 use std::hint::select_unpredictable;
+use std::num::NonZero;
 use std::ops::Range;
 
 use hexad_model::{Id, Result};
 use hexad_runtime::{CACHE_LINE_BYTES, prefetch};
 
+use super::frequent::{self, Frequent};
 use super::{Reader, malformed};
 
 pub(super) const SLOPE_FRACTION_BITS: u32 = 16;
@@ -34,6 +38,8 @@ pub(super) struct Column {
     bits: u8,
     /// Less than `bits` exactly when there are clusters.
     low_bits: u8,
+    /// Where the frequent values are, if there are any.
+    frequent_offset: Option<NonZero<u16>>,
 }
 
 #[inline(always)]
@@ -58,8 +64,12 @@ pub(crate) fn repeat<T: Copy>(out: &mut Vec<T>, value: T, count: usize) {
 
 impl Column {
     /// Reads a column's header and steps over its `len` codes.
-    pub fn decode(reader: &mut Reader<'_>, len: usize) -> Result<Self> {
-        let bits = reader.at_most(64)?;
+    pub fn decode(reader: &mut Reader<'_>, mut len: usize) -> Result<Self> {
+        let (mut bits, mut frequent_offset) = (reader.at_most(frequent::MARKER)?, 0);
+        if bits == frequent::MARKER {
+            (frequent_offset, len) = Frequent::skip(reader, len)?;
+            bits = reader.at_most(64)?;
+        }
         let low_bits = reader.at_most(bits)?;
         let (base, slope) = if low_bits < bits {
             let clusters = reader.at_most(CLUSTERS_MAX)?;
@@ -71,12 +81,13 @@ impl Column {
             (reader.varint()?, reader.varint()?)
         };
         let codes_offset = reader.skip((len * bits).div_ceil(8))?;
-        Ok(Self { base, slope, codes_offset, bits: bits as u8, low_bits: low_bits as u8 })
+        let frequent_offset = NonZero::new(frequent_offset);
+        Ok(Self { base, slope, codes_offset, bits: bits as u8, low_bits: low_bits as u8, frequent_offset })
     }
 
     #[inline(always)]
     pub fn constant(&self) -> Option<u64> {
-        (self.bits == 0 && self.slope == 0).then_some(self.base)
+        (self.bits == 0 && self.slope == 0 && self.frequent_offset.is_none()).then_some(self.base)
     }
 
     #[inline(always)]
@@ -86,6 +97,35 @@ impl Column {
 
     #[inline(always)]
     pub fn get(&self, bytes: &[u8], index: usize) -> u64 {
+        match self.frequent_offset {
+            None => self.get_coded(bytes, index),
+            Some(offset) => self.get_mixed(bytes, offset, index),
+        }
+    }
+
+    #[inline(never)]
+    fn get_mixed(&self, bytes: &[u8], offset: NonZero<u16>, index: usize) -> u64 {
+        let frequent = Frequent::at(bytes, offset.get().into());
+        let rank = frequent.rank(index);
+        if frequent.contains(index) { frequent.value(rank) } else { self.get_coded(bytes, index - rank) }
+    }
+
+    #[inline(never)]
+    fn extend_mixed(&self, bytes: &[u8], offset: NonZero<u16>, range: Range<usize>, out: &mut Vec<Id>) {
+        let frequent = Frequent::at(bytes, offset.get().into());
+        let mut rank = frequent.rank(range.start);
+        out.extend(range.map(|index| {
+            let is_frequent = frequent.contains(index);
+            let value =
+                select_unpredictable(is_frequent, frequent.value(rank), self.get_coded(bytes, index - rank));
+            rank += usize::from(is_frequent);
+            Id(value)
+        }));
+    }
+
+    /// The value at `index` among those of the line or the clusters.
+    #[inline(always)]
+    fn get_coded(&self, bytes: &[u8], index: usize) -> u64 {
         match self.bits {
             0 => self.line(index),
             _ if self.has_clusters() => self.in_cluster(bytes, index),
@@ -126,11 +166,14 @@ impl Column {
         if let Some(value) = self.constant() {
             return repeat(out, Id(value), range.len());
         }
+        if let Some(offset) = self.frequent_offset {
+            return self.extend_mixed(bytes, offset, range, out);
+        }
         let (bits, mask) = (usize::from(self.bits), mask(self.bits));
         let start = self.codes_offset as usize;
-        // One check for the whole range. It fails only for a malformed block, which lacks its padding.
+        // One check for the whole range. It can fail only at the very end of a block.
         let Some(codes) = bytes.get(start..start + range.end * bits / 8 + 8) else {
-            return repeat(out, Id(0), range.len());
+            return range.for_each(|index| out.push(Id(self.get_coded(bytes, index))));
         };
         let code = move |index: usize| {
             let bit = index * bits;
@@ -175,7 +218,8 @@ impl Column {
     #[inline(always)]
     pub fn search(self, bytes: &[u8], range: Range<usize>) -> Search<'_> {
         // A base that wrapped below zero would upset the arithmetic.
-        let is_sloped = self.slope > 0 && self.base <= u64::MAX - SLOPED_SPAN_MAX;
+        let is_sloped =
+            self.slope > 0 && self.frequent_offset.is_none() && self.base <= u64::MAX - SLOPED_SPAN_MAX;
         let per_height =
             if is_sloped { f64::from(1 << SLOPE_FRACTION_BITS) / self.slope as i64 as f64 } else { 0.0 };
         // Two more for the rounding at either end, which also covers that of the floats.
@@ -210,7 +254,9 @@ impl Search<'_> {
     #[inline(always)]
     pub fn run<const N: usize>(&self, targets: [u64; N]) -> [(usize, u64); N] {
         let (column, bytes) = (self.column, self.bytes);
-        if column.has_clusters() {
+        if let Some(offset) = column.frequent_offset {
+            self.run_on(targets, |index| column.get_mixed(bytes, offset, index))
+        } else if column.has_clusters() {
             self.run_on(targets, |index| column.in_cluster(bytes, index))
         } else {
             self.run_on(targets, |index| column.on_line(bytes, index))
@@ -245,18 +291,19 @@ mod tests {
 
     use super::*;
     use crate::codec::column_encoder::ColumnEncoder;
+    use crate::codec::frequent::FrequentEncoder;
 
     fn round_trip(values: &[u64]) -> (Column, Vec<u8>) {
         let mut bytes = Vec::new();
-        ColumnEncoder::default().encode(values, &mut bytes);
+        ColumnEncoder::default().encode(FrequentEncoder::default().encode(values, &mut bytes), &mut bytes);
         bytes.extend(crate::codec::PADDING);
         (Column::decode(&mut Reader { bytes: &bytes, offset: 0 }, values.len()).unwrap(), bytes)
     }
 
-    /// Up to six clusters of one width, anywhere, including both ends of the range.
+    /// Up to six clusters of one width, anywhere, including both ends of the range. Half of the values are frequent.
     fn columns() -> impl Strategy<Value = Vec<u64>> {
         let base = prop_oneof![Just(0), Just(u64::MAX - 40), Just((1 << 63) - 9), any::<u64>()];
-        let codes = prop::collection::vec(any::<(usize, u64)>(), 1..300);
+        let codes = prop::collection::vec((any::<usize>(), prop_oneof![any::<u64>(), 0..3u64]), 1..300);
         (prop::collection::vec(base, 1..6), 0..=64u8, codes).prop_map(|(bases, bits, codes)| {
             codes.iter().map(|(at, code)| bases[at % bases.len()].saturating_add(code & mask(bits))).collect()
         })
@@ -268,6 +315,9 @@ mod tests {
         #[test]
         fn values_read_back(values in columns()) {
             let (column, bytes) = round_trip(&values);
+            let (mut tail, start) = (Vec::new(), values.len() / 3);
+            column.extend(&bytes, start..values.len(), &mut tail);
+            prop_assert!(tail.iter().map(|id| &id.0).eq(&values[start..]));
             prop_assert_eq!((0..values.len()).map(|i| column.get(&bytes, i)).collect::<Vec<_>>(), values);
         }
 
@@ -292,5 +342,12 @@ mod tests {
         assert_eq!(bits(|i| (1 << 60) + 5 * i), 0);
         assert_eq!(bits(|i| (i % 4) << 60 | (i * 7919 % 1024)), 12);
         assert_eq!(bits(|i| (i % 8).wrapping_mul(0x9E37_79B9_7F4A_7C15)), 3);
+    }
+
+    #[test]
+    fn frequent_values_do_not_pay_for_the_width_of_rare_ones() {
+        let value = |i: u64| if i.is_multiple_of(2) { i % 8 * 1_000_003 } else { i * 7_919_113 % (1 << 24) };
+        let (_, bytes) = round_trip(&(0..1000).map(value).collect::<Vec<_>>());
+        assert!(bytes.len() < 1000 * 15 / 8, "{} bytes", bytes.len());
     }
 }

@@ -8,7 +8,7 @@ const PACKED_BITS_MAX: u32 = 56;
 /// Clusters are chosen from about this many values. Sorting them all would be most of the encoder's time.
 const SAMPLE_VALUES: usize = 96;
 
-fn width(span: u64) -> u32 {
+pub(super) fn width(span: u64) -> u32 {
     64 - span.leading_zeros()
 }
 
@@ -156,7 +156,7 @@ impl ColumnEncoder {
     }
 }
 
-fn pack(codes: impl ExactSizeIterator<Item = u64>, bits: u32, out: &mut Vec<u8>) {
+pub(super) fn pack(codes: impl ExactSizeIterator<Item = u64>, bits: u32, out: &mut Vec<u8>) {
     if bits == 0 {
         return;
     }

@@ -13,11 +13,12 @@
 
 use std::ops::Range;
 
-use hexad_model::{Id, Result};
+use hexad_model::{Id, Order, Result};
 use hexad_runtime::prefetch;
 
 use super::column::{Column, word};
 use super::column_encoder::ColumnEncoder;
+use super::frequent::FrequentEncoder;
 use super::{Block, PADDING, Reader, put_varint};
 use crate::entry::{Entry, Key, gallop};
 
@@ -451,9 +452,23 @@ fn intersect(
 pub(crate) struct IndexEncoder {
     columns: [Vec<u64>; 7],
     encoder: ColumnEncoder,
+    /// Which of `columns` is searched for frequent values.
+    mixed_column: Option<usize>,
+    frequent: FrequentEncoder,
 }
 
 impl IndexEncoder {
+    /// An encoder for the entries of `order`. Only where the subject comes first do the objects of different
+    /// predicates alternate, and there the slower reading of frequent values matters little.
+    pub fn for_order(order: Order) -> Self {
+        let mixed_column = match order {
+            Order::Sop => Some(2),
+            Order::Spo => Some(4),
+            _ => None,
+        };
+        Self { mixed_column, ..Self::default() }
+    }
+
     /// Encodes 1 to [`BLOCK_ENTRIES_MAX`] sorted entries. Returns the number of distinct pairs.
     pub fn encode(&mut self, entries: &[Entry], out: &mut Vec<u8>) -> usize {
         self.columns.iter_mut().for_each(Vec::clear);
@@ -478,8 +493,10 @@ impl IndexEncoder {
         for count in [entries.len(), pairs, firsts.len()] {
             put_varint(out, count as u64);
         }
-        for column in &self.columns {
-            self.encoder.encode(column, out);
+        for (index, column) in self.columns.iter().enumerate() {
+            let values =
+                if Some(index) == self.mixed_column { self.frequent.encode(column, out) } else { column };
+            self.encoder.encode(values, out);
         }
         let (mut flags, mut dead) = (DISTINCT_QUADS | ONLY_INSERTS, [0u8; BLOCK_ENTRIES_MAX / 8]);
         for (index, entry) in entries.iter().enumerate() {

@@ -8,6 +8,7 @@
 
 mod column;
 mod column_encoder;
+mod frequent;
 mod index_block;
 mod term_block;
 

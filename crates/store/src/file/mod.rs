@@ -33,7 +33,9 @@ pub(crate) use table::{Directory, Rank, Stream, Table};
 use crate::entry::Key;
 
 /// The version of the layout of run files and of the manifest.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Each format so far has only added to the one before.
+const OLDEST_FORMAT: u32 = 1;
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
 const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
@@ -124,9 +126,9 @@ pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)
         return Err(damaged());
     }
     // Not `Corrupt`, which would have the node throw the folder away and copy a peer's.
-    if field(12) != FORMAT {
+    if !(OLDEST_FORMAT..=FORMAT).contains(&field(12)) {
         return Err(Error::UnknownFormat(format!(
-            "{} is in storage format {}, and this version of hexad reads only format {FORMAT}",
+            "{} is in storage format {}, and this version of hexad reads only formats {OLDEST_FORMAT} to {FORMAT}",
             file.path().display(),
             field(12)
         )));

@@ -32,7 +32,7 @@ impl<W: Write> RunWriter<W> {
         Self {
             order,
             output: Output::new(sink),
-            entries: EntryWriter::default(),
+            entries: EntryWriter::for_order(order),
             summary: Summary { first_commit: u64::MAX, ..Summary::default() },
             previous: None,
             first_entries: 0,

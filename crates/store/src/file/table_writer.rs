@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Order, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::table::Rank;
@@ -76,6 +76,10 @@ pub(super) struct EntryWriter {
 }
 
 impl EntryWriter {
+    pub fn for_order(order: Order) -> Self {
+        Self { encoder: IndexEncoder::for_order(order), ..Self::default() }
+    }
+
     #[inline]
     pub fn is_block_full(&self) -> bool {
         self.pending.len() == BLOCK_ENTRIES_MAX

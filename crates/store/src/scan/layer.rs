@@ -19,7 +19,6 @@ const FILTERED_KEYS_MAX: usize = 256;
 /// A quad in the scan's ordering.
 type Columns = [u64; 4];
 
-#[expect(clippy::large_enum_variant, reason = "a box would cost every scan an allocation")]
 enum Search {
     Run(RunSearch),
     Memtable(MemtableSearch),
