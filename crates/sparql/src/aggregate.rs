@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
 use crate::value::{Arithmetic, Meaning, Number, Value, check_digits, check_string_size};
-use crate::{Computed, sort_key};
+use crate::{Computed, ordinal, sort_key};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AggregateKind {
@@ -142,7 +142,10 @@ impl Accumulator {
                 let meaning = value.meaning();
                 // Nearly every sum stays short, and can be kept in place.
                 if let (Sum::Short(sum), Meaning::Number(number)) = (sum, meaning)
-                    && let Some(product) = number.apply(Arithmetic::Multiply, Number::Integer(times.into()))
+                    && let Some(product) = match times {
+                        1 => Some(number),
+                        _ => number.apply(Arithmetic::Multiply, Number::Integer(times.into())),
+                    }
                     && let Some(total) = sum.apply(Arithmetic::Add, product)
                 {
                     (*sum, *count) = (total, *count + u128::from(times));
@@ -151,6 +154,10 @@ impl Accumulator {
                 let product = Arithmetic::Multiply.apply(meaning, Value::integer(times).meaning())?;
                 self.add_to_total(product.as_ref().map_or(Meaning::Unknown, Value::meaning), times.into())?;
             }
+            State::Extreme { best, is_max, .. }
+                if ordinal(id)
+                    .zip(ordinal(best.id))
+                    .is_some_and(|(new, old)| if *is_max { new < old } else { new > old }) => {}
             State::Extreme { best, key, is_max } => {
                 // The candidate's key goes after the best one, to share its allocation.
                 let best_bytes = key.len();

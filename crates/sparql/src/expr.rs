@@ -1,6 +1,8 @@
 //! [Expressions](https://www.w3.org/TR/sparql11-query/#expressions) over column numbers, in the form that is
 //! sent to shards. Names are resolved and argument counts checked here, once for each query.
 
+use std::cmp::Ordering;
+
 use hexad_model::{Error, Id, Inline, Result, Term, TermParts};
 use oxrdf::Variable;
 use serde::{Deserialize, Serialize};
@@ -56,6 +58,20 @@ pub enum Comparison {
     LessOrEqual,
     Greater,
     GreaterOrEqual,
+}
+
+impl Comparison {
+    /// Whether it is true of two values that are in this order.
+    #[inline]
+    pub fn holds(self, order: Ordering) -> bool {
+        match self {
+            Self::Equal => order.is_eq(),
+            Self::Less => order.is_lt(),
+            Self::LessOrEqual => order.is_le(),
+            Self::Greater => order.is_gt(),
+            Self::GreaterOrEqual => order.is_ge(),
+        }
+    }
 }
 
 /// Declares [`Function`]: those that the parser knows by the same name, then our own.
@@ -230,6 +246,38 @@ impl Expr {
     pub fn is_deterministic(&self) -> bool {
         !matches!(self, Self::Call(Function::Rand | Function::Uuid | Function::StrUuid | Function::BNode, _))
             && self.operands().all(Self::is_deterministic)
+    }
+
+    /// The column, the comparison and the constant, if it compares a column with an inline constant. The column is
+    /// taken to be on the left.
+    pub fn as_bound(&self) -> Option<(usize, Comparison, Id)> {
+        use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual};
+        let Self::Compare(comparison, pair) = self else { return None };
+        match **pair {
+            [Self::Column(column), Self::Inline(id)] => Some((column, *comparison, id)),
+            [Self::Inline(id), Self::Column(column)] => {
+                let mirrored = match comparison {
+                    Equal => Equal,
+                    Less => Greater,
+                    LessOrEqual => GreaterOrEqual,
+                    Greater => Less,
+                    GreaterOrEqual => LessOrEqual,
+                };
+                Some((column, mirrored, id))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it is likely to need the text of its columns' terms, because it treats them as strings. Comparisons with
+    /// numbers and dates mostly meet values that are held in their ids.
+    pub fn reads_text(&self) -> bool {
+        use Function::{Contains, Lang, LangMatches, Regex, Str, StrEnds, StrLen, StrStarts};
+        match self {
+            Self::Call(Str | Lang | LangMatches | StrLen | StrStarts | StrEnds | Contains | Regex, _) => true,
+            Self::Constant(term) => !matches!(term.as_ref().parts(), TermParts::Typed { .. }),
+            _ => self.operands().any(Self::reads_text),
+        }
     }
 
     /// Counts the operators and operands, at any depth, that pass a test.

@@ -9,6 +9,8 @@ use hexad_sparql::Expr;
 
 use super::equality::equality_to_seek;
 use super::evaluate::accepts_rows;
+use super::fragment::FILTER_CAP_FACTOR;
+use super::pushdown::{self, Pushdown};
 use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::{Op, Operand};
 
@@ -33,29 +35,55 @@ impl Coordinator<'_> {
             }
             if inner.row_input().is_none() || inner.keyed().is_some() || !accepts_rows(inner, &input, &before)
             {
-                break self.join(input, inner, &before).await?;
+                break self.join_under(input, inner, &before, &mut steps).await?;
             }
             (plan, required) = (inner, before);
         };
         for (plan, required, before) in steps.into_iter().rev() {
-            self.context.checkpoint().await?;
-            // Filters are merged into one operator instead.
-            if !matches!(plan.kind, Kind::Filter { .. }) {
-                fragment = self.cut_if_long(fragment, &before).await?;
-            }
             fragment = self.apply_operator(fragment, plan, &required, &before).await?;
         }
         Ok(fragment)
     }
 
-    /// Applies the plan's own operator to the solutions of its input, which were evaluated for `before`.
-    async fn apply_operator(
+    /// Joins `input` with the plan at the bottom of a chain. If that is a group, the lowest of the chain's `steps` are
+    /// taken off the list and applied too, each where it costs least.
+    async fn join_under(
         &mut self,
-        fragment: Fragment,
+        mut input: Fragment,
+        plan: &Plan,
+        required: &RequiredProperties,
+        steps: &mut Vec<(&Plan, RequiredProperties, RequiredProperties)>,
+    ) -> Result<Fragment> {
+        let lowest = steps.iter().rev().take(pushdown::OPERATORS_MAX);
+        let movable = lowest.take_while(|(step, ..)| !step.is_volatile()).count();
+        let (Kind::Group(group), 1.., true) = (&plan.kind, movable, required.outer.is_empty()) else {
+            return self.join(input, plan, required).await;
+        };
+        let steps = steps.split_off(steps.len() - movable);
+        let operators = steps.iter().rev().map(|(step, ..)| *step);
+        let mut pushdown = Pushdown::new(operators, plan.mentions.union(&input.vars), steps[0].1.clone());
+        self.descend()?;
+        if input.is_unit() {
+            input = Box::pin(self.start_from_exists(plan, &mut pushdown)).await?;
+        }
+        let fragment = Box::pin(self.group(input, group, &mut pushdown)).await?;
+        self.nesting -= 1;
+        Box::pin(self.apply_rest(fragment, pushdown)).await
+    }
+
+    /// Applies the plan's own operator to the solutions of its input, which were evaluated for `before`.
+    pub(super) async fn apply_operator(
+        &mut self,
+        mut fragment: Fragment,
         plan: &Plan,
         required: &RequiredProperties,
         before: &RequiredProperties,
     ) -> Result<Fragment> {
+        self.context.checkpoint().await?;
+        // Filters are merged into one operator instead.
+        if !matches!(plan.kind, Kind::Filter { .. }) {
+            fragment = self.cut_if_long(fragment, before).await?;
+        }
         match &plan.kind {
             Kind::Optional { right, condition, .. } => {
                 let required = RequiredProperties { counted: before.counted, ..required.clone() };
@@ -94,17 +122,22 @@ impl Coordinator<'_> {
 }
 
 /// What the plan's own operator needs of its input, if `required` is needed of it.
-fn input_want(plan: &Plan, required: &RequiredProperties) -> RequiredProperties {
+pub(super) fn input_want(plan: &Plan, required: &RequiredProperties) -> RequiredProperties {
     match &plan.kind {
         Kind::Optional { right, condition, .. } => RequiredProperties {
             counted: required.counted || plan.is_volatile(),
             ..required.and(&read_by_optional(right, condition))
         },
-        Kind::Minus { right, .. } => required.and(&right.mentions),
-        Kind::Filter { formula, .. } => required.feeding(formula),
+        Kind::Minus { right, .. } => required.and(&right.mentions).with_cap_times(FILTER_CAP_FACTOR),
+        Kind::Filter { formula, .. } => required.feeding(formula).with_cap_times(FILTER_CAP_FACTOR),
         Kind::Extend { var, formula, .. } => required.feeding(formula).and(&VarSet::of(*var)),
         _ => unreachable!("it is part of a chain"),
     }
+}
+
+/// The variables that the plan's own operator reads or binds.
+pub(super) fn read_by_operator(plan: &Plan) -> VarSet {
+    input_want(plan, &RequiredProperties::default()).vars
 }
 
 fn read_by_optional(right: &Plan, condition: &Option<Formula>) -> VarSet {

@@ -1,20 +1,23 @@
 //! `OPTIONAL`, `EXISTS` and `MINUS`: patterns that are tried for each row, and may fail without losing it.
 //!
-//! A star around one of the row's own values is tried in place, on that value's shard. For anything else the
-//! rows stay where they are while their distinct keys go through the pattern, and what comes back is joined
-//! with them. So the pattern is only ever evaluated for keys that occur, and never filters its left side.
+//! A [`Star`] around one of the row's own values is tried in place, on that value's shard. For anything else the
+//! rows wait while their distinct keys go through the pattern, and what comes back is joined with them. So the
+//! pattern is evaluated only for keys that occur, unless it has far fewer solutions than there are rows.
 //! `SERVICE` is here because it sends its keys out in the same way.
 
 use futures::future::BoxFuture;
-use hexad_model::{Error, Inline, Result, Side};
-use hexad_plan::{Formula, Group, Kind, Plan, Service, Var, VarSet};
+use hexad_model::{Error, Inline, Result};
+use hexad_plan::{Formula, Kind, Plan, Service, Var, VarSet, order};
 use hexad_sparql::{Arithmetic, Expr, Function};
 
+use super::star::Star;
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{Call, JoinKind, Match, Op, Operand};
+use crate::operator::{Call, JoinKind, Op, Operand};
 
-/// A larger star is worth planning.
-const LOCAL_TRIPLES_MAX: usize = 8;
+/// With fewer rows than this to test, it is not worth asking how large a pattern is by itself.
+const ALONE_ROWS_MIN: f64 = 5_000.0;
+/// A pattern is evaluated without the rows' keys only if that is expected to handle this many times fewer rows.
+const ALONE_ADVANTAGE: f64 = 4.0;
 /// How many different row tags there are.
 const ROW_TAGS: i64 = 1 << 50;
 
@@ -37,13 +40,16 @@ impl Coordinator<'_> {
             read.insert(tag);
         }
         let (read, before) = (&read, required.and(&read));
-        if let Some(star) =
-            local_star(&left, right).filter(|_| condition.is_none_or(|formula| formula.tests.is_empty()))
+        if let Some(star) = Star::around(&left, right)
+            && condition.is_none_or(|formula| formula.tests.is_empty())
         {
-            let (fragment, mut ops) = self.visit_star(left, star, &before, &before).await?;
-            ops.extend(condition.map(|formula| Op::Filter(formula.expr.clone())));
-            let nested = Op::Nested { ops, row: self.fresh_var(), outcome: None };
-            return Ok(fragment.binds(&right.vars, &VarSet::default()).then(nested));
+            left = self.visit_star(left, &star, &before).await?;
+            if self.is_at_centre(&left, &star) {
+                let mut ops = self.star_ops(&left, &star, &before);
+                ops.extend(condition.map(|formula| Op::Filter(formula.expr.clone())));
+                let nested = Op::Nested { ops, row: self.fresh_var(), outcome: None };
+                return Ok(left.binds(&right.vars, &VarSet::default()).then(nested));
+            }
         }
         let (left, seed, keys) = self.seed(left, read, &before).await?;
         let inner = RequiredProperties { cap: None, ..required.and(&keys) };
@@ -76,7 +82,7 @@ impl Coordinator<'_> {
 
     async fn exists(
         &mut self,
-        fragment: Fragment,
+        mut fragment: Fragment,
         pattern: &Plan,
         outcome: Var,
         required: &RequiredProperties,
@@ -84,16 +90,40 @@ impl Coordinator<'_> {
         if fragment.is_empty() {
             return Ok(fragment);
         }
-        if let Some(star) = local_star(&fragment, pattern) {
-            let (fragment, ops) =
-                self.visit_star(fragment, star, required, &RequiredProperties::default()).await?;
-            let (nested, bound) =
-                (Op::Nested { ops, row: self.fresh_var(), outcome: Some(outcome) }, VarSet::of(outcome));
-            return Ok(fragment.binds(&bound, &bound).then(nested));
+        let star = Star::around(&fragment, pattern);
+        let shared = fragment.vars.intersection(&pattern.mentions);
+        if !star.as_ref().is_some_and(|star| self.is_at_centre(&fragment, star))
+            && shared.is_subset(&fragment.certain)
+            && self.is_cheaper_alone(pattern, fragment.rows).await?
+        {
+            let found =
+                self.join(Fragment::unit(), pattern, &RequiredProperties::set_of(shared.clone())).await?;
+            return self.join_on(fragment, found, &shared, JoinKind::Mark(outcome), required).await;
+        }
+        if let Some(star) = star {
+            fragment = self.visit_star(fragment, &star, required).await?;
+            if self.is_at_centre(&fragment, &star) {
+                let ops = self.star_ops(&fragment, &star, &RequiredProperties::default());
+                let (nested, bound) =
+                    (Op::Nested { ops, row: self.fresh_var(), outcome: Some(outcome) }, VarSet::of(outcome));
+                return Ok(fragment.binds(&bound, &bound).then(nested));
+            }
         }
         let (fragment, seed, keys) = self.seed(fragment, &pattern.mentions, required).await?;
         let found = self.substitute(seed, pattern, &keys).await?;
         self.join_on(fragment, found, &keys, JoinKind::Mark(outcome), required).await
+    }
+
+    /// Whether all the solutions of `pattern` cost much less to find than those for the keys of so many `rows`. It is
+    /// true only for plain triples, which mean the same with or without the rows' values.
+    pub(super) async fn is_cheaper_alone(&self, pattern: &Plan, rows: f64) -> Result<bool> {
+        let Kind::Group(group) = &pattern.kind else { return Ok(false) };
+        if !group.members.is_empty() || rows < self.tuned(ALONE_ROWS_MIN) {
+            return Ok(false);
+        }
+        let atoms = self.atoms(group, &[], None, true).await?;
+        let handled: f64 = order::steps(&atoms, self.shards()).iter().map(|step| step.rows).sum();
+        Ok(handled * self.tuned(ALONE_ADVANTAGE) < rows)
     }
 
     /// The seed's rows that [match when put into the pattern](https://www.w3.org/TR/sparql11-query/#defn_substitute).
@@ -233,8 +263,10 @@ impl Coordinator<'_> {
         if shared.is_empty() && !shares_outer || left.is_empty() {
             return Ok(left);
         }
-        // With a star, every row shares a bound variable, and then `MINUS` is `NOT EXISTS`.
-        if local_star(&left, right).is_some() {
+        // If every row shares the same bound variables with plain triples, `MINUS` is `NOT EXISTS`.
+        if matches!(&right.kind, Kind::Group(group) if group.members.is_empty())
+            && left.vars.intersection(&right.vars).is_subset(&left.certain)
+        {
             let outcome = self.fresh_var();
             let tested =
                 self.exists(left, right, outcome, &required.and(&right.mentions.with([outcome]))).await?;
@@ -286,38 +318,6 @@ impl Coordinator<'_> {
             Ok(rest)
         })
     }
-
-    /// Moves the rows to the star's centre, and gives the operators that try it there. `required` is what the rows
-    /// must keep, and `found` what is needed of the star's own variables.
-    async fn visit_star(
-        &mut self,
-        fragment: Fragment,
-        star: &Group,
-        required: &RequiredProperties,
-        found: &RequiredProperties,
-    ) -> Result<(Fragment, Vec<Op>)> {
-        let fragment = self.approach(fragment, &star.triples[0], Side::Subject, false, required).await?;
-        let (mut bound, mut ops) = (fragment.certain.clone(), Vec::new());
-        let filtered = star.filters.iter().flat_map(|filter| filter.columns());
-        let read = found.vars.with(filtered);
-        // Tests before patterns that bind something.
-        let mut triples: Vec<_> = star.triples.iter().collect();
-        triples.sort_by_key(|triple| triple.vars().filter(|&var| !bound.contains(var)).count());
-        for (position, triple) in triples.iter().enumerate() {
-            let needed = read
-                .union(&fragment.vars)
-                .with(triples[position + 1..].iter().flat_map(|later| later.vars()));
-            let dropped = triple.vars().filter(|&var| !needed.contains(var)).collect();
-            ops.push(Op::Match(Match {
-                dropped,
-                counted: found.counted,
-                ..self.pattern(triple, Side::Subject, &bound)
-            }));
-            bound.extend(triple.vars());
-        }
-        ops.extend(star.filters.iter().cloned().map(Op::Filter));
-        Ok((fragment, ops))
-    }
 }
 
 /// The variables that every solution binds. Unlike [`Plan::certain`], this trusts a `SERVICE` that cannot fail silently.
@@ -344,16 +344,4 @@ fn with_row_tag(rows: Fragment, tag: Var) -> Fragment {
         Expr::Arithmetic(Arithmetic::Multiply, Box::new([Expr::Call(Function::Rand, Vec::new()), range]));
     let (expr, bound) = (Expr::Call(Function::Cast("integer".into()), vec![scaled]), VarSet::of(tag));
     rows.binds(&bound, &bound).then(Op::Extend { var: tag, expr })
-}
-
-/// The pattern, if it is a star around a subject that every row knows.
-fn local_star<'a>(fragment: &Fragment, pattern: &'a Plan) -> Option<&'a Group> {
-    let Kind::Group(group) = &pattern.kind else { return None };
-    let centre = group.triples.first()?.subject;
-    let is_local = group.members.is_empty()
-        && group.triples.len() <= LOCAL_TRIPLES_MAX
-        && group.triples.iter().all(|triple| triple.subject == centre)
-        && centre.var().is_none_or(|var| fragment.certain.contains(var))
-        && fragment.vars.intersection(&pattern.vars).is_subset(&fragment.certain);
-    is_local.then_some(group)
 }

@@ -10,6 +10,7 @@ use hexad_model::{Error, Id, Result};
 use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 
 use super::fragment::Start;
+use super::pushdown::Pushdown;
 use super::{Coordinator, Fragment, Location, RequiredProperties};
 use crate::operator::{self, Graphs, Op, Operand};
 use crate::protocol::{Route, ShardIndex, Source};
@@ -166,7 +167,7 @@ impl Coordinator<'_> {
         if keys.is_empty() {
             return Ok((rows, Fragment::unit()));
         }
-        let rows = self.share(rows, &required.and(keys)).await?;
+        let rows = self.share_by(rows, keys, 2, &required.and(keys)).await?;
         let seed = self.distinct(rows.clone(), keys).await?;
         Ok((rows, seed))
     }
@@ -179,15 +180,24 @@ impl Coordinator<'_> {
         required: &'s RequiredProperties,
     ) -> BoxFuture<'s, Result<Fragment>> {
         match &plan.kind {
-            Kind::Group(group) => Box::pin(self.group(input, group, required)),
+            Kind::Group(group) => {
+                Box::pin(async move { self.group(input, group, &mut Pushdown::none(required)).await })
+            }
             Kind::Values { vars, rows } => {
                 Box::pin(self.join_fragments(input, self.values(vars, rows), required))
             }
             Kind::Service(service) => Box::pin(self.service(input, service, &plan.vars, required)),
             Kind::Closure(closure) => Box::pin(self.closure(input, closure, required)),
             Kind::Union(branches) => Box::pin(async move {
-                let (input, mut all) =
-                    (self.share(input, &required.and(&plan.mentions)).await?, Merger::new());
+                let input = match self.union_of_stars(input, plan, branches, required).await? {
+                    Ok(joined) => return Ok(joined),
+                    Err(input) => input,
+                };
+                let keys = input.vars.intersection(&plan.mentions);
+                let (input, mut all) = (
+                    self.share_by(input, &keys, branches.len(), &required.and(&plan.mentions)).await?,
+                    Merger::new(),
+                );
                 for branch in branches {
                     let fragment = self.join(input.clone(), branch, required).await?;
                     all = all.add(fragment, self, required).await?;

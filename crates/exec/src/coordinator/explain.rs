@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::{AnswerSink, Coordinator, Fragment};
-use crate::operator::{Fold, JoinKind, Op, Place};
+use crate::operator::{JoinKind, Op, Place};
 use crate::protocol::{ENTRY, Route, Usage};
 
 #[derive(Default)]
@@ -75,7 +75,7 @@ impl Coordinator<'_> {
     }
 
     async fn expected_steps(&self, group: &Group) -> Result<Value> {
-        let atoms = self.atoms(group, &group.members.iter().collect::<Vec<_>>(), false).await?;
+        let atoms = self.atoms(group, &group.members.iter().collect::<Vec<_>>(), None, false).await?;
         let text = |atom: usize| match group.triples.get(atom) {
             Some(triple) => self.program.triple_text(triple),
             None => format!("input {}", atom - group.triples.len()),
@@ -157,13 +157,17 @@ impl Coordinator<'_> {
                 let inner: Vec<String> = ops.iter().map(|op| self.op_text(op)).collect();
                 format!("{} [{}]", if outcome.is_some() { "exists" } else { "optional" }, inner.join("; "))
             }
+            Op::Union(arms) => {
+                let arm =
+                    |ops: &Vec<Op>| ops.iter().map(|op| self.op_text(op)).collect::<Vec<_>>().join("; ");
+                format!("union [{}]", arms.iter().map(arm).collect::<Vec<_>>().join("] ["))
+            }
             Op::Filter(expr) => format!("filter on {}", self.vars_text(&expr.columns())),
             Op::Extend { var, .. } | Op::Assign { var, .. } => format!("bind {}", self.vars_text(&[*var])),
             Op::KeepIf { var, bound } => format!("keep if bound({}) is {bound}", self.vars_text(&[*var])),
             Op::Project { vars, .. } => format!("project {}", self.vars_text(vars)),
             Op::Reduce(reduce) => {
-                let verb =
-                    if matches!(reduce.fold, Fold::Aggregates(_)) { "group by" } else { "merge equal" };
+                let verb = if reduce.fold.is_grouping() { "group by" } else { "merge equal" };
                 format!(
                     "{}{verb} ({})",
                     if reduce.complete { "" } else { "partly " },
@@ -172,6 +176,7 @@ impl Coordinator<'_> {
             }
             Op::SortKeys { top: Some(top), .. } => format!("top {top}"),
             Op::SortKeys { .. } => "make sort keys".into(),
+            Op::Rank(ranking) => format!("best first by {}", self.vars_text(&[ranking.var])),
             Op::Call(_) => "call a service".into(),
             Op::Sort => "sort".into(),
             Op::Slice { .. } => "slice".into(),

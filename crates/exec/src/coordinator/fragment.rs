@@ -14,6 +14,12 @@ use crate::rows::Batch;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
 const PIPELINE_OPS_MAX: usize = 24;
+/// Starting an operator costs as much as handling this many rows.
+const OPERATOR_ROWS: f64 = 20.0;
+/// Nothing says how many rows a filter removes. Under a `LIMIT`, tasks before it may give this many times more.
+pub(super) const FILTER_CAP_FACTOR: f64 = 8.0;
+/// Bounds [`Fragment::value_counts`], which is searched linearly.
+const VALUE_COUNTS_MAX: usize = 16;
 
 /// Rows, as the work that would produce them. A copy does that work again, so a fragment is copied only when
 /// it has none left to do: see `Coordinator::share`.
@@ -28,6 +34,8 @@ pub(super) struct Fragment {
     pub rows: f64,
     /// Whether columns have been dropped, so that merging equal rows may pay.
     pub may_repeat: bool,
+    /// For some variables, the most distinct values that they are expected to have.
+    pub value_counts: Vec<(Var, f64)>,
 }
 
 #[derive(Clone)]
@@ -38,6 +46,8 @@ pub(super) struct Branch {
     pub builds: Vec<Arc<Relation>>,
     /// The most columns that it has had.
     pub width: usize,
+    /// The rows that its operators are expected to take in, added up.
+    pub handled_rows: f64,
 }
 
 #[derive(Clone)]
@@ -88,11 +98,18 @@ pub(super) struct RequiredProperties {
     pub cap: Option<u64>,
     /// Inside `EXISTS`: the variables of the row being tested, which act as constants.
     pub outer: VarSet,
+    /// The first key of an `ORDER BY` with a small `LIMIT`. Once it is bound, most rows can be ruled out.
+    pub ranked_by: Option<Var>,
 }
 
 impl RequiredProperties {
     pub fn and(&self, vars: &VarSet) -> Self {
         Self { vars: self.vars.union(vars), ..self.clone() }
+    }
+
+    /// The same, for rows of which only one in `factor` is expected to reach the `LIMIT`.
+    pub fn with_cap_times(&self, factor: f64) -> Self {
+        Self { cap: self.cap.map(|cap| (cap as f64 * factor.max(1.0)) as u64), ..self.clone() }
     }
 
     /// Each different combination of `vars`, with none left out.
@@ -103,8 +120,15 @@ impl RequiredProperties {
 
 impl Fragment {
     pub fn new(start: Start, vars: VarSet, location: Location, rows: f64) -> Self {
-        let branch = Branch { start, ops: Vec::new(), builds: Vec::new(), width: vars.iter().count() };
-        Self { branches: vec![branch], certain: vars.clone(), vars, location, rows, may_repeat: false }
+        let branch = Branch {
+            start,
+            ops: Vec::new(),
+            builds: Vec::new(),
+            width: vars.iter().count(),
+            handled_rows: 0.0,
+        };
+        let (certain, value_counts) = (vars.clone(), Vec::new());
+        Self { branches: vec![branch], certain, vars, location, rows, may_repeat: false, value_counts }
     }
 
     pub fn of(batch: Batch) -> Self {
@@ -149,6 +173,20 @@ impl Fragment {
         })
     }
 
+    /// What a copy would do again, in rows handled. It is infinite if a copy could give other rows.
+    pub fn cost_to_repeat(&self) -> f64 {
+        let [branch] = &self.branches[..] else { return f64::INFINITY };
+        let can_start_again = match &branch.start {
+            Start::Given(sources) => sources.iter().all(|(_, source)| matches!(source, Source::Rows(_))),
+            Start::Unplaced(_) | Start::Stored(_) => true,
+        };
+        if can_start_again && branch.ops.iter().all(Op::is_cheap_to_repeat) {
+            branch.handled_rows + self.rows
+        } else {
+            f64::INFINITY
+        }
+    }
+
     pub fn union(fragments: impl IntoIterator<Item = Self>) -> Self {
         let join = |mut a: Self, b: Self| {
             a.branches.extend(b.branches);
@@ -159,6 +197,7 @@ impl Fragment {
                 location: if a.location == b.location { a.location } else { Location::Scattered },
                 rows: a.rows + b.rows,
                 may_repeat: true,
+                value_counts: Vec::new(),
             }
         };
         fragments.into_iter().filter(|fragment| !fragment.is_empty()).reduce(join).unwrap_or_else(Self::empty)
@@ -180,6 +219,7 @@ impl Fragment {
                 (_, op) => branch.ops.extend(op),
             }
             branch.width = branch.width.max(width);
+            branch.handled_rows += self.rows + OPERATOR_ROWS;
         }
         self
     }
@@ -191,7 +231,23 @@ impl Fragment {
             self.location = Location::Scattered;
         }
         (self.vars, self.certain) = (self.vars.union(vars), self.certain.union(certain));
+        self.value_counts.retain(|(var, _)| !vars.contains(*var));
         self
+    }
+
+    /// Notes that `var` is expected to have no more than `count` distinct values.
+    pub fn limit_values(&mut self, var: Var, count: f64) {
+        if let Some((_, known)) = self.value_counts.iter_mut().find(|(known, _)| *known == var) {
+            *known = known.min(count);
+        } else if self.value_counts.len() < VALUE_COUNTS_MAX {
+            self.value_counts.push((var, count));
+        }
+    }
+
+    /// The most distinct combinations of `keys` that the rows are expected to have.
+    pub fn groups(&self, keys: &VarSet) -> f64 {
+        let count = |key| self.value_counts.iter().find(|(var, _)| *var == key).map(|(_, count)| *count);
+        keys.iter().map(|key| count(key).unwrap_or(self.rows)).product::<f64>().min(self.rows)
     }
 
     fn placed_by(&self) -> &[Var] {
@@ -209,6 +265,7 @@ impl Fragment {
             self.location = Location::Scattered;
         }
         (self.vars, self.certain) = (self.vars.intersection(vars), self.certain.intersection(vars));
+        self.value_counts.retain(|(var, _)| vars.contains(*var));
         self
     }
 

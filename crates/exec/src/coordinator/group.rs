@@ -5,6 +5,8 @@ use hexad_plan::order::{self, Access, Action, Atom, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
+use super::fragment::FILTER_CAP_FACTOR;
+use super::pushdown::{Pushdown, Reach};
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
 use super::{Coordinator, Fragment, RequiredProperties};
@@ -15,6 +17,10 @@ const EXPANSION_MIN: f64 = 2.0;
 /// The plan is made again when a count is out by this factor, unless it is small either way.
 const SURPRISE_FACTOR: f64 = 3.0;
 const SURPRISE_ROWS_MIN: f64 = 100.0;
+/// A filter that reads text waits for any step that is expected to leave no more than this share of the rows.
+const POSTPONING_SELECTIVITY: f64 = 0.7;
+/// Trying an `OPTIONAL` for this many rows costs about as much as a stage.
+const WASTED_ROWS_MAX: f64 = 500.0;
 /// While more than this many parts of a group are left, fewer are planned at a time.
 const HUGE_GROUP_PARTS: usize = 256;
 const HUGE_GROUP_ATOMS_MAX: usize = 6;
@@ -105,15 +111,22 @@ impl<'a> Progress<'a> {
         fragment
     }
 
-    /// Puts a fragment back, after every filter that it can now answer. `joined` is the part that it took in.
-    fn put(&mut self, index: usize, mut fragment: Fragment, joined: usize) {
+    /// Applies each filter that the fragment can answer and that is `wanted`.
+    fn apply_filters(&mut self, mut fragment: Fragment, wanted: fn(&Expr) -> bool) -> Fragment {
         let certain = fragment.certain.clone();
-        if self.filters.iter().any(|(_, read)| read.is_subset(&certain)) {
-            for (filter, _) in self.filters.extract_if(.., |(_, read)| read.is_subset(&certain)) {
+        let is_due = |(filter, read): &(&Expr, VarSet)| read.is_subset(&certain) && wanted(filter);
+        if self.filters.iter().any(is_due) {
+            for (filter, _) in self.filters.extract_if(.., |filter| is_due(filter)) {
                 fragment = fragment.then(Op::Filter(filter.clone()));
             }
             self.filtered = read_by(&self.filters);
         }
+        fragment
+    }
+
+    /// Puts a fragment back, after every cheap filter that it can now answer. `joined` is the part that it took in.
+    fn put(&mut self, index: usize, fragment: Fragment, joined: usize) {
+        let fragment = self.apply_filters(fragment, |filter| !filter.reads_text());
         if let Ok([atom, other]) = self.atoms.get_disjoint_mut([index, joined]) {
             atom.absorb(other);
         }
@@ -193,9 +206,15 @@ fn in_order_of_endpoints(members: Vec<&Plan>) -> Vec<&Plan> {
 }
 
 impl Coordinator<'_> {
-    /// The group's triples, and then `members`.
-    pub(super) async fn atoms(&self, group: &Group, members: &[&Plan], has_input: bool) -> Result<Vec<Atom>> {
-        let filtered = group.filters.iter().flat_map(Expr::columns).collect();
+    /// The group's triples, and then `members`. A top-k acts as a filter on the variable that it is `ranked_by`.
+    pub(super) async fn atoms(
+        &self,
+        group: &Group,
+        members: &[&Plan],
+        ranked_by: Option<Var>,
+        has_input: bool,
+    ) -> Result<Vec<Atom>> {
+        let filtered = group.filters.iter().flat_map(Expr::columns).chain(ranked_by).collect();
         let mut atoms =
             self.triple_atoms(&group.triples, &filtered, has_input || !members.is_empty()).await?;
         for member in members {
@@ -213,12 +232,14 @@ impl Coordinator<'_> {
         Ok(atoms)
     }
 
+    /// The join of `input` with the group. It may apply some of the operators in `pushdown`, and takes those out.
     pub(super) async fn group(
         &mut self,
         mut input: Fragment,
         group: &Group,
-        required: &RequiredProperties,
+        pushdown: &mut Pushdown<'_>,
     ) -> Result<Fragment> {
+        let required = &pushdown.required();
         let turns: Vec<_> =
             group.members.iter().map(|member| (turn_of(member, &required.outer), member)).collect();
         let at = |wanted| {
@@ -243,13 +264,13 @@ impl Coordinator<'_> {
         });
         let filters: Vec<(&Expr, VarSet)> =
             filters.iter().map(|expr| (expr, expr.columns().into_iter().collect())).collect();
-        let mut later = required.clone();
+        let mut later = VarSet::default();
         if !correlated.is_empty() {
-            later.vars.extend(correlated.iter().flat_map(|member| member.mentions.iter()));
-            later.vars.extend(filters.iter().flat_map(|(_, read)| read.iter()));
+            later.extend(correlated.iter().flat_map(|member| member.mentions.iter()));
+            later.extend(filters.iter().flat_map(|(_, read)| read.iter()));
         }
 
-        let atoms = self.atoms(group, &members, !input.is_unit()).await?;
+        let atoms = self.atoms(group, &members, required.ranked_by, !input.is_unit()).await?;
         let parts =
             group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
         let mut progress = Progress::new(parts, atoms, filters);
@@ -258,10 +279,10 @@ impl Coordinator<'_> {
             progress.parts.push(Part::Gone);
             progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
         }
-        if let Some(cycles) = self.choose_cycles(&group.triples, &progress.atoms, later.cap).await? {
+        if let Some(cycles) = self.choose_cycles(&group.triples, &progress.atoms, required.cap).await? {
             let patterns: Vec<usize> = cycles.patterns().collect();
             patterns.iter().for_each(|&part| drop(progress.take(part)));
-            let after = progress.required(&later);
+            let after = progress.required(&required.and(&later));
             match Box::pin(self.join_cycles(&cycles, &group.triples, &progress.filters, &after)).await? {
                 Some(fragment) => progress.put_for_all(&patterns, fragment),
                 None => patterns
@@ -272,8 +293,16 @@ impl Coordinator<'_> {
         }
         progress.defer_if_large();
         while progress.refill() {
-            for step in order::steps(&progress.atoms, self.shards()) {
-                let is_as_planned = self.take_step(&mut progress, step, &later).await?;
+            let steps = order::steps(&progress.atoms, self.shards());
+            for (position, &step) in steps.iter().enumerate() {
+                if !self.filter_before(&mut progress, &steps[position..], pushdown, &later).await? {
+                    break;
+                }
+                // Under a `LIMIT`, each task must give enough rows to outlast the steps and filters that follow.
+                let thinning = step.rows_before / steps[steps.len() - 1].rows.max(f64::MIN_POSITIVE)
+                    * FILTER_CAP_FACTOR.powi(progress.filters.len().min(2) as i32);
+                let required = pushdown.required().and(&later).with_cap_times(thinning);
+                let is_as_planned = self.take_step(&mut progress, step, &required).await?;
                 if matches!(&progress.parts[step.fragment], Part::Fragment(fragment) if fragment.is_empty()) {
                     return Ok(Fragment::empty());
                 }
@@ -284,7 +313,9 @@ impl Coordinator<'_> {
             progress.forget_what_is_gone();
         }
 
-        let mut fragment = progress.take_fragment(0);
+        let fragment = progress.take_fragment(0);
+        let mut fragment = progress.apply_filters(fragment, |_| true);
+        let required = pushdown.required();
         for (position, member) in correlated.iter().enumerate() {
             // Without its own variables, since a `SERVICE` minds blank nodes only in those that are needed.
             let rest = correlated[position + 1..].iter();
@@ -295,6 +326,58 @@ impl Coordinator<'_> {
             .filters
             .into_iter()
             .fold(fragment, |fragment, (filter, _)| fragment.then(Op::Filter(filter.clone()))))
+    }
+
+    /// Applies the costly filters and the waiting operators that are better applied before the first of `steps` than
+    /// after it. The rows keep the variables in `later`. Returns false if the steps should be thought over.
+    async fn filter_before(
+        &mut self,
+        progress: &mut Progress<'_>,
+        steps: &[Step],
+        pushdown: &mut Pushdown<'_>,
+        later: &VarSet,
+    ) -> Result<bool> {
+        let step = steps[0];
+        if step.action == Action::Start {
+            return Ok(true);
+        }
+        let mut fragment = progress.take_fragment(step.fragment);
+        let kept = progress.required(&RequiredProperties::set_of(later.clone())).vars;
+        let is_leaving = self.shards() > 1 && step.site != fragment.site();
+        let (is_growing, last_rows) = (step.rows > step.rows_before, steps[steps.len() - 1].rows);
+        // An `OPTIONAL` removes no row, so it goes early only to save a stage, and not for many rows that will go.
+        let optionals = is_leaving && step.rows_before - last_rows < self.tuned(WASTED_ROWS_MAX);
+        let reach = Reach { optionals, exchanges: step.rows_before <= self.tuned(2.0 * last_rows) };
+        if is_leaving || is_growing {
+            fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
+        }
+        let mut own_steps = steps.iter().filter(|other| other.fragment == step.fragment);
+        if own_steps.all(|other| other.rows > step.rows_before * self.tuned(POSTPONING_SELECTIVITY)) {
+            fragment = progress.apply_filters(fragment, |_| true);
+        }
+
+        // If the step will take the rows to a key's shard and multiply them there, they are filtered in between.
+        let key = match (step.action, step.site) {
+            (Action::Extend { atom }, _) if let Part::Member(member) = progress.parts[atom] => {
+                member.mentions.intersection(&fragment.certain).iter().next()
+            }
+            (Action::Extend { .. }, Site::Home(var)) => {
+                Some(var).filter(|&var| fragment.certain.contains(var))
+            }
+            _ => None,
+        };
+        if let Some(key) = key.filter(|&key| is_leaving && is_growing && pushdown.filters_by(key)) {
+            let required = RequiredProperties { cap: None, ..pushdown.required().and(&kept) };
+            fragment = self.move_home(fragment, key, true, &required).await?;
+            if is_surprise(step.rows_before, fragment.rows) {
+                progress.put(step.fragment, fragment, step.fragment);
+                return Ok(false);
+            }
+            let reach = Reach { optionals: false, ..reach };
+            fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
+        }
+        progress.parts[step.fragment] = Part::Fragment(fragment);
+        Ok(true)
     }
 
     /// Returns false if the steps that were to follow should be thought over.
@@ -320,7 +403,14 @@ impl Coordinator<'_> {
         let triple = match progress.take(part) {
             Part::Triple(triple) => triple,
             Part::Member(member) => {
-                let fragment = self.join(fragment, member, &progress.required(required)).await?;
+                let mut fragment = self.join(fragment, member, &progress.required(required)).await?;
+                // A union of stars was not planned, so the only estimate of it is the step's.
+                if matches!(
+                    fragment.branches.first().and_then(|branch| branch.ops.last()),
+                    Some(Op::Union(_))
+                ) {
+                    fragment.rows = step.rows;
+                }
                 let is_as_planned = !is_surprise(step.rows, fragment.rows);
                 progress.put(step.fragment, fragment, part);
                 return Ok(is_as_planned);
@@ -348,12 +438,16 @@ impl Coordinator<'_> {
             return Ok(true);
         }
 
-        // A scan for objects alone reads them in order, and on the shards that have their text.
+        // A scan for objects alone reads them in order. It also reads them on the shards that have their text, which
+        // is what a filter on that text needs.
         let is_new = |slot: Slot| slot.var().is_some_and(|var| !fragment.vars.contains(var));
         let is_read = |slot: Slot| slot.var().is_some_and(|var| after.vars.contains(var));
+        let reads_object_text = |(filter, read): &(&Expr, VarSet)| {
+            filter.reads_text() && triple.object.var().is_some_and(|var| *read == VarSet::of(var))
+        };
         let lists_objects = is_new(triple.subject)
             && is_new(triple.object)
-            && !is_read(triple.subject)
+            && (!is_read(triple.subject) || progress.filters.iter().any(reads_object_text))
             && is_read(triple.object);
         let side = if lists_objects { Side::Object } else { side_of(triple, step.side, &fragment.certain) };
         let was_at = fragment.site();
@@ -374,7 +468,10 @@ impl Coordinator<'_> {
         if fan_out > EXPANSION_MIN && !fragment.vars.is_subset(&triple.vars().collect()) {
             fragment = fragment.combine(required.counted);
         }
-        let fragment = Fragment { rows, ..self.match_here(fragment, triple, side, &after).await? };
+        let mut fragment = Fragment { rows, ..self.match_here(fragment, triple, side, &after).await? };
+        for column in progress.atoms[part].columns.iter().filter(|column| after.vars.contains(column.var)) {
+            fragment.limit_values(column.var, column.distinct);
+        }
         progress.put(step.fragment, fragment, part);
         Ok(true)
     }

@@ -6,7 +6,8 @@
 //!
 //! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
 //! places each one. `correlate` has `OPTIONAL`, `EXISTS`, `MINUS` and `SERVICE`, `equality` the joins on `=`,
-//! `closure` the paths, `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
+//! `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
+//! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
 
 mod answer;
@@ -21,8 +22,10 @@ mod explain;
 mod fragment;
 mod group;
 mod moves;
+mod pushdown;
 mod replicate;
 mod stage;
+mod star;
 mod statistics;
 mod summary;
 mod triple;

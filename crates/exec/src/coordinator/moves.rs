@@ -15,6 +15,12 @@ const ROWS_PER_RECEIVER: f64 = 20_000.0;
 const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
 /// Leaving the larger side where it is saves a stage, which is worth shipping this many more rows.
 const STAGE_ROWS: f64 = 4_000.0;
+/// So many seeks cost about as much as a stage.
+const REPEATED_SEEKS_MAX: f64 = 500.0;
+/// Up to this many rows are tested for hubs whenever they are sent home, in case their incoming edges are wanted later.
+const HUB_TESTED_ROWS_MAX: f64 = 20_000.0;
+/// Up to this many rows are sent to their key's shard whole, which costs less than a stage that sends only the keys.
+const HOMED_ROWS_MAX: f64 = 20_000.0;
 
 impl Coordinator<'_> {
     /// A fragment that may be copied.
@@ -28,6 +34,37 @@ impl Coordinator<'_> {
             return self.run(fragment.trim(required), Route::Stay).await;
         }
         Ok(fragment)
+    }
+
+    /// As [`Coordinator::share`], for rows whose `keys` are about to be looked up. The stage that stores them also
+    /// takes them to the key's shard, if there is one key and they are few. Rows that cost less than a stage to find
+    /// are not stored at all: each of their `readers` finds them again.
+    pub(super) async fn share_by(
+        &mut self,
+        mut fragment: Fragment,
+        keys: &VarSet,
+        readers: usize,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        if let [key] = keys.to_vec()[..]
+            && fragment.certain.contains(key)
+            && fragment.rows <= self.tuned(HOMED_ROWS_MAX)
+            && (fragment.location != Location::Unplaced || fragment.has_work())
+        {
+            fragment = self.move_home(fragment, key, true, required).await?;
+        }
+        if fragment.cost_to_repeat() * (readers as f64 - 1.0) <= self.tuned(REPEATED_SEEKS_MAX) {
+            return Ok(fragment);
+        }
+        if let Location::Home { var, hub_free: false } = fragment.location
+            && keys.contains(var)
+            && fragment.has_work()
+            && self.shards() > 1
+        {
+            // The rows stay where they are, and the stage finds out whether any is a hub.
+            return self.run(fragment.trim(required), Route::Home { var, count_hubs: true }).await;
+        }
+        self.share(fragment, required).await
     }
 
     /// Runs a pipeline that has grown too long, so that the next operator starts a new one.
@@ -117,6 +154,7 @@ impl Coordinator<'_> {
             };
             return Ok(Self::place(fragment, Location::Home { var, hub_free }, cut));
         }
+        let count_hubs = count_hubs || fragment.rows <= self.tuned(HUB_TESTED_ROWS_MAX);
         self.run(fragment.trim(required), Route::Home { var, count_hubs }).await
     }
 
@@ -148,9 +186,14 @@ impl Coordinator<'_> {
     }
 
     /// Some shards to share `rows` rows. They differ from one exchange to the next, to spread the work.
-    /// Deputies come first, since rows for any other shard would pass through them.
+    /// Shuffle relays come first, since rows for any other shard would pass through them.
     pub(super) fn receivers(&self, rows: f64) -> Vec<ShardIndex> {
         let header = &self.context.header;
+        let count = (rows / self.tuned(ROWS_PER_RECEIVER)).ceil().max(1.0) as usize;
+        // A few rows come back with the reports anyway, and a task on this node's own shard costs no message.
+        if count == 1 && header.cells.shuffle_relay(self.near_shard) == self.near_shard {
+            return vec![self.near_shard];
+        }
         let first = header.id.nonce.wrapping_add(u64::from(self.next_number) * 7_919) as usize;
         let (mut shuffle_relays, mut others): (Vec<_>, Vec<_>) =
             (0..self.shards() as ShardIndex).partition(|&shard| header.cells.shuffle_relay(shard) == shard);
@@ -158,7 +201,6 @@ impl Coordinator<'_> {
             let turn = first % shards.len().max(1);
             shards.rotate_left(turn);
         }
-        let count = (rows / self.tuned(ROWS_PER_RECEIVER)).ceil().max(1.0) as usize;
         shuffle_relays.into_iter().chain(others).take(count).collect()
     }
 
@@ -166,19 +208,39 @@ impl Coordinator<'_> {
     pub(super) async fn reduce(&mut self, fragment: Fragment, keys: &VarSet, fold: Fold) -> Result<Fragment> {
         let op =
             |fold, complete| Op::Reduce(Reduce { keys: keys.to_vec(), fold, complete, finishes: complete });
-        let fragment = if fragment.branches.len() == 1 && (fragment.is_grouped_by(keys) || self.shards() == 1)
-        {
+        let fragment = if self.is_gathered(&fragment, keys) {
             fragment
         } else {
-            self.gather(fragment.then(op(fold.before_shipping(), false)).narrowed(keys), keys).await?
+            self.gather_partials(fragment.then(op(fold.before_shipping(), false)).narrowed(keys), keys)
+                .await?
         };
-        Ok(Fragment { may_repeat: false, ..fragment.then(op(fold, true)).narrowed(keys) })
+        let rows = fragment.groups(keys);
+        Ok(Fragment { may_repeat: false, rows, ..fragment.then(op(fold, true)).narrowed(keys) })
+    }
+
+    /// Whether rows that agree on `keys` are sure to be in one task.
+    pub(super) fn is_gathered(&self, fragment: &Fragment, keys: &VarSet) -> bool {
+        fragment.branches.len() == 1 && (fragment.is_grouped_by(keys) || self.shards() == 1)
+    }
+
+    /// As [`Coordinator::gather`], after each task has folded its own rows that agree on `keys`.
+    pub(super) async fn gather_partials(&mut self, partials: Fragment, keys: &VarSet) -> Result<Fragment> {
+        let tasks = partials.shards(self.near_shard).len() * partials.branches.len();
+        let rows = partials.rows.min(partials.groups(keys) * tasks as f64);
+        self.gather(Fragment { rows, ..partials }, keys).await
     }
 
     /// Brings rows that agree on `keys` into one task.
     pub(super) async fn gather(&mut self, fragment: Fragment, keys: &VarSet) -> Result<Fragment> {
         let shards = self.receivers(if keys.is_empty() { 1.0 } else { fragment.rows });
-        self.run(fragment, Route::Hash { vars: keys.to_vec(), shards }).await
+        let route = match keys.to_vec()[..] {
+            // A key's own shard has its text and its triples, which are often wanted next.
+            [var] if shards.len() > 1 && 2 * shards.len() >= self.shards() => {
+                Route::Home { var, count_hubs: false }
+            }
+            _ => Route::Hash { vars: keys.to_vec(), shards },
+        };
+        self.run(fragment, route).await
     }
 
     /// Each different combination of `vars` once.
@@ -226,6 +288,19 @@ impl Coordinator<'_> {
             JoinKind::Mark(_) | JoinKind::Minus { .. } => RequiredProperties::set_of(shared),
         };
         let mut right = right.trim(&right_want);
+        let follow = |fragment: &Fragment| match &fragment.location {
+            _ if !fragment.is_grouped_by(keys) => None,
+            Location::Home { var, .. } => Some(Route::Home { var: *var, count_hubs: false }),
+            Location::Hashed { vars, shards } => {
+                Some(Route::Hash { vars: vars.clone(), shards: shards.clone() })
+            }
+            _ => None,
+        };
+        // If the keys say where each row of `left` is, every row of `right` is needed on one shard only.
+        if let Some(route) = follow(&left) {
+            let right = self.run(right, route).await?;
+            return Ok(self.probe(left, right, keys, kind));
+        }
         let targets = left.shards(self.near_shard);
         if right.rows * targets.len() as f64 > self.tuned(BLIND_BROADCAST_ROWS_MAX) && targets.len() > 1 {
             right = self.share(right, &right_want).await?;
@@ -239,22 +314,10 @@ impl Coordinator<'_> {
             }
             Route::To(targets)
         } else {
-            let follow = |fragment: &Fragment| match &fragment.location {
-                _ if !fragment.is_grouped_by(keys) => None,
-                Location::Home { var, .. } => Some(Route::Home { var: *var, count_hubs: false }),
-                Location::Hashed { vars, shards } => {
-                    Some(Route::Hash { vars: vars.clone(), shards: shards.clone() })
-                }
-                _ => None,
-            };
-            if let Some(route) = follow(&left) {
-                route
-            } else {
-                let shards = self.receivers(left.rows + right.rows);
-                let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), shards });
-                left = self.run(left.trim(&left_want), route.clone()).await?;
-                route
-            }
+            let shards = self.receivers(left.rows + right.rows);
+            let route = follow(&right).unwrap_or(Route::Hash { vars: keys.to_vec(), shards });
+            left = self.run(left.trim(&left_want), route.clone()).await?;
+            route
         };
         let right = self.run(right, route).await?;
         Ok(self.probe(left, right, keys, kind))

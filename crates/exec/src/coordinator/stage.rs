@@ -87,18 +87,21 @@ impl Coordinator<'_> {
             _grant: grant,
         }));
         let may_repeat = fragment.may_repeat || (was_combined && tally.senders > 1);
-        Ok(Fragment {
+        let mut stored = Fragment {
             certain: fragment.certain,
             may_repeat,
-            ..Fragment::new(start, fragment.vars, location, tally.rows as f64)
-        })
+            value_counts: fragment.value_counts,
+            ..Fragment::new(start, fragment.vars.clone(), location, tally.rows as f64)
+        };
+        fragment.vars.iter().for_each(|var| stored.limit_values(var, tally.rows as f64));
+        Ok(stored)
     }
 
     /// Makes the tasks of a stage, and a message for each cell that has any.
     fn divide(&mut self, branches: Vec<Branch>, route: &Route) -> (Arc<Output>, Vec<RunCell>) {
         // The relations are held until all tasks are made, so that no branch takes itself for their last reader.
         let (mut pipelines, mut tasks, mut relations) = (Vec::new(), Vec::new(), Vec::new());
-        for Branch { start, ops, builds, width } in branches {
+        for Branch { start, ops, builds, width, .. } in branches {
             relations.extend(self.add_tasks(start, builds, pipelines.len(), &mut tasks));
             pipelines.push(Arc::new(Pipeline { ops, width }));
         }

@@ -5,20 +5,20 @@
 //! further keys of a grouping and of `DISTINCT`, and a `LIMIT` counts within each combination of them.
 
 use hexad_model::Result;
-use hexad_plan::{Aggregate, Plan, Select, Var, VarSet, rank_order};
+use hexad_plan::{Aggregate, Plan, Select, SortKey, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
-use super::fragment::Start;
+use super::fragment::{FILTER_CAP_FACTOR, Start};
 use super::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::operator::{Fold, Function, Op, Reduce};
+use crate::operator::{Fold, Function, Op, Ranking, Reduce};
 use crate::protocol::{ENTRY, Route, ShardIndex, Source};
 use crate::rows::Batch;
 
 /// A `LIMIT` up to this is kept in memory by each task, which then ships no more than that.
 const TOP_ROWS_MAX: f64 = 10_000.0;
-/// Under a `LIMIT` without an order, each task first stops after this many rows. If that leaves too few, the
+/// Under a `LIMIT` without an order, the tasks of a stage first stop after about this many rows in all. If that leaves too few, the
 /// pattern is evaluated again with a larger cap; the caps grow so fast that the last try outweighs the rest.
-const FIRST_CAP_ROWS: f64 = 4_096.0;
+const FIRST_CAP_ROWS: f64 = 512.0;
 const CAP_GROWTH: u64 = 64;
 
 impl Coordinator<'_> {
@@ -53,6 +53,7 @@ impl Coordinator<'_> {
             counted,
             cap: None,
             outer,
+            ranked_by: None,
         };
         let fragment = self.join(seed, input, &required).await?;
 
@@ -75,8 +76,32 @@ impl Coordinator<'_> {
             aggregates.iter().map(|aggregate| aggregate.distinct.as_ref()).collect();
         feeds.sort_unstable();
         feeds.dedup();
-        let mut groups = if feeds.iter().all(Option::is_none) && order.is_empty() && tested_rows.is_none() {
-            self.reduce(fragment, &keys, fold(&|_| true)).await?
+        let mut groups = if feeds.len() <= 1 && order.is_empty() && tested_rows.is_none() {
+            let rows = match feeds.first().copied().flatten() {
+                Some(vars) => self.distinct(fragment, &keys.with(vars.iter().copied())).await?,
+                None => fragment,
+            };
+            let fold = if aggregates.iter().all(|aggregate| aggregate.argument.is_none()) {
+                Fold::Count(aggregates.iter().map(|aggregate| aggregate.var).collect())
+            } else {
+                fold(&|_| true)
+            };
+            self.reduce(rows, &keys, fold).await?
+        } else if let ([None, Some(vars)], [], None) = (&feeds[..], order, &tested_rows) {
+            // Once equal values have met, each task feeds the plain functions and then the `DISTINCT` ones.
+            let (mut rows, distinct) = (fragment, keys.with(vars.iter().copied()));
+            if !self.is_gathered(&rows, &distinct) {
+                rows = self.gather(rows.trim(&required), &distinct).await?;
+            }
+            let once =
+                Reduce { keys: distinct.to_vec(), fold: Fold::Nothing, complete: true, finishes: true };
+            let arms = vec![
+                vec![op(fold(&|aggregate| aggregate.distinct.is_none()), false, false)],
+                vec![Op::Reduce(once), op(fold(&|aggregate| aggregate.distinct.is_some()), false, false)],
+            ];
+            rows.vars.extend(distinct.iter());
+            let partials = rows.then(Op::Union(arms)).narrowed(&keys);
+            self.merge_partials(partials, &keys, op(fold(&|_| true), true, true)).await?
         } else {
             // The rows as they are, and each set of distinct arguments, feed their own functions.
             let rows = if feeds.len() > 1 { self.share(fragment, &required).await? } else { fragment };
@@ -106,7 +131,7 @@ impl Coordinator<'_> {
                 // An ordered group leaves as one partial result, because several could arrive in any order.
                 partials.push(rows.then(op(fold(&is_fed), is_ordered, false)).narrowed(&keys));
             }
-            self.gather(Fragment::union(partials), &keys).await?.then(op(fold(&|_| true), true, true))
+            self.merge_partials(Fragment::union(partials), &keys, op(fold(&|_| true), true, true)).await?
         };
         if keys.is_empty() && groups.is_empty() {
             let nothing = Start::Given(vec![(self.near_shard, Source::Rows(Batch::default()))]);
@@ -118,6 +143,14 @@ impl Coordinator<'_> {
         Ok(Fragment { rows, may_repeat: false, ..groups.binds(&results, &VarSet::default()) })
     }
 
+    /// Brings each group's partial results into one task, unless they are there already, and applies `merge`.
+    async fn merge_partials(&mut self, mut partials: Fragment, keys: &VarSet, merge: Op) -> Result<Fragment> {
+        if !self.is_gathered(&partials, keys) {
+            partials = self.gather_partials(partials, keys).await?;
+        }
+        Ok(partials.then(merge))
+    }
+
     /// Brings each group's rows into one task, sorted by `order`. Of rows that agree on `distinct`, the first stays.
     async fn sorted_in_groups(
         &mut self,
@@ -126,7 +159,12 @@ impl Coordinator<'_> {
         distinct: Option<&VarSet>,
         order: &[Var],
     ) -> Result<Fragment> {
-        let mut rows = rows.then(Op::SortKeys { partition: Vec::new(), keys: rank_order(order), top: None });
+        let mut rows = rows.then(Op::SortKeys {
+            partition: Vec::new(),
+            keys: rank_order(order),
+            top: None,
+            distinct: None,
+        });
         if let Some(vars) = distinct {
             rows = self.reduce(rows, vars, Fold::LeastNote).await?;
         }
@@ -160,9 +198,11 @@ impl Coordinator<'_> {
     /// Sends the solutions to one place, where [`final_ops`] are still to be applied.
     pub(super) async fn select_at(&mut self, select: &Select, place: ShardIndex) -> Result<Fragment> {
         let needed = select.rows_needed();
+        let first_cap = self.tuned(FIRST_CAP_ROWS) / (self.shards() as f64).sqrt()
+            * if select.distinct { FILTER_CAP_FACTOR } else { 1.0 };
         let mut cap = needed
             .filter(|_| select.order.is_empty())
-            .map(|needed| needed.saturating_mul(2).max(self.tuned(FIRST_CAP_ROWS) as u64).max(1));
+            .map(|needed| needed.saturating_mul(2).max(first_cap as u64).max(1));
         let enclosing = self.truncated;
         loop {
             self.truncated = false;
@@ -186,19 +226,28 @@ impl Coordinator<'_> {
         outer: &VarSet,
     ) -> Result<Fragment> {
         let (columns, sorted_by) = (outer.with(select.columns.iter().copied()), select.sorted_by());
+        // Each partition has a slice of its own, so no task can tell that it has enough.
+        let is_partitioned = select.is_positional() && !outer.is_empty();
+        let needed = select.rows_needed().filter(|_| !is_partitioned);
+        let distinct_first = select.distinct && sorted_by.is_subset(&columns);
+        let distinct_last = select.distinct && !distinct_first;
+        let top = needed
+            .filter(|needed| *needed <= self.tuned(TOP_ROWS_MAX) as u64 && !distinct_last)
+            .map(|needed| needed as usize);
+        let distinct_in_top = top.is_some() && is_distinct_top(select);
+        let ranked_by = match select.order.first().map(|key| &key.formula.expr) {
+            Some(Expr::Column(var)) if top.is_some() => Some(*var),
+            _ => None,
+        };
         let mut required = RequiredProperties {
+            ranked_by,
             vars: columns.union(&sorted_by),
             counted: !select.distinct,
             cap,
             outer: outer.clone(),
         };
         let mut fragment = self.join(seed, &select.input, &required).await?;
-        // Each partition has a slice of its own, so no task can tell that it has enough.
-        let is_partitioned = select.is_positional() && !outer.is_empty();
-        let needed = select.rows_needed().filter(|_| !is_partitioned);
-
-        let distinct_first = select.distinct && sorted_by.is_subset(&columns);
-        if distinct_first {
+        if distinct_first && !distinct_in_top {
             fragment = self
                 .distinct(
                     cap.into_iter().fold(fragment, |fragment, cap| fragment.then(Op::Truncate(cap))),
@@ -221,17 +270,46 @@ impl Coordinator<'_> {
             fragment = self.run_tests(fragment, &key.formula, &required).await?;
         }
         let keys = select.order.iter().map(|key| (key.formula.expr.clone(), key.descending)).collect();
-        let distinct_last = select.distinct && !distinct_first;
-        let top = needed
-            .filter(|needed| *needed <= self.tuned(TOP_ROWS_MAX) as u64 && !distinct_last)
-            .map(|needed| needed as usize);
-        let fragment =
-            fragment.then(Op::SortKeys { partition: outer.to_vec(), keys, top }).project(&projected);
+        if let (Some(var), Some(top)) = (ranked_by, top) {
+            let ranking = Ranking { var, descending: select.order[0].descending, top };
+            fragment.branches.iter_mut().for_each(|branch| ranking.push_down(&mut branch.ops));
+        }
+        let fragment = fragment
+            .then(Op::SortKeys {
+                partition: outer.to_vec(),
+                keys,
+                top,
+                distinct: distinct_in_top.then(|| columns.to_vec()),
+            })
+            .project(&projected);
         if distinct_last { self.reduce(fragment, &columns, Fold::LeastNote).await } else { Ok(fragment) }
     }
 }
 
+/// Whether it asks for the first few distinct rows, in an order that depends on nothing but those rows. Each task can
+/// then find its own first few, and equal rows need to meet only at the end.
+fn is_distinct_top(select: &Select) -> bool {
+    let is_plain = |key: &SortKey| key.formula.tests.is_empty() && !key.formula.is_volatile();
+    select.distinct
+        && !select.order.is_empty()
+        && select.rows_needed().is_some_and(|needed| needed <= TOP_ROWS_MAX as u64)
+        && select.order.iter().all(is_plain)
+        && select.sorted_by().is_subset(&select.columns.iter().copied().collect())
+}
+
 pub(super) fn final_ops(select: &Select) -> Vec<Op> {
     let sort = (!select.order.is_empty()).then_some(Op::Sort);
-    sort.into_iter().chain([Op::Slice { offset: select.offset, limit: select.limit }]).collect()
+    let distinct = is_distinct_top(select).then(|| {
+        Op::Reduce(Reduce {
+            keys: select.columns.iter().copied().collect::<VarSet>().to_vec(),
+            fold: Fold::LeastNote,
+            complete: true,
+            finishes: true,
+        })
+    });
+    distinct
+        .into_iter()
+        .chain(sort)
+        .chain([Op::Slice { offset: select.offset, limit: select.limit }])
+        .collect()
 }

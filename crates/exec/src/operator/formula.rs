@@ -2,13 +2,13 @@
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_model::{Id, Result, Term, TermRef};
+use hexad_model::{Id, Result, Term, TermKind, TermRef};
 use hexad_plan::Var;
-use hexad_sparql::{Computed, Evaluator, Expr};
+use hexad_sparql::{Comparison, Computed, Evaluator, Expr, compare_ids};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Rows, map, truth};
+use super::{Rows, truth};
 use crate::budget::Grant;
 use crate::rows::Batch;
 use crate::worker::{Context, Terms};
@@ -103,30 +103,79 @@ pub(super) fn work(terms: &Terms) -> usize {
     terms.rows.len() * if terms.list.is_empty() { 1 } else { TEXT_ROW_WORK }
 }
 
-/// A bare `EXISTS` or `NOT EXISTS` has been decided already: its column, and the value that passes.
-fn outcome_tested(expr: &Expr) -> Option<(Var, Id)> {
+/// Which rows pass, if their ids decide that in every row and none is an error. It works a column at a time.
+fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
+    fn each<T>(
+        values: impl ExactSizeIterator<Item = T>,
+        test: impl Fn(T) -> Option<bool>,
+    ) -> Option<Vec<bool>> {
+        let mut passed = Vec::with_capacity(values.len());
+        for value in values {
+            passed.push(test(value)?);
+        }
+        Some(passed)
+    }
+    if let Some((var, comparison, constant)) = expr.as_bound() {
+        return each(batch.get(var)?.iter(), |&id| Some(comparison.holds(compare_ids(id, constant)?)));
+    }
     match expr {
-        Expr::Exists(var) => Some((*var, truth(true))),
-        Expr::Not(operand) if let Expr::Exists(var) = **operand => Some((var, truth(false))),
+        Expr::Not(operand) => {
+            let mut passed = test_by_ids(operand, batch)?;
+            passed.iter_mut().for_each(|passes| *passes = !*passes);
+            Some(passed)
+        }
+        Expr::Bound(var) => each(batch.column(*var).iter(), |id| Some(id.is_bound())),
+        // The outcome of an `EXISTS` has been found already.
+        Expr::Exists(var) => each(batch.get(*var)?.iter(), |&id| Some(id == truth(true))),
+        Expr::SameTerm(pair) => match **pair {
+            [Expr::Column(a), Expr::Column(b)] => each(batch.get(a)?.iter().zip(batch.get(b)?), |(a, b)| {
+                (a.is_bound() && b.is_bound()).then_some(a == b)
+            }),
+            [Expr::Column(var), Expr::Inline(other)] => {
+                each(batch.get(var)?.iter(), |&id| id.is_bound().then_some(id == other))
+            }
+            _ => None,
+        },
+        Expr::Compare(comparison, pair) if let [Expr::Column(a), Expr::Column(b)] = **pair => {
+            each(batch.get(a)?.iter().zip(batch.get(b)?), |(&a, &b)| {
+                // Literals are equal by value, but an IRI or a blank node equals only itself.
+                let has_resource = a.kind()?.min(b.kind()?) != TermKind::Literal;
+                if has_resource && *comparison == Comparison::Equal {
+                    return Some(a == b);
+                }
+                Some(comparison.holds(compare_ids(a, b)?))
+            })
+        }
         _ => None,
     }
 }
 
 pub(super) fn filter<'a>(context: &'a Context, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
-    if let Some((var, wanted)) = outcome_tested(expr) {
-        return map(input, move |batch| {
-            let outcomes = batch.column(var).into_owned();
-            batch.filter(|row| outcomes[row] == wanted)
-        });
-    }
     Box::pin(try_stream! {
-        let (mut metered, vars) = (Metered::new(context, expr)?, expr.columns_needing_terms());
+        let (mut metered, vars) = (None, expr.columns_needing_terms());
+        let depends_on_one_term = expr.columns().len() == 1 && expr.is_deterministic();
         for await batch in separately(context, expr, input) {
-            let (batch, mut passed) = (batch?, Vec::new());
+            let batch = batch?;
+            let mut passed = test_by_ids(expr, &batch).unwrap_or_default();
+            context.pace(passed.len() / 4).await?;
             while passed.len() < batch.len {
+                let metered = match &mut metered {
+                    Some(metered) => metered,
+                    None => metered.insert(Metered::new(context, expr)?),
+                };
                 let terms = context.terms(&batch, &vars, passed.len()).await?;
+                // A join repeats its terms, and each needs to be tested only once.
+                let cells = terms.columns.first().filter(|_| depends_on_one_term).map_or(&[][..], |(_, cells)| cells);
+                let mut verdicts = vec![None; if cells.is_empty() { 0 } else { terms.list.len() }];
                 for row in terms.rows.clone() {
-                    passed.push(metered.evaluator.test(&Row { batch: &batch, terms: &terms, row })?);
+                    let verdict = cells.get(row - terms.rows.start).and_then(|&cell| verdicts.get_mut(cell as usize));
+                    if let Some(Some(passes)) = verdict {
+                        passed.push(*passes);
+                        continue;
+                    }
+                    let passes = metered.evaluator.test(&Row { batch: &batch, terms: &terms, row })?;
+                    verdict.into_iter().for_each(|verdict| *verdict = Some(passes));
+                    passed.push(passes);
                     metered.pay(context).await?;
                 }
                 context.pace(work(&terms)).await?;

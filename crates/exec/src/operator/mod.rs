@@ -4,6 +4,7 @@ mod formula;
 mod graph;
 mod join;
 mod matching;
+mod rank;
 mod reduce;
 mod reshape;
 mod service;
@@ -26,6 +27,7 @@ pub(crate) use self::graph::{
 };
 pub(crate) use self::join::{Join, JoinKind};
 pub(crate) use self::matching::{Graphs, Match, Place};
+pub(crate) use self::rank::Ranking;
 pub(crate) use self::reduce::{Fold, Function, Reduce};
 pub(crate) use self::service::Call;
 pub use self::service::Federation;
@@ -56,6 +58,8 @@ pub(crate) enum Op {
         row: Var,
         outcome: Option<Var>,
     },
+    /// Passes all the rows through each of several pipelines in turn.
+    Union(Vec<Vec<Op>>),
     Filter(Expr),
     Extend {
         var: Var,
@@ -83,7 +87,11 @@ pub(crate) enum Op {
         partition: Vec<Var>,
         keys: Vec<(Expr, bool)>,
         top: Option<usize>,
+        /// With `top`: rows that agree on these variables count once, and have no others.
+        distinct: Option<Vec<Var>>,
     },
+    /// Hands on the rows that are likeliest to reach the `top` of a later [`Op::SortKeys`], and drops those that cannot.
+    Rank(Ranking),
     /// Sorts by notes.
     Sort,
     Slice {
@@ -114,7 +122,13 @@ impl Op {
     pub fn scratch_ids(&self) -> usize {
         match self {
             Self::Match(_) => 8,
+            Self::Rank(_) => 5,
+            Self::SortKeys { distinct: Some(vars), .. } => 4 + vars.len(),
             Self::Nested { ops, .. } => ops.iter().map(|op| op.scratch_ids() + 4).sum(),
+            Self::Union(arms) => {
+                let scratch = |ops: &Vec<Op>| ops.iter().map(|op| op.scratch_ids() + 4).sum();
+                arms.iter().map(scratch).max().unwrap_or(0)
+            }
             _ => 0,
         }
     }
@@ -125,10 +139,23 @@ impl Op {
             Self::Match(pattern) => pattern.places.iter().any(|place| matches!(place, Place::Bound(_))),
             Self::Join(join) => !join.keys.is_empty(),
             Self::Nested { .. }
+            | Self::Union(_)
             | Self::Filter(_)
             | Self::KeepIf { .. }
             | Self::Call(_)
+            | Self::Rank(_)
             | Self::SliceEach { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it gives the same rows each time, leaves nothing behind, and costs no more than a seek for each row.
+    pub fn is_cheap_to_repeat(&self) -> bool {
+        match self {
+            Self::Match(_) | Self::Project { .. } | Self::Assign { .. } | Self::KeepIf { .. } => true,
+            Self::Reduce(reduce) => matches!(reduce.fold, Fold::Nothing | Fold::Weights),
+            Self::Filter(expr) => expr.is_deterministic() && !expr.reads_text(),
+            Self::Nested { ops, .. } => ops.iter().all(Self::is_cheap_to_repeat),
             _ => false,
         }
     }
@@ -167,14 +194,18 @@ pub(crate) fn pipeline<'a>(
         Op::Match(pattern) => matching::join_index(context, pattern, rows_wanted(position), input),
         Op::Join(join) => join::join(context, join, input),
         Op::Nested { ops, row, outcome } => join::nested(context, ops, *row, *outcome, input),
+        Op::Union(arms) => union(context, arms, rows_wanted(position), input),
         Op::Filter(expr) => formula::filter(context, expr, input),
         Op::Extend { var, expr } => formula::extend(context, *var, expr, input),
         Op::Assign { var, value } => map(input, |batch| reshape::assign(batch, *var, *value)),
         Op::KeepIf { var, bound } => map(input, |batch| reshape::keep_if(batch, *var, *bound)),
         Op::Project { vars, counted } => map(input, |batch| reshape::project(batch, vars, *counted)),
         Op::Reduce(reduce) => reduce::reduce(context, reduce, input, 0),
-        Op::SortKeys { partition, keys, top } => sort::with_keys(context, partition, keys, *top, input),
+        Op::SortKeys { partition, keys, top, distinct } => {
+            sort::with_keys(context, partition, keys, *top, distinct.as_deref(), input)
+        }
         Op::Call(call) => service::call(context, call, input),
+        Op::Rank(ranking) => rank::best_first(context, *ranking, input),
         Op::Sort => sort::sort(context, input),
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit, input),
         Op::SliceEach { partition, offset, limit } => reshape::slice_each(partition, *offset, *limit, input),
@@ -182,6 +213,21 @@ pub(crate) fn pipeline<'a>(
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),
         Op::Graph(op) => op.apply(context, input),
         Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),
+    })
+}
+
+fn union<'a>(context: &'a Context, arms: &'a [Vec<Op>], last_rows: usize, mut input: Rows<'a>) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let mut buffer = context.buffer();
+        while let Some(batch) = input.try_next().await? {
+            buffer.push(batch)?;
+        }
+        context.count_spill(&buffer);
+        for (ops, rows) in arms.iter().zip(std::iter::repeat_n(Arc::new(buffer), arms.len())) {
+            for await batch in pipeline(context, ops, read(context, rows), last_rows) {
+                yield batch?;
+            }
+        }
     })
 }
 

@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Inline, Result, Term};
 use hexad_plan::Var;
-use hexad_sparql::{Accumulator, AggregateKind, Expr, Row as _};
+use hexad_sparql::{Accumulator, AggregateKind, Computed, Expr, Row as _};
 use serde::{Deserialize, Serialize};
 
 use super::formula::{Metered, Row, Values, work};
@@ -52,6 +52,8 @@ pub(crate) struct Reduce {
 pub(crate) enum Fold {
     Nothing,
     Weights,
+    /// Adds up the weights too, and finishes by binding each of these variables to the sum: it is `COUNT(*)`.
+    Count(Vec<Var>),
     /// Keeps the least sort key, which is `DISTINCT` after `ORDER BY`.
     LeastNote,
     /// Takes rows, or partial results as notes. With no keys, a complete one always gives a row.
@@ -65,10 +67,12 @@ impl Fold {
 
     /// `COUNT(*)` needs only the rows' weights, which are far smaller and quicker than partial aggregates.
     pub fn before_shipping(&self) -> Self {
-        match self {
-            Self::Aggregates(functions) if functions.iter().all(|it| it.argument.is_none()) => Self::Weights,
-            _ => self.clone(),
-        }
+        if let Self::Count(_) = self { Self::Weights } else { self.clone() }
+    }
+
+    /// Whether it is a `GROUP BY`, which without keys has one group even if there is no row.
+    pub fn is_grouping(&self) -> bool {
+        matches!(self, Self::Count(_) | Self::Aggregates(_))
     }
 }
 
@@ -99,7 +103,7 @@ pub(super) fn reduce<'a>(
 ) -> Rows<'a> {
     Box::pin(try_stream! {
         let (mut groups, mut grant, mut parts) = (Groups::new(spec), context.grant(), None);
-        if spec.complete && spec.keys.is_empty() && matches!(spec.fold, Fold::Aggregates(_)) {
+        if spec.complete && spec.keys.is_empty() && spec.fold.is_grouping() {
             groups.number(&Batch::blank(1));
         }
         let (mut rows_to_pass, sample_rows) = (None, context.engine.tuned(SAMPLE_ROWS).ceil() as usize);
@@ -222,6 +226,12 @@ impl<'a> Groups<'a> {
     fn number(&mut self, batch: &Batch) -> Vec<u32> {
         let before = self.table.len();
         let numbers = self.table.insert(batch);
+        if let Fold::Weights | Fold::Count(_) = self.spec.fold {
+            self.weights.resize(self.table.len(), 0);
+        }
+        if self.functions().is_empty() {
+            return numbers;
+        }
         for _ in before..self.table.len() {
             self.accumulators
                 .extend(self.functions().iter().map(|function| Accumulator::new(&function.kind)));
@@ -235,8 +245,7 @@ impl<'a> Groups<'a> {
         let rows = numbers.iter().map(|&number| number as usize).enumerate();
         match &self.spec.fold {
             Fold::Nothing => {}
-            Fold::Weights => {
-                self.weights.resize(self.table.len(), 0);
+            Fold::Weights | Fold::Count(_) => {
                 for (row, group) in rows {
                     self.weights[group] = add(self.weights[group], batch.weight(row))?;
                 }
@@ -290,6 +299,17 @@ impl<'a> Groups<'a> {
             return (0..batch.len)
                 .try_for_each(|row| self.accumulators[slot(row)].add(anything, None, batch.weight(row)));
         };
+        // Numbers and dates are held in their ids, and need neither text nor an evaluator.
+        if let Expr::Column(var) = *argument
+            && let Some(ids) = batch.get(var)
+            && ids.iter().all(|id| id.is_inline())
+            && !matches!(function.kind, AggregateKind::GroupConcat { .. })
+        {
+            for (row, &id) in ids.iter().enumerate() {
+                self.change(slot(row), |accumulator| accumulator.add(id, None, batch.weight(row)))?;
+            }
+            return Ok(());
+        }
         let vars = match argument {
             _ if function.kind.needs_terms() => argument.columns(),
             Expr::Column(_) => Vec::new(),
@@ -336,7 +356,7 @@ impl<'a> Groups<'a> {
         let (mut batch, mut notes) = (self.table.keys(groups.clone()), Notes::default());
         match &self.spec.fold {
             Fold::Nothing => return batch,
-            Fold::Weights => {
+            Fold::Weights | Fold::Count(_) => {
                 let weights = &self.weights[groups];
                 batch.weights = weights.iter().any(|weight| *weight != 1).then(|| weights.to_vec());
                 return batch;
@@ -354,6 +374,18 @@ impl<'a> Groups<'a> {
     }
 
     async fn finished(&self, context: &Context, groups: Range<usize>) -> Result<Batch> {
+        if let Fold::Count(vars) = &self.spec.fold {
+            let mut counts = Values::default();
+            for &count in &self.weights[groups.clone()] {
+                let id = i64::try_from(count).ok().and_then(|count| Inline::Integer(count).id());
+                let long = || Computed::Term(Term::typed(&count.to_string(), Inline::Integer(0).datatype()));
+                if counts.push(Some(id.map_or_else(long, Computed::Id))) {
+                    counts.number(context).await?;
+                }
+            }
+            let counts = std::iter::repeat_n(counts.finish(context).await?, vars.len());
+            return Ok(self.table.keys(groups).bind(vars.iter().copied().zip(counts)));
+        }
         let Fold::Aggregates(functions) = &self.spec.fold else { return Ok(self.partial(groups)) };
         let mut batch = self.table.keys(groups.clone());
         for (position, function) in functions.iter().enumerate() {

@@ -9,12 +9,12 @@ use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::Result;
 use hexad_plan::Var;
-use hexad_sparql::{Expr, sort_key};
+use hexad_sparql::{Expr, ordinal, sort_key};
 
 use super::formula::{Metered, Row, separately};
 use super::{Rows, SPILL_PARTS};
 use crate::budget::Grant;
-use crate::rows::{Batch, Buffer, Notes};
+use crate::rows::{Batch, Buffer, Notes, Table};
 use crate::worker::Context;
 
 /// Keys can be long, so they are built for few rows at a time.
@@ -38,8 +38,10 @@ pub(super) fn with_keys<'a>(
     partition: &'a [Var],
     keys: &'a [(Expr, bool)],
     top: Option<usize>,
+    distinct: Option<&'a [Var]>,
     input: Rows<'a>,
 ) -> Rows<'a> {
+    let ranked_by = if let Some((Expr::Column(var), _)) = keys.first() { Some(*var) } else { None };
     let random_key = keys.iter().find(|(expr, _)| !expr.is_deterministic());
     let mut input = random_key.into_iter().fold(input, |input, (expr, _)| separately(context, expr, input));
     Box::pin(try_stream! {
@@ -49,6 +51,7 @@ pub(super) fn with_keys<'a>(
         let mut keys: Vec<Key> = keys.iter().map(prepare).collect::<Result<_>>()?;
         let (mut best, mut grant) = (Batch::default(), context.grant());
         while let Some(batch) = input.try_next().await? {
+            let batch = first_of_each(batch, distinct);
             // Pieces of the batch, the next one last, each with the number of keys that it has already.
             let mut pieces: Vec<(Batch, usize)> = batch.chunks(KEYED_ROWS_MAX).map(|rows| (rows, 0)).collect();
             pieces.reverse();
@@ -77,8 +80,12 @@ pub(super) fn with_keys<'a>(
                 };
                 if !rows.is_empty() {
                     best.append(rows);
+                    best = first_of_each(best, distinct);
                     let order = by_note(&best);
                     best = best.take(&order[..top.min(order.len())]);
+                    if let Some(ids) = ranked_by.and_then(|var| best.get(var)).filter(|ids| ids.len() == top) {
+                        *context.top_threshold.lock() = ids.last().and_then(|id| ordinal(*id));
+                    }
                 }
                 // If long keys make these too large to keep, they go on to the final sort, which can spill.
                 if !grant.try_reserve_spillable(2 * best.size_bytes()) {
@@ -87,6 +94,17 @@ pub(super) fn with_keys<'a>(
             }
         }
         yield best;
+    })
+}
+
+/// The first row with each combination of the `distinct` variables, if there are any.
+fn first_of_each(rows: Batch, distinct: Option<&[Var]>) -> Batch {
+    let Some(vars) = distinct else { return rows };
+    let (numbers, mut known) = (Table::new(vars).insert(&rows), 0);
+    Batch { weights: None, ..rows }.filter(|row| {
+        let is_new = numbers[row] == known;
+        known += u32::from(is_new);
+        is_new
     })
 }
 

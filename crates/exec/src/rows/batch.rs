@@ -127,8 +127,13 @@ impl Batch {
     }
 
     pub fn filter(self, mut keep: impl FnMut(usize) -> bool) -> Self {
-        let rows: Vec<u32> = (0..self.len as u32).filter(|&row| keep(row as usize)).collect();
-        if rows.len() == self.len { self } else { self.take(&rows) }
+        // Without a branch, which could not be predicted.
+        let (mut rows, mut kept) = (vec![0; self.len], 0);
+        for row in 0..self.len {
+            rows[kept] = row as u32;
+            kept += usize::from(keep(row));
+        }
+        if kept == self.len { self } else { self.take(&rows[..kept]) }
     }
 
     pub fn slice(&self, rows: Range<usize>) -> Self {

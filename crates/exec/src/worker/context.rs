@@ -56,6 +56,8 @@ pub(crate) struct Context {
     pub usage: Mutex<Usage>,
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
     pub(super) last_term_bytes: Mutex<usize>,
+    /// Once the task's top-k has enough rows: the [`hexad_sparql::ordinal`] of the first key of the last of them.
+    pub top_threshold: Mutex<Option<i128>>,
     inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
     working: Mutex<Working>,
 }
@@ -95,6 +97,7 @@ impl Context {
             router: Router::new(&header.routes),
             snapshot: None,
             last_term_bytes: Mutex::default(),
+            top_threshold: Mutex::default(),
             inputs: Mutex::default(),
             working: Mutex::new(Working {
                 grant,

@@ -1,11 +1,14 @@
 //! Builds joins, unions and filters so that as much as possible ends up in one [`Group`], where the order
 //! of work is free. No rule here changes the multiset of solutions.
 
+use hexad_sparql::Expr;
 use rustc_hash::FxHashSet;
 
 use crate::{Formula, Group, Kind, Plan, Triple, VarSet};
 
 const SEPARATE_FILTERS_MAX: usize = 16;
+/// Looking for the triples that two arms share takes quadratic time.
+const FACTORED_TRIPLES_MAX: usize = 32;
 
 /// A basic graph pattern is a set, so a triple pattern that is written twice is matched once.
 pub(super) fn triples(mut triples: Vec<Triple>) -> Plan {
@@ -16,7 +19,12 @@ pub(super) fn triples(mut triples: Vec<Triple>) -> Plan {
     Plan::new(Kind::Group(Group { triples, ..Group::default() }))
 }
 
-pub(super) fn union(left: Plan, right: Plan) -> Plan {
+pub(super) fn union(mut left: Plan, mut right: Plan) -> Plan {
+    if let (Kind::Group(a), Kind::Group(b)) = (&mut left.kind, &mut right.kind)
+        && let Some(common) = take_common_triples(a, b)
+    {
+        return join(triples(common), union(Plan::new(left.kind), Plan::new(right.kind)));
+    }
     let as_union = |plan: Plan| match plan.kind {
         Kind::Union(_) => plan,
         _ => Plan::new(Kind::Union(vec![plan])),
@@ -29,6 +37,25 @@ pub(super) fn union(left: Plan, right: Plan) -> Plan {
     };
     branches.extend(more);
     union
+}
+
+/// Takes out the triples that both arms of a union have, so that they are matched once: a join distributes over a
+/// union. It changes nothing unless each arm keeps some triple, and every variable that its filters read.
+fn take_common_triples(a: &mut Group, b: &mut Group) -> Option<Vec<Triple>> {
+    if [&*a, b].iter().any(|arm| !arm.members.is_empty() || arm.triples.len() > FACTORED_TRIPLES_MAX) {
+        return None;
+    }
+    let common: Vec<Triple> = a.triples.iter().copied().filter(|triple| b.triples.contains(triple)).collect();
+    let stands_alone = |arm: &Group| {
+        let own = arm.triples.iter().filter(|triple| !common.contains(triple));
+        let bound: VarSet = own.flat_map(Triple::vars).collect();
+        !bound.is_empty() && arm.filters.iter().flat_map(Expr::columns).all(|var| bound.contains(var))
+    };
+    if common.is_empty() || !stands_alone(a) || !stands_alone(b) {
+        return None;
+    }
+    [a, b].into_iter().for_each(|arm| arm.triples.retain(|triple| !common.contains(triple)));
+    Some(common)
 }
 
 /// Updates what `plan` records about its parts, for when it takes in those of `other`. [`Plan::new`] would walk

@@ -140,6 +140,13 @@ impl<'a> Model<'a> {
                     from.cost_ns + 3.0 * self.stage_ns(from.rows) + (from.rows + rows) * 2.0 * SPARSE_SEEK_NS;
                 return Some(Outcome { atoms, rows, site: Site::Scattered, cost_ns, side: Side::Subject });
             }
+            // A test of constants lets one row through or none, so a nested plan may as well start from that row.
+            Access::Nested
+                if from.rows <= 1.0 && each(from.atoms).all(|atom| self.atoms[atom].columns.is_empty()) =>
+            {
+                let alone = self.start(index);
+                return Some(Outcome { atoms, cost_ns: alone.cost_ns + from.cost_ns / 2.0, ..alone });
+            }
             _ => return None,
         };
         let known = |site| match site {

@@ -80,6 +80,8 @@ pub struct Step {
     pub action: Action,
     /// Which of a triple pattern's two copies to read.
     pub side: Side,
+    /// Where the rows are afterwards.
+    pub site: Site,
     pub rows_before: f64,
     pub rows: f64,
 }

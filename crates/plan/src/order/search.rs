@@ -178,6 +178,13 @@ fn unfold(model: &Model<'_>, names: &[usize], ways: &[Way], way: usize, steps: &
             (fragment, Action::Join { other }, ways[a].outcome.rows)
         }
     };
-    steps.push(Step { fragment, action, side: outcome.side, rows_before, rows: outcome.rows });
+    steps.push(Step {
+        fragment,
+        action,
+        side: outcome.side,
+        site: outcome.site,
+        rows_before,
+        rows: outcome.rows,
+    });
     fragment
 }

@@ -11,8 +11,6 @@ mod regex;
 mod strings;
 mod work;
 
-use std::cmp::Ordering;
-
 pub(crate) use cast::is_cast;
 use hexad_model::{Error, Id, Result, Term, TermKind, TermRef};
 use oxiri::Iri;
@@ -220,9 +218,22 @@ impl State {
             Expr::Call(Function::Str, operands) => self.value(operands.first()?, row)?.into_text(),
             Expr::Call(Function::Concat, operands) => self.concat(operands, row),
             Expr::Call(function, operands) => {
-                let arguments: Option<Vec<_>> =
-                    operands.iter().map(|operand| self.value(operand, row)).collect();
-                let value = self.call(function, &arguments?)?;
+                // The usual numbers of arguments need no allocation.
+                let value = match &operands[..] {
+                    [a] => {
+                        let arguments = [self.operand(a, row)?];
+                        self.call(function, &arguments)?
+                    }
+                    [a, b] => {
+                        let arguments = [self.operand(a, row)?, self.operand(b, row)?];
+                        self.call(function, &arguments)?
+                    }
+                    _ => {
+                        let arguments: Option<Vec<_>> =
+                            operands.iter().map(|operand| self.value(operand, row)).collect();
+                        self.call(function, &arguments?)?
+                    }
+                };
                 self.built(value)
             }
         }
@@ -282,12 +293,8 @@ fn any(truths: impl Iterator<Item = Option<bool>>) -> Option<bool> {
 
 #[inline]
 fn compare(comparison: Comparison, a: &Value<'_>, b: &Value<'_>) -> Option<bool> {
-    let holds = match comparison {
-        Comparison::Equal => return a.equals(b),
-        Comparison::Less => Ordering::is_lt,
-        Comparison::LessOrEqual => Ordering::is_le,
-        Comparison::Greater => Ordering::is_gt,
-        Comparison::GreaterOrEqual => Ordering::is_ge,
-    };
-    Some(a.meaning().compare(&b.meaning())?.is_some_and(holds))
+    if comparison == Comparison::Equal {
+        return a.equals(b);
+    }
+    Some(a.meaning().compare(&b.meaning())?.is_some_and(|order| comparison.holds(order)))
 }

@@ -29,6 +29,10 @@ const STEPS_PER_BYTE_COMPILED: usize = 16;
 /// An automaton's step usually takes a nanosecond, but can take this many times as long.
 const AUTOMATON_SLOWDOWN_MAX: usize = 16;
 
+/// Searching for a word in any case takes time in proportion to both lengths, and is not metered.
+const WORD_BYTES_MAX: usize = 32;
+const WORD_TEXT_BYTES_MAX: usize = 4 << 10;
+
 /// Where a match and then each of its groups lie in the text.
 type Spans = Vec<Option<Range<usize>>>;
 
@@ -43,6 +47,23 @@ pub(crate) fn check(pattern: &str, flags: &str) -> Result<()> {
         Err(error) => {
             Err(Error::Invalid(format!("the regular expression \"{pattern:.200}\" is invalid: {error}")))
         }
+    }
+}
+
+/// The answer, if the pattern is only a short word to search for, as most are. Compiling it would take longer than
+/// searching thousands of labels.
+fn contains_word(text: &str, pattern: &str, flags: &str) -> Option<bool> {
+    let is_word = (1..=WORD_BYTES_MAX).contains(&pattern.len())
+        && pattern.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b' ');
+    match flags {
+        "" if is_word => Some(text.contains(pattern)),
+        // Some other letters, such as the Kelvin sign, have an ASCII letter as their lower case.
+        "i" if is_word && text.len() <= WORD_TEXT_BYTES_MAX && text.is_ascii() => {
+            let (word, first) = (pattern.as_bytes(), pattern.as_bytes()[0] | 0x20);
+            let mut windows = text.as_bytes().windows(word.len());
+            Some(windows.any(|window| window[0] | 0x20 == first && window.eq_ignore_ascii_case(word)))
+        }
+        _ => None,
     }
 }
 
@@ -78,6 +99,9 @@ impl Cache {
         pattern: &str,
         flags: &str,
     ) -> Result<Option<bool>> {
+        if let Some(found) = contains_word(text, pattern, flags) {
+            return Ok(Some(found));
+        }
         self.get(work, pattern, flags)?.map(|compiled| compiled.is_match(text, work)).transpose()
     }
 
