@@ -35,10 +35,13 @@ const COPY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Hierarchy {
     numbering: Numbering,
     adjacency: Adjacency,
-    reservation: Reservation,
 }
 
 impl Hierarchy {
+    fn size_bytes(&self) -> usize {
+        self.numbering.size_bytes() + self.adjacency.size_bytes()
+    }
+
     pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
         let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
         nodes.iter().map(|&node| self.numbering.ids[node as usize])
@@ -63,35 +66,43 @@ struct EntryWeight;
 
 impl Weighter<u64, Entry> for EntryWeight {
     fn weight(&self, _: &u64, entry: &Entry) -> u64 {
-        (ENTRY_BYTES + entry.hierarchy.as_ref().map_or(0, |hierarchy| hierarchy.reservation.bytes())) as u64
+        (ENTRY_BYTES + entry.hierarchy.as_ref().map_or(0, |hierarchy| hierarchy.size_bytes())) as u64
     }
 }
 
 /// One node's copies, by a hash of their step.
-pub(crate) struct Hints(Cache<u64, Entry, EntryWeight, FxBuildHasher>);
+pub(crate) struct Hints {
+    cache: Cache<u64, Entry, EntryWeight, FxBuildHasher>,
+    _reservation: Reservation,
+}
 
 impl Hints {
     pub fn new(env: &Env) -> Self {
+        let (bytes, mut reservation) =
+            (env.memory.limit(Pool::Query) / HINTS_SHARE, env.memory.empty(Pool::Query));
+        reservation.force_grow(bytes);
         // With one shard, a single copy may take most of the room.
         let options = OptionsBuilder::new()
             .shards(1)
             .estimated_items_capacity(64)
-            .weight_capacity((env.memory.limit(Pool::Query) / HINTS_SHARE) as u64)
+            .weight_capacity(bytes as u64)
             .build()
             .expect("both capacities are set");
-        Self(Cache::with_options(options, EntryWeight, FxBuildHasher, DefaultLifecycle::default()))
+        let cache = Cache::with_options(options, EntryWeight, FxBuildHasher, DefaultLifecycle::default());
+        Self { cache, _reservation: reservation }
     }
 }
 
 impl Coordinator<'_> {
     /// The best copy of the path's edges that is worth having. `was_wrong` says that the last one has cost a round.
+    /// Only the cache accounts for its memory, so it must be dropped before the caller next waits.
     pub(super) async fn hierarchy(
         &mut self,
         path: &Path<'_>,
         was_wrong: bool,
     ) -> Result<Option<Arc<Hierarchy>>> {
         let (key, engine) = (self.key_of(path), self.context.engine.clone());
-        let cache = &engine.caches.hints.0;
+        let cache = &engine.caches.hints.cache;
         let entry = match cache.get(&key) {
             Some(entry) if !was_wrong => return Ok(entry.hierarchy),
             Some(entry) => entry,
@@ -114,7 +125,7 @@ impl Coordinator<'_> {
         let Some(hierarchy) = self.copy_hierarchy(path, edges_max).await?.map(Arc::new) else {
             return Ok(entry.hierarchy);
         };
-        if hierarchy.reservation.bytes() + ENTRY_BYTES < cache.capacity() as usize {
+        if hierarchy.size_bytes() + ENTRY_BYTES < cache.capacity() as usize {
             cache.insert(key, Entry { hierarchy: Some(hierarchy.clone()), ..entry });
         }
         Ok(Some(hierarchy))
@@ -138,9 +149,7 @@ impl Coordinator<'_> {
             meter.charge(8 * batch.len).await?;
         }
         let adjacency = Adjacency::new(numbering.len(), edges, &mut meter).await?;
-        let bytes = numbering.size_bytes() + adjacency.size_bytes();
-        let reservation = self.context.engine.env.memory.try_reserve(Pool::Query, bytes);
-        Ok(reservation.map(|reservation| Hierarchy { numbering, adjacency, reservation }))
+        Ok(Some(Hierarchy { numbering, adjacency }))
     }
 
     /// Is the same for the same step in any query. If two steps share a key, they only guess badly.

@@ -56,9 +56,9 @@ impl Explored {
     }
 
     /// `frontier`, and the unexplored nodes that `hierarchy` says it leads to. `None` if they are too many.
-    fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<&Hierarchy>) -> Option<Vec<Id>> {
+    fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<Arc<Hierarchy>>) -> Option<Vec<Id>> {
         let (mut guessed, mut next, mut edges) = (FxHashSet::from_iter(frontier.iter().copied()), 0, 0);
-        while let (Some(hierarchy), Some(&node)) = (hierarchy, frontier.get(next)) {
+        while let (Some(hierarchy), Some(&node)) = (&hierarchy, frontier.get(next)) {
             for neighbour in hierarchy.neighbours(node) {
                 edges += 1;
                 if edges % 256 == 0 && !self.make_room(edges) {
@@ -176,7 +176,7 @@ impl Coordinator<'_> {
             }
             let hierarchy =
                 if path.closure.many_steps { self.hierarchy(path, round > 0).await? } else { None };
-            let Some(nodes) = explored.guess(frontier, hierarchy.as_deref()) else { break };
+            let Some(nodes) = explored.guess(frontier, hierarchy) else { break };
             self.context.pace(nodes.len()).await?;
 
             let asked = Fragment::of(Batch::blank(nodes.len()).bind([(path.from, nodes.clone())]));
