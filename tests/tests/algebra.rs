@@ -163,7 +163,7 @@ fn negation_and_subqueries_inside_graph_do_not_visit_every_graph() {
 }
 
 #[test]
-fn minus_with_no_variable_that_is_always_shared_does_not_compare_all_pairs() {
+fn joins_with_no_variable_that_is_always_shared_do_not_compare_all_pairs() {
     let cluster = Cluster::builder().nodes(1).flag("--shards=3").memory("1GiB").start();
     let digits: String = (0..500).map(|n| format!("<d> <is> {n} . ")).collect();
     cluster.update(1, &format!("INSERT DATA {{ {digits} }}")).ok();
@@ -177,5 +177,17 @@ fn minus_with_no_variable_that_is_always_shared_does_not_compare_all_pairs() {
         let left = "?s <n> ?n VALUES ?k { 0 1 2 3 4 } OPTIONAL { ?s <even> ?e }";
         let query = format!("SELECT (SUM(?k) AS ?sum) {{ {left} MINUS {{ {right} }} }}");
         assert_eq!(cluster.select(1, &query), [[sum]], "{right}");
+    }
+
+    // Nothing shows that the right side always binds `?e`, so it cannot be a key even of the rows that bind it.
+    let left = "?s <n> ?n VALUES ?k { 0 1 2 3 4 } BIND(?n * 5 + ?k AS ?e)";
+    for (right, count) in [
+        ("MINUS { ?t <n> ?m BIND(?m + 0 AS ?e) }", "1000000"),
+        ("MINUS { ?t <n> ?m OPTIONAL { ?t <even> ?e } }", "1125000"),
+        ("OPTIONAL { SELECT (MAX(?m) AS ?e) { ?t <n> ?m } GROUP BY ?t }", "1250000"),
+        ("{ SELECT (MAX(?m) AS ?e) { ?t <n> ?m } GROUP BY ?t }", "250000"),
+    ] {
+        let query = format!("SELECT (COUNT(*) AS ?count) {{ {left} {right} }}");
+        assert_eq!(cluster.select(1, &query), [[count]], "{right}");
     }
 }

@@ -207,9 +207,12 @@ fn an_endpoint_is_named_from_outside_its_group_or_the_query_is_refused() {
                 "{naming} {pattern}"
             );
         }
-        for pattern in
-            ["MINUS { @ }", "{ ?s <n> ?n MINUS { @ } FILTER(?n > 0) }", "{ SELECT ?at ?n { @ } LIMIT 5 }"]
-        {
+        for pattern in [
+            "MINUS { @ }",
+            "MINUS { VALUES ?s { <a> } FILTER NOT EXISTS { @ } }",
+            "{ ?s <n> ?n MINUS { @ } FILTER(?n > 0) }",
+            "{ SELECT ?at ?n { @ } LIMIT 5 }",
+        ] {
             let reply = cluster.query(1, &query(&format!("{naming} {pattern}")));
             assert!(reply.status == 400 && reply.text().contains("?at"), "{pattern}: {}", reply.text());
         }

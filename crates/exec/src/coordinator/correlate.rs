@@ -228,7 +228,8 @@ impl Coordinator<'_> {
         required: &RequiredProperties,
     ) -> Result<Fragment> {
         let shared = left.vars.intersection(&right.vars).difference(&required.outer);
-        self.refuse_endpoints(&right.open_endpoints().intersection(&shared), "a MINUS")?;
+        let endpoints = right.open_endpoints().intersection(&left.vars).difference(&required.outer);
+        self.refuse_endpoints(&endpoints, "a MINUS")?;
         let shares_outer = left_scope.intersection(&right.vars).overlaps(&required.outer);
         if shared.is_empty() && !shares_outer || left.is_empty() {
             return Ok(left);

@@ -4,7 +4,8 @@
 //! does not fit, both sides are cut into parts on disk. A part that still does not fit, because one key
 //! fills it, is read again in pieces for each batch of the stream: slow, but exact and bounded.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use async_stream::try_stream;
 use futures::TryStreamExt;
@@ -20,6 +21,8 @@ use crate::worker::Context;
 const SPLITS_MAX: u64 = 2;
 /// The table, its lists, and a copy of the rows.
 const INDEX_ROW_BYTES: usize = 48;
+/// Up to this many build rows with the same keys are all compared with a row. Among more, it is looked up.
+const SCANNED_ROWS_MAX: f64 = 32.0;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Join {
@@ -107,6 +110,8 @@ struct Index {
     rows: Batch,
     table: SievedTable,
     starts: Vec<u32>,
+    /// For each column, once it is needed: see [`Index::by_value`]. These fit where the unsorted rows were.
+    by_value: Vec<OnceLock<Vec<u32>>>,
 }
 
 impl Index {
@@ -129,7 +134,47 @@ impl Index {
             order[next[number as usize] as usize] = row as u32;
             next[number as usize] += 1;
         }
-        Self { rows: rows.take_without(&order, keys), table: SievedTable::new(table), starts }
+        let rows = rows.take_without(&order, keys);
+        let by_value = vec![OnceLock::new(); rows.columns.len()];
+        Self { rows, table: SievedTable::new(table), starts, by_value }
+    }
+
+    /// The positions of the rows, with those that have the same keys sorted by a column, unbound values first.
+    fn by_value(&self, column: usize) -> &[u32] {
+        self.by_value[column].get_or_init(|| {
+            let (ids, mut order) = (&self.rows.columns[column].1, Vec::from_iter(0..self.rows.len as u32));
+            for group in self.starts.windows(2) {
+                order[group[0] as usize..group[1] as usize]
+                    .sort_unstable_by_key(|&row| (ids[row as usize].is_bound(), ids[row as usize]));
+            }
+            order
+        })
+    }
+
+    /// The rows of `group`, which have the same keys, that could be partners of `row` in the probing `batch`.
+    ///
+    /// A shared variable that some rows leave unbound cannot be a key, but most rows usually bind it. Looking up its
+    /// value saves comparing every pair of rows. Returns `None` if all are candidates. With `needs_overlap`, a row may
+    /// be listed more than once.
+    fn candidates(
+        &self,
+        group: Range<u32>,
+        batch: &Batch,
+        row: usize,
+        needs_overlap: bool,
+    ) -> Option<Vec<&[u32]>> {
+        let columns = self.rows.columns.iter().enumerate();
+        let lookups = columns.filter_map(|(column, (var, ids))| {
+            let value = Some(batch.get(*var)?[row]).filter(|value| value.is_bound())?;
+            let rows = &self.by_value(column)[group.start as usize..group.end as usize];
+            let (unbound, bound) = rows.split_at(rows.partition_point(|&row| !ids[row as usize].is_bound()));
+            let rest = &bound[bound.partition_point(|&row| ids[row as usize] < value)..];
+            Some([&rest[..rest.partition_point(|&row| ids[row as usize] == value)], unbound])
+        });
+        if needs_overlap {
+            return Some(lookups.map(|[equal, _]| equal).collect());
+        }
+        lookups.min_by_key(|[equal, unbound]| equal.len() + unbound.len()).map(Vec::from)
     }
 
     /// Sets `matched` for the rows that have a partner, and yields the joined rows if the kind has any.
@@ -152,8 +197,15 @@ impl Index {
             let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
             let (mut ours, mut theirs, mut compared) = (Vec::new(), Vec::new(), 0);
             let mut rows_max = context.batch_rows(0);
+            let scanned_max = if shared.is_empty() { usize::MAX } else { context.engine.tuned(SCANNED_ROWS_MAX) as usize };
             for (row, number) in self.table.find(batch) {
-                for other in self.starts[number as usize]..self.starts[number as usize + 1] {
+                let (mut group, mut listed) = (self.starts[number as usize]..self.starts[number as usize + 1], Vec::new());
+                if group.len() > scanned_max
+                    && let Some(candidates) = self.candidates(group.clone(), batch, row as usize, needs_overlap)
+                {
+                    (group, listed) = (0..0, candidates);
+                }
+                for other in group.chain(listed.into_iter().flatten().copied()) {
                     compared += 1;
                     if are_partners(row as usize, other as usize) {
                         matched[row as usize] = true;
