@@ -63,3 +63,9 @@ all have such a pattern. hexad never differed from the reference, nor the refere
 Jena differed four times in 6,448: three times by `SELECT *`, and once by an alias over an empty group. Both are in the table
 above and in `departures.rs`. The reference was changed together with the engine, so for the rows of that table where a
 library is excused, their agreement shows only that both do what we meant.
+
+## Shared variables that are not keys
+
+A join's keys must be bound in every row. A variable that comes from a `BIND`, an aggregate, an `OPTIONAL` or a `SERVICE` is not known to be, so
+`?s :l ?l MINUS { ?a :o ?b BIND(?b AS ?l) }` compared every pair of rows, and 60,000 by 40,000 ran past a timeout of 4 s. Splitting the rows by what they bind
+had mended some shapes, but each new one needed a rule of its own. The join now sorts its build rows by such a variable when it first needs to, and looks up the value.

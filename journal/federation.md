@@ -37,6 +37,10 @@ short without a word. So it is one request: at once if the pattern's keywords le
 have blank nodes that the query reads. The first version took a 413 to mean that the request was too large. hexad itself answers 422, and `SILENT` turned
 60,000 solutions into none. Now a large request that fails is followed by a small one, and the failure is hidden only if that fails too.
 
+**Answers that the parser changed.** `sparesults` read the XML literal `" a "` as `"a"`, lost the text before a comment, and refused `CDATA`. Its next version
+still trims, so XML answers now go through the XML reader that RDF/XML uses, which also notices a cut-off document. In JSON it refused any member after the bindings,
+and with the head last it held every solution outside the budget: eight such queries took a node of 256 MiB to 323 MiB. It is now shown only the head and the bindings, in that order.
+
 **An endpoint that is named outside its group.** `?s :at ?e OPTIONAL { SERVICE SILENT ?e { … } BIND(…) }` never called the endpoint, while the same without the `BIND`
 did: only variables that a pattern is certain to bind were passed into it. Now the variables of its endpoints are passed in too. Into a `MINUS` they are not,
 because a silent failure would then remove every row; that, and a sliced subquery, are refused.

@@ -74,6 +74,8 @@ fn a_part_of_an_answer_is_not_taken_for_the_whole() {
         (with_header("X-SQL-State: S1TAT"), 400),
         (with_header("X-SPARQL-MaxRows: 1"), 400),
         (with_header("X-SPARQL-MaxRows: 2"), 200),
+        // Members that the format does not define are no sign of a failure.
+        (ONE_BLANK_NODE.replace("]}}", r#"],"ordered":true},"meta":{"time":1}}"#), 200),
     ];
     let served = replies.clone();
     let web = web_server(move |Visit { path, mut socket, .. }| {
@@ -85,6 +87,52 @@ fn a_part_of_an_answer_is_not_taken_for_the_whole() {
     for (endpoint, (reply, status)) in endpoints.iter().zip(replies) {
         let query = format!("SELECT * {{ SERVICE <{endpoint}> {{ ?b ?p ?o }} }}");
         assert_eq!(cluster.query(1, &query).status, status, "{reply}");
+    }
+}
+
+#[test]
+fn an_answer_whose_head_comes_last_stays_within_the_memory_budget() {
+    let web = web_server(move |Visit { path, mut socket, .. }| {
+        let bindings = vec!["{}"; path[1..].parse().unwrap()].join(",");
+        let body = format!(r#"{{"results":{{"bindings":[{bindings}]}},"head":{{"vars":[]}}}}"#);
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n{body}").ok();
+    });
+    let endpoints = [3, 2_200_000].map(|rows| format!("{web}/{rows}"));
+    let cluster =
+        Cluster::builder().nodes(1).memory("256MiB").set("http.services", &format!("{endpoints:?}")).start();
+    let count = |endpoint| format!("SELECT (COUNT(*) AS ?n) {{ SERVICE <{endpoint}> {{ <a> <p> [] }} }}");
+    assert_eq!(cluster.select(1, &count(&endpoints[0])), [["3"]]);
+    let before_mib = cluster.peak_mib(1);
+    assert_eq!(cluster.query(1, &count(&endpoints[1])).status, 422);
+    // The text takes 6 MiB, so it is refused only after parsing. Held all at once, its solutions would take 100 MiB.
+    assert!(cluster.peak_mib(1) < before_mib + 70, "from {before_mib} to {} MiB", cluster.peak_mib(1));
+}
+
+#[test]
+fn the_terms_of_an_xml_answer_keep_all_their_text() {
+    let terms = [
+        ("<literal> a &amp; b </literal>", "' a & b '"),
+        ("<literal> </literal>", "' '"),
+        ("<literal xml:lang=''>a<!-- b -->c<![CDATA[<d>]]></literal>", "'ac<d>'"),
+        ("<literal xml:lang='en-GB'>a\r\nb&#13;</literal>", r"'a\nb\r'@en-gb"),
+        ("<literal datatype='urn:type'/>", "''^^<urn:type>"),
+        (" <uri> urn:a </uri> ", "<urn:a>"),
+    ];
+    let web = web_server(move |Visit { mut socket, .. }| {
+        let results = terms.map(|(xml, _)| format!("<result><binding name='o'>{xml}</binding></result>"));
+        write!(
+            socket,
+            "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+xml\r\n\r\n\
+             <sparql xmlns='http://www.w3.org/2005/sparql-results#'><head><variable name='o'/></head>\
+             <results>{}</results></sparql>",
+            results.concat()
+        )
+        .unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    for (xml, term) in terms {
+        let pattern = format!("SERVICE <{web}/> {{ <a> <p> ?o }} FILTER(sameTerm(?o, {term}))");
+        assert_eq!(cluster.select(1, &format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}")), [["1"]], "{xml}");
     }
 }
 

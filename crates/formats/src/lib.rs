@@ -13,6 +13,7 @@
 //! lines, plain   N-Triples and N-Quads, in blocks that can be parsed in parallel
 //! turtle         Turtle and TriG
 //! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
+//! xml_results    the answers of `SERVICE` endpoints in XML, whose terms are left to the caller to check
 //! meter          counts memory and work for all of them
 //! ```
 
@@ -24,8 +25,10 @@ mod plain;
 mod rdf_xml;
 mod turtle;
 mod xml;
+mod xml_results;
 
 pub use compression::{decompress, decompress_reserving, format_of_name, is_compressed};
 pub use document::{BlankNodes, Document, Sink};
 pub use lines::{Block, Blocks};
 pub use xml::in_declared_charset;
+pub use xml_results::read_xml_solutions;

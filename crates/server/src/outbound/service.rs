@@ -1,14 +1,19 @@
 //! The requests that [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/) makes. Redirects are not followed.
 
+use std::io::{Cursor, Read};
 use std::sync::OnceLock;
 
 use axum::http::{HeaderName, StatusCode, header};
 use futures::future::BoxFuture;
+use hexad_formats::read_xml_solutions;
 use hexad_model::{AnswerRows, Error, Result, TermParts, valid_blank_label};
 use hexad_node::Federation;
 use hexad_runtime::Env;
+use oxrdf::Term;
 use reqwest::{Client, redirect};
-use sparesults::{QueryResultsFormat, QueryResultsParser, SliceQueryResultsParserOutput};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use sparesults::{QueryResultsFormat, QueryResultsParser, ReaderQueryResultsParserOutput};
 
 use super::Places;
 use crate::parameters::header_text;
@@ -93,47 +98,73 @@ impl Federation for Endpoints {
     }
 }
 
-/// Whether the last end tag is `</sparql>`, with any prefix. The XML parser takes the end of its input for the end of
-/// the results, so it would not notice that an endpoint broke off.
-fn closes_its_root(xml: &[u8]) -> bool {
-    let Some(start) = xml.windows(2).rposition(|pair| pair == b"</") else { return false };
-    let tag = &xml[start + 2..];
-    let Some(length) = tag.iter().position(|&byte| byte == b'>') else { return false };
-    tag[..length].trim_ascii_end().rsplit(|&byte| byte == b':').next() == Some(b"sparql")
+/// A JSON answer with just its `head` and its `bindings`, in that order.
+///
+/// Endpoints write the members in any order, and add their own. The results parser refuses any that follow the
+/// bindings, and if the head comes last it holds all solutions at once, in many times the memory of their text.
+fn head_then_bindings(json: &[u8]) -> serde_json::Result<impl Read> {
+    #[derive(Deserialize)]
+    struct Answer<'a> {
+        #[serde(borrow)]
+        head: &'a RawValue,
+        results: Results<'a>,
+    }
+    #[derive(Deserialize)]
+    struct Results<'a> {
+        #[serde(borrow)]
+        bindings: &'a RawValue,
+    }
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
+    let Answer { head, results } = serde_json::from_slice(json)?;
+    let start = format!(r#"{{"head":{head},"results":{{"bindings":"#);
+    Ok(Cursor::new(start).chain(results.bindings.get().as_bytes()).chain(&b"}}"[..]))
+}
+
+/// Gives `on_solution` the values of the variables `names` in each solution.
+fn read_json_solutions(
+    json: &[u8],
+    names: &[String],
+    mut on_solution: impl FnMut(&[Option<Term>]) -> Result<()>,
+) -> Result<()> {
+    fn invalid(error: impl ToString) -> Error {
+        Error::Invalid(error.to_string())
+    }
+    let json = head_then_bindings(json).map_err(invalid)?;
+    let parsed =
+        QueryResultsParser::from_format(QueryResultsFormat::Json).for_reader(json).map_err(invalid)?;
+    let ReaderQueryResultsParserOutput::Solutions(solutions) = parsed else {
+        return Err(invalid("it sent a boolean"));
+    };
+    for solution in solutions {
+        let solution = solution.map_err(invalid)?;
+        on_solution(&names.iter().map(|name| solution.get(name.as_str()).cloned()).collect::<Vec<_>>())?;
+    }
+    Ok(())
 }
 
 /// Blank node labels mean nothing outside their answer, so each gets `scope` in front.
-fn parse(
-    body: &[u8],
-    format: QueryResultsFormat,
-    columns: &[String],
-    scope: u128,
-) -> Result<AnswerRows, String> {
-    if format == QueryResultsFormat::Xml && !closes_its_root(body) {
-        return Err("its answer was cut off".into());
-    }
-    let parsed =
-        QueryResultsParser::from_format(format).for_slice(body).map_err(|error| error.to_string())?;
-    let SliceQueryResultsParserOutput::Solutions(solutions) = parsed else {
-        return Err("it sent a boolean".into());
-    };
+fn parse(body: &[u8], format: QueryResultsFormat, columns: &[String], scope: u128) -> Result<AnswerRows> {
     let mut answer = AnswerRows { width: columns.len(), ..AnswerRows::default() };
-    for solution in solutions {
-        let solution = solution.map_err(|error| error.to_string())?;
-        for term in columns.iter().map(|name| solution.get(name.as_str())) {
+    let add = |solution: &[Option<Term>]| {
+        for term in solution.iter().map(Option::as_ref) {
             answer.cells.push(term.map_or(AnswerRows::UNBOUND, |_| answer.terms.len() as u32));
             match term.map(|term| TermParts::from(term.as_ref())) {
                 Some(TermParts::Blank(label)) => answer
                     .terms
                     .push_parts(TermParts::Blank(&format!("s{scope:032x}{}", valid_blank_label(label)))),
                 Some(parts) => {
-                    parts.check().map_err(|error| error.to_string())?;
+                    parts.check()?;
                     answer.terms.push_parts(parts);
                 }
                 None => {}
             }
         }
         answer.rows += 1;
+        Ok(())
+    };
+    match format {
+        QueryResultsFormat::Xml => read_xml_solutions(body, columns, add)?,
+        _ => read_json_solutions(body, columns, add)?,
     }
     Ok(answer)
 }
