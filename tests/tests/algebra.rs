@@ -190,4 +190,9 @@ fn joins_with_no_variable_that_is_always_shared_do_not_compare_all_pairs() {
         let query = format!("SELECT (COUNT(*) AS ?count) {{ {left} {right} }}");
         assert_eq!(cluster.select(1, &query), [[count]], "{right}");
     }
+    // Rows that bind no shared variable at all have no partner to look for.
+    let right = "SELECT ?e { ?t <n> ?e } GROUP BY ?e";
+    let left = "?s <n> ?n VALUES ?k { 0 1 2 3 4 } OPTIONAL { ?s <even> ?e }";
+    let query = format!("SELECT (SUM(?k) AS ?sum) {{ {left} MINUS {{ {right} }} }}");
+    assert_eq!(cluster.select(1, &query), [["1250000"]]);
 }

@@ -197,7 +197,8 @@ impl Index {
             let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
             let (mut ours, mut theirs, mut compared) = (Vec::new(), Vec::new(), 0);
             let mut rows_max = context.batch_rows(0);
-            let scanned_max = if shared.is_empty() { usize::MAX } else { context.engine.tuned(SCANNED_ROWS_MAX) as usize };
+            let can_narrow = needs_overlap || !shared.is_empty();
+            let scanned_max = if can_narrow { context.engine.tuned(SCANNED_ROWS_MAX) as usize } else { usize::MAX };
             for (row, number) in self.table.find(batch) {
                 let (mut group, mut listed) = (self.starts[number as usize]..self.starts[number as usize + 1], Vec::new());
                 if group.len() > scanned_max
