@@ -269,6 +269,7 @@ fn after_a_recovery_writes_are_in_two_zones_before_any_replica_has_been_copied()
         cluster.wait_until("all have joined", || cluster.layout().placement.members().len() == 3).await;
 
         let commit = cluster.insert(1, &triples("new")).await.unwrap();
+        cluster.wait_until("every zone votes", || cluster.layout().placement.voters().count() == 3).await;
         let mut replicas = [2, 3].into_iter().flat_map(|node| cluster.node(node).status().replicas);
         assert!(replicas.all(|replica| replica.state != ReplicaState::Current));
         (1..=3).for_each(|node| world.crash(node));
