@@ -62,6 +62,7 @@ The tests of the fence and the seal checked only that a term was skipped; [nobod
 also runs without the restart, where the same messages must elect or commit.
 
 The simulated operator now replaces a frozen node, wakes the old process, and lets the two take turns with a part of the cluster each.
+With incarnations ignored (`count_a_replaced_process` in `plant-bugs.sh`), 2 of the 40 seeds tried fail, one with a stale answer. All four scripted tests fail too.
 
 
 That move also found two flaws in the simulation. A disk image that was restored onto another disk could give two folders the same number. And a seed could go two ways, because a voter

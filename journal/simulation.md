@@ -79,6 +79,8 @@ and after the test had counted six. The power failed before the vote was returne
 Asking again would only move that window: a node can always return just after the last question, and one that is cut off calls itself ready for 8 s.
 So the test may assume what the cluster cannot promise. 7555d98 counted again at the power cut, and let five voters be resumed by hand. A review found that less strict,
 and none of the seeds 0..1000 reached the new case, so the test is as it was.
+Seed 202156 showed the same cause after [incarnations](incarnations.md) came in. It is still open. The only cure that we see is never to take the vote of a node that may still call itself ready,
+which would overrule any `dead_after` below about 10 s.
 
 `recovery_from_one_zone` requires every recovery from sound folders to succeed, and up to one seed in 250 has failed: 400 and 462 at ab1123d, and 92 at 7c11d2e.
 In seed 92 a deposed leader is cut off while its zone's other node goes on. Two shards can be read at commits 43 to 60, and the only log ends at 61, in an entry
@@ -92,28 +94,27 @@ only if that names a shard whose store is damaged, no commit is common to all sh
 Seed 41 then flipped a bit of the cluster's name in `identity.json`, and the recovered node refused to start. `hexad recover` compares that name with the cluster's file first,
 and the simulation had left that step out. But nothing at all checked the node's id and zone before a recovery, so the file's checksum now covers them.
 
-Two of the operator's seeds fail at 7c11d2e and are not mended. Both pass at a5cd8e0, but only because the timing has changed. The tests still
-allow both acts, since a better design could survive each.
+Two of the operator's seeds failed at 7c11d2e. Both passed at a5cd8e0, but only because the timing had changed, so each cause now has a test of its own in
+`crates/node/tests/replicas/membership.rs`, and so has that of seed 582.
 
 - **Seed 176 of `an_operators_changes`: a shard stays unavailable.** In a cluster of one zone, shard 1365-2730 splits on a folder that stands in for
   node 5's unmounted disk. Another disk is still away, so the cluster is not whole, and the operator puts node 5's disk back without asking whether
   it replaces an only replica. That disk has the parent shard, which follows the log past the split. But a half is derived only while the placement
   says that its parent is splitting. Afterwards it can only be copied from a peer, and no peer has 2047-2730. Queries that need it fail explicitly.
-  Sparing the folder would hide a case in which the data is still there. The fix is to derive a half from a retired parent on the same disk, which
-  has to allow for loads and for hubs that have spread since the split.
+  Sparing the folder would hide a case in which the data is still there. It is now derived from the retired parent on the same disk, at the commit that
+  the parent has reached, and follows the log from there. [A few cases](../docs/promises.md#where-time-is-the-price) still leave it out of service.
 - **Seed 199 of `an_operator_loses_only`: acknowledged writes are lost.** A cluster of one node is recovered, and then grows to four zones. That node
   starts alone on a copy from before the growth, is the only voter by its own log, and uses commit numbers again. A recovered folder never waits for
   other zones, because they may be gone for good; [the promises](../docs/promises.md#the-faults) state this limit. Here, though, the other zones were added
-  after the recovery. A folder that recorded which nodes its recovery gave up could wait for any others in its file. The price is that a recovery from
-  a folder that never heard of some zone would wait too, until the file is edited. This has not been built.
+  after the recovery. A recovered folder now records which machines its file listed when it first started, and waits for any others.
 
 The operator used to restart any node that was still starting and whose file had an old address. Since f1cba5e it restarts only those that have never
 joined. With that change on a5cd8e0, both of its tests pass seeds 0..600, except for one that the restart had hidden:
 
 - **Seed 582 of `an_operator_loses_only`: the cluster never starts.** The only node of a cluster restarts while new zones are listed but have not joined.
   It waits to hear that their nodes are empty, since its own folder might be an old copy. One of them then changes its address, so the founder keeps asking at
-  the old one, and the empty nodes wait for the founder. Nothing is lost, and a restart with the new file ends the wait. Believing an empty caller at another
-  address would let a stranger answer for a member that is down, so this is not mended either.
+  the old one, and the empty nodes wait for the founder. Nothing is lost, and a restart with the new file ends the wait. The founder now tries the address from which an empty
+  node calls. We had feared that a stranger could then answer for a member that is down. But it needs the cluster's name, and would be let in as that member anyway.
 
 ## Can it fail?
 

@@ -84,6 +84,7 @@ count_a_replaced_process() {
     replace crates/log/src/incarnation/mod.rs 'if latest <= known.own {' 'if true {'
     replace crates/log/src/incarnation/mod.rs 'vector.get(&sender) >=' 'true || vector.get(&sender) >='
     replace crates/log/src/voter/abstention.rs '== Some(&sender)' '== Some(&sender) || true'
+    replace crates/log/src/voter/abstention.rs 'latest.get(node) != Some(old)' 'false && latest.get(node) != Some(old)'
 }
 
 accept_a_stale_report() {

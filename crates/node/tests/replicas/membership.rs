@@ -93,6 +93,24 @@ fn an_only_replica_whose_disk_is_from_before_its_split_is_derived_again() {
     });
 }
 
+/// Once node 1 has given up its vote, node 4 cannot until the second zone has given up one of its two.
+#[test]
+fn a_zone_whose_last_voter_is_dead_is_retired_without_waiting_for_dead_after() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(5);
+        config.settings.dead_after = Duration::from_secs(3600);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 1, "early").await.unwrap();
+        world.crash(4);
+        sleep(LONG).await;
+        let order = PlacementOrder::DrainAll { nodes: vec![1, 4], allows_fewer_zones: true };
+        cluster.node(2).order(&order, Instant::now() + LONG).await.unwrap();
+        cluster.wait_until("the zone has left", || cluster.layout().placement.members().len() == 3).await;
+        write(&cluster, 2, "late").await.unwrap();
+        assert_eq!(count_rows(&cluster.node(3), "?s <p> ?o").await, 2);
+    });
+}
+
 #[test]
 fn a_founders_folder_from_before_the_other_zones_waits_for_them() {
     for_each_seed(async |world| {

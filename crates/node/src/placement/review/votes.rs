@@ -52,12 +52,15 @@ impl Review<'_> {
 
     /// Takes one step towards the voters that a new cluster of the present nodes would have.
     fn resize(&self, draft: &Draft, voters: &[NodeId]) -> Option<Changes> {
-        if !voters.iter().all(|&voter| self.is_voting(voter) || self.is_dead(voter)) {
+        // A silent node that is being retired is not waited for. Its vote may be unable to go until another has.
+        let is_gone =
+            |voter| self.is_dead(voter) || (draft.draining.contains(&voter) && self.status(voter).is_none());
+        if !voters.iter().all(|&voter| self.is_voting(voter) || is_gone(voter)) {
             return None;
         }
         let voters_in = |zone: &str| -> Vec<NodeId> {
             let in_zone = voters.iter().copied().filter(|&voter| draft.zone_of(voter) == zone);
-            in_zone.filter(|&voter| !self.is_dead(voter)).collect()
+            in_zone.filter(|&voter| !is_gone(voter)).collect()
         };
         // Where only some zones can have a vote, or a second one, those that have it keep it.
         let mut zones: Vec<String> = draft.zones().into_iter().collect();
