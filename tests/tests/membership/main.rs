@@ -6,6 +6,7 @@ mod machines;
 use std::fs;
 
 use hexad_tests::{NodeId, Request, hexad, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 
 use self::machines::{Machines, files, said};
 
@@ -175,6 +176,37 @@ fn a_second_process_cannot_take_the_number_of_a_node_that_runs() {
     fs::remove_dir_all(machines.path("machine-3")).unwrap();
     fs::rename(machines.path("original"), machines.path("machine-3")).unwrap();
     assert!(refusal.contains("node 3 is running at 127.1.0.3"), "{refusal}");
+}
+
+#[test]
+fn a_paused_node_that_was_replaced_at_another_address_stops_when_it_wakes() {
+    struct KillOnDrop(Pid);
+    impl Drop for KillOnDrop {
+        fn drop(&mut self) {
+            if std::thread::panicking() {
+                let _ = kill_process(self.0, Signal::KILL);
+            }
+        }
+    }
+
+    let mut machines = Machines::founded();
+    write_some(&machines, 1, 0..5);
+    let pid = fs::read_to_string(machines.path("machine-3/run/3.pid")).unwrap();
+    let old = KillOnDrop(Pid::from_raw(pid.trim().parse().unwrap()).unwrap());
+    kill_process(old.0, Signal::STOP).unwrap();
+    fs::rename(machines.path("machine-3"), machines.path("original")).unwrap();
+    machines.listed[2].1 = 23;
+    machines.up(3, &[]).unwrap();
+    machines.wait_ready(&[3]);
+    write_some(&machines, 3, 5..10);
+
+    kill_process(old.0, Signal::CONT).unwrap();
+    let pid_file = fs::File::open(machines.path("original/run/3.pid")).unwrap();
+    wait_until("the old process has exited", || pid_file.try_lock_shared().is_ok());
+    let log = fs::read_to_string(machines.path("original/logs/3.log")).unwrap();
+    assert!(log.contains("another process has started as node 3"), "{log}");
+    machines.wait_ready(&[1, 2, 3]);
+    assert_eq!([1, 2, 3].map(|id| machines.count(id)), [10; 3]);
 }
 
 #[test]
