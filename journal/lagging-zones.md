@@ -37,7 +37,7 @@ largest store, or when old `CLEAR`s take a quarter of the memtables' memory. A v
 - Any stores that cover the buckets will do, such as a shard that has since been split.
 - A shard with no intact store is rebuilt from a log that was never trimmed. The first version of this replayed a deposed leader's entries, because the damaged store
   had been the only witness against them. A damaged store's manifest is now still read, and if that is what is damaged, the replay ends at the last confirmed commit.
-- `identity.json` has a copy. The simulation used to excuse any refusal after deliberate damage. Once it did not, 5 of 600 seeds failed, all for this one file.
+- `identity.json` has a copy. The simulation used to excuse any refusal after deliberate damage. Once it did not, 5 of 600 seeds failed, all for this one file. Seed 108464 was then refused with both unusable, so a running node now checks the copy and mends it.
 
 ## Votes do not wait for copies
 

@@ -83,6 +83,7 @@ impl Node {
         tasks.spawn(placement::control(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
+        tasks.spawn(scrub_identity_copy(node.clone())).detach();
         tasks.spawn(hubs::tend(node.clone())).detach();
         Ok(node)
     }
@@ -114,6 +115,17 @@ impl Node {
 
     pub fn replicas(&self) -> &Replicas {
         &self.replicas
+    }
+}
+
+/// Only a recovery uses the copy of the folder's identity, so damage to it would otherwise stay until it mattered.
+async fn scrub_identity_copy(node: Arc<Node>) {
+    loop {
+        sleep(node.settings().review_interval).await;
+        let disk = node.env.disk.clone();
+        if let Err(error) = node.env.tasks.blocking(move || Identity::repair_copy(&disk)).await {
+            tracing::debug!(%error, "cannot check the copy of this folder's identity");
+        }
     }
 }
 

@@ -86,9 +86,7 @@ impl Identity {
     pub(crate) fn read_or_copy(disk: &Disk) -> Result<Option<(Self, bool)>> {
         let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
         let (read, sealed) = (Self::parse(&bytes), disk.read(COPY_FILE)?.unwrap_or_default());
-        let copied =
-            sealed.split_last_chunk().filter(|(copied, sum)| xxh3_128(copied).to_le_bytes() == **sum);
-        if let Some((copied, _)) = copied.filter(|(copied, _)| *copied != bytes)
+        if let Some(copied) = unseal(&sealed).filter(|copied| *copied != bytes)
             && let Ok(copy) = Self::parse(copied)
         {
             // The file's own checksum leaves out the format and the name. If only those differ, they are damaged.
@@ -98,6 +96,16 @@ impl Identity {
             }
         }
         Ok(Some((read?.identity, false)))
+    }
+
+    /// Writes the copy again if it is damaged or missing, and the file itself is not. This blocks.
+    pub(crate) fn repair_copy(disk: &Disk) -> Result<()> {
+        if disk.read(COPY_FILE)?.is_some_and(|sealed| unseal(&sealed).is_some()) {
+            return Ok(());
+        }
+        let Some(bytes) = disk.read(FILE)? else { return Ok(()) };
+        Self::parse(&bytes)?;
+        disk.write_atomically(COPY_FILE, &seal(&bytes))
     }
 
     fn parse(bytes: &[u8]) -> Result<Stored> {
@@ -125,7 +133,7 @@ impl Identity {
         let stored = Stored { format: FORMAT, identity: self.clone(), checksum: self.checksum() };
         let bytes = serde_json::to_vec_pretty(&stored).expect("it is plain data");
         disk.write_atomically(FILE, &bytes)?;
-        disk.write_atomically(COPY_FILE, &[&bytes[..], &xxh3_128(&bytes).to_le_bytes()].concat())
+        disk.write_atomically(COPY_FILE, &seal(&bytes))
     }
 
     /// Covers all but the cluster's name, which both a node and `hexad recover` compare with the configuration.
@@ -208,6 +216,16 @@ impl Identity {
     pub(crate) fn recovered_into(self, epoch: Epoch) -> Self {
         Self { epoch, known_commit: 0, has_joined: false, ..self }
     }
+}
+
+fn seal(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &xxh3_128(bytes).to_le_bytes()].concat()
+}
+
+/// `None` if the checksum is wrong.
+fn unseal(sealed: &[u8]) -> Option<&[u8]> {
+    let (bytes, checksum) = sealed.split_last_chunk()?;
+    (xxh3_128(bytes).to_le_bytes() == *checksum).then_some(bytes)
 }
 
 #[cfg(test)]

@@ -242,6 +242,8 @@ fn a_damaged_identity_costs_a_recovery_nothing() {
     {
         for_each_seed(async |world| {
             let cluster = TestCluster::start(world, 3).await;
+            // The running node mends this before it is needed.
+            assert!(world.disk(1).corrupt("identity.copy"));
             write(&cluster, 0..3).await;
             let damage = |bytes: &mut Vec<u8>| {
                 *bytes = String::from_utf8_lossy(bytes).replacen(sound, damaged, 1).into_bytes();
