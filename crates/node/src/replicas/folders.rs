@@ -66,7 +66,11 @@ pub(crate) fn list(disk: &Disk) -> Result<Vec<Folder>> {
 pub(crate) fn remove_if(disk: &Disk, is_unwanted: impl Fn(Folder) -> bool) -> Result<()> {
     for name in disk.list(FOLDER)? {
         match Folder::parse(name.trim_end_matches(".part")).filter(|&folder| is_unwanted(folder)) {
-            Some(folder) if name.ends_with(".part") => disk.remove_dir(folder.unfinished_path())?,
+            Some(folder) if name.ends_with(".part") => {
+                // An earlier try may have renamed it and failed to sync. A crash would then bring back the old name.
+                disk.sync_dir(FOLDER)?;
+                disk.remove_dir(folder.unfinished_path())?;
+            }
             Some(folder) => folder.remove(disk)?,
             None => {}
         }
