@@ -117,7 +117,7 @@ joined. With that change on a5cd8e0, both of its tests pass seeds 0..600, except
   node calls. We had feared that a stranger could then answer for a member that is down. But it needs the cluster's name, and would be let in as that member anyway.
 
 With [incarnations](incarnations.md), 5,600 new seeds were run over the six tests, in batches of 50 from 210000, 220000 and so on to 260000, and after the last fix from
-310000 to 360000. One failed, and is open. In seed 331014 of `recovery_from_one_zone`, a bit of `identity.json` flipped under a running node. Nothing scrubs that file, so the recovery was refused.
+310000 to 360000. Two failed, and both are open. Cold start 340559 waited without one voter, as 202156 did. In seed 331014 of `recovery_from_one_zone`, a bit of `identity.json` flipped under a running node. Nothing scrubs that file, so the recovery was refused.
 An earlier run of the cold starts from 202000 found 202156, above, and 202786, in which the same race left two voters of three.
 
 ## Can it fail?
