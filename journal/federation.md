@@ -26,7 +26,7 @@ into reserved memory. One that does not fit is a 422 even under `SILENT`, becaus
 - A remote store is not part of our snapshot, and a retried query calls it again.
 - A remote blank node is the same only within one `SERVICE`, so one that two of them find counts as two.
 - `SILENT` applies to each request: if one of several fails, only its rows go unextended.
-- An answer is held whole, not streamed.
+- Answers are streamed and may spill, but one in JSON whose head comes last must fit in memory.
 
 ## What went wrong
 
@@ -36,6 +36,12 @@ pattern without values, or to send all values in one request. Without values, `?
 short without a word. So it is one request: at once if the pattern's keywords leave the endpoint a choice, and as a second try if the answers
 have blank nodes that the query reads. The first version took a 413 to mean that the request was too large. hexad itself answers 422, and `SILENT` turned
 60,000 solutions into none. Now a large request that fails is followed by a small one, and the failure is hidden only if that fails too.
+
+**Answers that the parser changed.** `sparesults` read the XML literal `" a "` as `"a"`, lost the text before a comment, and refused `CDATA`. Its next version
+still trims, so XML answers now go through the XML reader that RDF/XML uses, which also notices a cut-off document. In JSON it refused any member after the bindings,
+and with the head last it held every solution outside the budget: eight such queries took a node of 256 MiB to 323 MiB. A `serde` visitor now reads JSON, and fails on an `error` member.
+Both readers block, so each answer gets a thread that is paid for from the query's memory. On the shared blocking threads, sixteen slow endpoints would stall the node,
+and a temporary file would not free those threads either, since the parser also waits for the operator that takes its pieces.
 
 **An endpoint that is named outside its group.** `?s :at ?e OPTIONAL { SERVICE SILENT ?e { … } BIND(…) }` never called the endpoint, while the same without the `BIND`
 did: only variables that a pattern is certain to bind were passed into it. Now the variables of its endpoints are passed in too. Into a `MINUS` they are not,

@@ -242,6 +242,8 @@ fn a_damaged_identity_costs_a_recovery_nothing() {
     {
         for_each_seed(async |world| {
             let cluster = TestCluster::start(world, 3).await;
+            // The running node mends this before it is needed.
+            assert!(world.disk(1).corrupt("identity.copy"));
             write(&cluster, 0..3).await;
             let damage = |bytes: &mut Vec<u8>| {
                 *bytes = String::from_utf8_lossy(bytes).replacen(sound, damaged, 1).into_bytes();
@@ -269,6 +271,7 @@ fn after_a_recovery_writes_are_in_two_zones_before_any_replica_has_been_copied()
         cluster.wait_until("all have joined", || cluster.layout().placement.members().len() == 3).await;
 
         let commit = cluster.insert(1, &triples("new")).await.unwrap();
+        cluster.wait_until("every zone votes", || cluster.layout().placement.voters().count() == 3).await;
         let mut replicas = [2, 3].into_iter().flat_map(|node| cluster.node(node).status().replicas);
         assert!(replicas.all(|replica| replica.state != ReplicaState::Current));
         (1..=3).for_each(|node| world.crash(node));

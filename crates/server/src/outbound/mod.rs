@@ -3,7 +3,9 @@
 //! A request that could name any IRI could read this machine's files, and call whatever lies behind its
 //! firewall. So each has a list of allowed [`Places`], which is empty until an operator fills it.
 
+mod json_solutions;
 mod load;
+mod parser_thread;
 mod service;
 
 use std::borrow::Cow;
