@@ -10,9 +10,9 @@ use oxrdfio::RdfFormat;
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
 use crate::lines::{Block, Blocks};
-use crate::meter::Meter;
+use crate::meter::{Meter, unreadable};
 use crate::plain::{self, PlainLine};
-use crate::{rdf_xml, turtle};
+use crate::{foreign, json_ld, rdf_xml, turtle};
 
 /// The size of the blocks in which one thread reads N-Triples and N-Quads.
 const BLOCK_BYTES: usize = 32 << 10;
@@ -20,7 +20,7 @@ const BLOCK_BYTES: usize = 32 << 10;
 /// Editors on Windows put this at the start of UTF-8 text.
 pub(crate) const BYTE_ORDER_MARK: &[u8] = &[0xef, 0xbb, 0xbf];
 
-/// Takes what a reader finds. An error from either method ends the reading, and is returned unchanged.
+/// Takes what a reader finds. An error from any method ends the reading, and is returned unchanged.
 pub trait Sink {
     /// Takes a subject, a predicate and an object, and the graph unless it is the default one.
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()>;
@@ -28,6 +28,45 @@ pub trait Sink {
     /// The reader needs `bytes` of memory in all, not counting quads that it has handed over. This is also
     /// called every few milliseconds of work, so it is the place to check a deadline.
     fn reserve(&mut self, bytes: usize) -> Result<()>;
+
+    /// Whether the reader should leave out the statements that are invalid, rather than fail at the first.
+    fn is_lenient(&self) -> bool {
+        false
+    }
+
+    /// Tells a lenient sink of a statement that was left out, with an [`Error::Syntax`] that says where and why.
+    fn left_out(&mut self, _problem: Error) {}
+
+    /// Gets a context that a JSON-LD document refers to, if its place is allowed. It is asked for once for each document.
+    fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
+        Err(Error::Invalid(format!("the context {url} is not in the document, and may not be fetched")))
+    }
+}
+
+/// A document that holds a JSON-LD context.
+#[derive(Debug, Clone)]
+pub struct RemoteContext {
+    /// Where it was found, after any redirects.
+    pub url: String,
+    pub text: Vec<u8>,
+}
+
+/// Reports an invalid statement, which is an error unless the sink is lenient.
+pub(crate) fn leave_out(sink: &mut (impl Sink + ?Sized), problem: Error) -> Result<()> {
+    if !sink.is_lenient() {
+        return Err(problem);
+    }
+    sink.left_out(problem);
+    Ok(())
+}
+
+/// Checks all but the blank nodes, whose labels are made valid on their way to the sink.
+pub(crate) fn check_quad(triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
+    triple.into_iter().chain(graph).try_for_each(|term| match term {
+        TermParts::Blank(_) => Ok(()),
+        TermParts::Iri(iri) if plain::is_plain_iri(iri) => Ok(()),
+        _ => term.check(),
+    })
 }
 
 /// What becomes of a document's blank nodes.
@@ -69,7 +108,7 @@ impl Document {
     }
 
     /// Reads a whole text. After an error, the sink must discard the quads that it has been given.
-    pub fn read(&self, text: impl Read, sink: &mut impl Sink) -> Result<()> {
+    pub fn read(&self, mut text: impl Read, sink: &mut impl Sink) -> Result<()> {
         if self.is_line_based() {
             let (mut blocks, mut buffer) = (Blocks::new(text, BLOCK_BYTES), Vec::new());
             while let Some(block) = blocks.next(buffer, |bytes| sink.reserve(bytes))? {
@@ -78,15 +117,20 @@ impl Document {
             }
             return Ok(());
         }
+        let mut start = Vec::new();
+        text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
+        foreign::refuse_by_start(&start)?;
+        let text = start.as_slice().chain(text);
         let mut sink = Scoped { prefix: &self.blank_prefix, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
         match self.format {
-            RdfFormat::Turtle => turtle::read(text, turtle::Parser::turtle(base)?, meter),
-            RdfFormat::TriG => turtle::read(text, turtle::Parser::trig(base)?, meter),
+            RdfFormat::Turtle => turtle::read(text, base, false, meter),
+            RdfFormat::TriG => turtle::read(text, base, true, meter),
+            RdfFormat::JsonLd { .. } => json_ld::read(text, base, meter),
             RdfFormat::RdfXml => rdf_xml::read(text, base, meter),
-            other => {
-                Err(Error::Invalid(format!("hexad does not read {other}; send Turtle, N-Triples or RDF/XML")))
-            }
+            other => Err(Error::Invalid(format!(
+                "hexad does not read {other}; send Turtle, N-Triples, RDF/XML or JSON-LD"
+            ))),
         }
     }
 
@@ -95,8 +139,13 @@ impl Document {
         let sink = &mut Scoped { prefix: &self.blank_prefix, sink };
         let bytes = block.text.strip_prefix(BYTE_ORDER_MARK).filter(|_| block.lines_before == 0);
         let bytes = bytes.unwrap_or(&block.text);
+        if block.lines_before == 0 {
+            foreign::refuse_by_start(bytes)?;
+        }
         let Ok(text) = str::from_utf8(bytes) else {
-            return self.read_with_library(bytes, block.lines_before, sink);
+            let mut lines = (block.lines_before..).zip(bytes.split(|&byte| byte == b'\n'));
+            return lines
+                .try_for_each(|(lines_before, line)| self.read_with_library(line, lines_before, sink));
         };
         let mut start = 0;
         let ends = memchr::memchr_iter(b'\n', text.as_bytes()).chain([text.len()]);
@@ -117,19 +166,26 @@ impl Document {
         Ok(())
     }
 
+    /// `text` has no line feed. It is one line, unless the document's lines end in carriage returns alone.
     fn read_with_library(&self, text: &[u8], lines_before: u64, sink: &mut impl Sink) -> Result<()> {
-        let give = |quad: Result<Quad, TurtleSyntaxError>| {
-            let quad = quad.map_err(|error| syntax_error(&error, lines_before))?;
-            let (triple, graph) = parts_of(&quad);
-            sink.quad(triple, graph)
-        };
-        match (self.format, self.is_backup) {
-            (RdfFormat::NTriples, _) => (NTriplesParser::new().for_slice(text))
-                .map(|triple| Ok(triple?.in_graph(GraphNameRef::DefaultGraph)))
-                .try_for_each(give),
-            (_, false) => NQuadsParser::new().for_slice(text).try_for_each(give),
-            (_, true) => NQuadsParser::new().lenient().for_slice(text).try_for_each(give),
+        for (lines_before, line) in (lines_before..).zip(text.split(|&byte| byte == b'\r')) {
+            // The parser gives a quad out before it has seen the end of the line, which may yet be at fault.
+            let quads: Result<Vec<Quad>, _> = match (self.format, self.is_backup) {
+                _ if line.is_empty() => continue,
+                (RdfFormat::NTriples, _) => (NTriplesParser::new().for_slice(line))
+                    .map(|triple| Ok(triple?.in_graph(GraphNameRef::DefaultGraph)))
+                    .collect(),
+                (_, false) => NQuadsParser::new().for_slice(line).collect(),
+                (_, true) => NQuadsParser::new().lenient().for_slice(line).collect(),
+            };
+            match quads {
+                Ok(quads) => {
+                    quads.iter().map(parts_of).try_for_each(|(triple, graph)| sink.quad(triple, graph))?
+                }
+                Err(error) => leave_out(sink, syntax_error(&error, lines_before))?,
+            }
         }
+        Ok(())
     }
 }
 
@@ -174,6 +230,18 @@ impl<S: Sink> Sink for Scoped<'_, S> {
     fn reserve(&mut self, bytes: usize) -> Result<()> {
         self.sink.reserve(bytes)
     }
+
+    fn is_lenient(&self) -> bool {
+        self.sink.is_lenient()
+    }
+
+    fn left_out(&mut self, problem: Error) {
+        self.sink.left_out(problem);
+    }
+
+    fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
+        self.sink.fetch_context(url)
+    }
 }
 
 /// Early versions stored blank node labels that N-Quads cannot spell, such as `a.` from RDF/XML, and wrote them
@@ -205,7 +273,7 @@ pub(crate) fn parts_of(quad: &Quad) -> ([TermParts<'_>; 3], Option<TermParts<'_>
     (triple.map(TermParts::from), graph)
 }
 
-pub(crate) fn syntax_error(error: &TurtleSyntaxError, lines_before: u64) -> Error {
+fn syntax_error(error: &TurtleSyntaxError, lines_before: u64) -> Error {
     let start = error.location().start;
     Error::Syntax {
         message: error.message().to_owned(),

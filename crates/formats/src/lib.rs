@@ -5,27 +5,34 @@
 //!
 //! - Every term that it gives out is valid, as [`hexad_model::TermParts::check`] defines it.
 //! - It leaves nothing out. What it cannot read is an error, and so is a document that is cut off, wherever
-//!   the syntax lets that be seen.
+//!   the syntax lets that be seen. Only a lenient sink has invalid statements left out, and it is told of each.
 //! - It asks its [`Sink`] before it takes memory, and its work is at most a fixed multiple of the text's length.
 //!
 //! ```text
-//! compression    gzip and zstd, found from the first bytes
+//! compression    gzip, zstd, xz and bzip2, found from the first bytes
 //! lines, plain   N-Triples and N-Quads, in blocks that can be parsed in parallel
 //! turtle         Turtle and TriG
 //! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
+//! json_ld        JSON-LD, cut into pieces whose cost is known; `places` limits where its contexts come from
+//! foreign        names the formats that cannot be read
 //! meter          counts memory and work for all of them
 //! ```
 
 mod compression;
 mod document;
+mod foreign;
+mod json_ld;
 mod lines;
 mod meter;
+mod places;
 mod plain;
 mod rdf_xml;
 mod turtle;
 mod xml;
 
 pub use compression::{decompress, decompress_reserving, format_of_name, is_compressed};
-pub use document::{BlankNodes, Document, Sink};
+pub use document::{BlankNodes, Document, RemoteContext, Sink};
+pub use foreign::refuse_by_name;
 pub use lines::{Block, Blocks};
+pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_within};
 pub use xml::in_declared_charset;

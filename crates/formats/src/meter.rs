@@ -7,7 +7,8 @@ use std::io::{self, Read};
 
 use hexad_model::{Error, Result, TermParts};
 
-use crate::Sink;
+use crate::document::leave_out;
+use crate::{RemoteContext, Sink};
 
 /// Any document may expand to this much.
 const EXPANDED_BYTES_FREE: u64 = 64 << 20;
@@ -81,6 +82,21 @@ impl<'a> Meter<'a> {
             )));
         }
         self.sink.reserve(self.reserved_bytes)
+    }
+
+    /// Whether invalid statements are left out, rather than errors.
+    pub fn is_lenient(&self) -> bool {
+        self.sink.is_lenient()
+    }
+
+    /// Reports an invalid statement, which is an error unless the sink is lenient.
+    pub fn leave_out(&mut self, problem: Error) -> Result<()> {
+        leave_out(self.sink, problem)
+    }
+
+    /// Asks the sink for a JSON-LD context.
+    pub fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
+        self.sink.fetch_context(url)
     }
 
     /// Gives the sink a quad.

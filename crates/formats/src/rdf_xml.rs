@@ -14,6 +14,7 @@ use oxrdf::NamedNodeRef;
 use oxrdf::vocab::rdf;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::document::check_quad;
 use crate::meter::Meter;
 use crate::plain::is_plain_iri;
 use crate::xml::canonical::Canonical;
@@ -93,11 +94,13 @@ struct Parser<'a, R> {
     new_frame_bytes: usize,
     ids: HashSet<u128>,
     blank_nodes: u64,
+    is_lenient: bool,
 }
 
 pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>) -> Result<()> {
     let scope = Scope { base: base.map(Rc::new), language: None };
     let mut parser = Parser {
+        is_lenient: meter.is_lenient(),
         xml: XmlReader::new(text, meter)?,
         frames: vec![Frame { scope, content: Content::Root, held_bytes: 0 }],
         new_frame_bytes: 0,
@@ -175,7 +178,7 @@ impl<R: Read> Parser<'_, R> {
         match content {
             Content::Object { statement, datatype: Some(datatype), text } => {
                 let literal = TermParts::Typed { value: &text, datatype: &datatype };
-                literal.check().map_err(|error| self.xml.error(error))?;
+                self.check_early(literal)?;
                 self.state(&statement, literal)?;
             }
             Content::Object { statement, text, .. } => self.state(&statement, scope.literal(&text))?,
@@ -281,7 +284,11 @@ impl<R: Read> Parser<'_, R> {
         for (mut name, value) in written {
             if &*name.namespace == XML_NAMESPACE {
                 match name.local() {
-                    "base" => scope.base = Some(Rc::new(Iri::parse_unchecked(self.resolve(&value, scope)?))),
+                    "base" => {
+                        // Even a lenient reader cannot tell what the IRIs under an invalid base were meant to be.
+                        let base = Iri::parse(self.resolve(&value, scope)?);
+                        scope.base = Some(Rc::new(base.map_err(|error| self.xml.error(error))?));
+                    }
                     "lang" => scope.language = self.language(value)?,
                     _ => {}
                 }
@@ -342,7 +349,18 @@ impl<R: Read> Parser<'_, R> {
     }
 
     fn emit(&mut self, triple: [TermParts<'_>; 3]) -> Result<()> {
+        if self.is_lenient
+            && let Err(problem) = check_quad(triple, None)
+        {
+            let problem = self.xml.error(problem);
+            return self.xml.meter().leave_out(problem);
+        }
         self.xml.meter().emit(triple, None)
+    }
+
+    /// Checks a term where it is written. A lenient reader checks each triple instead, and leaves out only those.
+    fn check_early(&self, term: TermParts<'_>) -> Result<()> {
+        if self.is_lenient { Ok(()) } else { term.check().map_err(|error| self.xml.error(error)) }
     }
 
     fn iri_of(&mut self, name: &Name) -> Result<String> {
@@ -378,7 +396,7 @@ impl<R: Read> Parser<'_, R> {
 
     fn checked(&self, iri: String) -> Result<String> {
         if !is_plain_iri(&iri) {
-            TermParts::Iri(&iri).check().map_err(|error| self.xml.error(error))?;
+            self.check_early(TermParts::Iri(&iri))?;
         }
         Ok(iri)
     }
@@ -390,7 +408,7 @@ impl<R: Read> Parser<'_, R> {
         }
         self.hold(tag.len())?;
         tag.make_ascii_lowercase();
-        TermParts::Tagged { value: "", language: &tag }.check().map_err(|error| self.xml.error(error))?;
+        self.check_early(TermParts::Tagged { value: "", language: &tag })?;
         Ok(Some(tag.into()))
     }
 

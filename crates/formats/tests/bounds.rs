@@ -179,3 +179,96 @@ fn long_literals_and_deep_nests_are_read_if_there_is_room() {
         read(format, &text).unwrap();
     }
 }
+
+const JSON_LD: RdfFormat = RdfFormat::JsonLd { profile: oxrdfio::JsonLdProfileSet::empty() };
+
+/// Each is read at sizes that double, so that the bound is tested both where it is granted and where it is refused.
+#[test]
+fn json_ld_takes_no_more_than_it_asks_for_however_it_expands() {
+    let long = "x".repeat(5000);
+    let list = |count, item: &str| vec![item; count].join(",");
+    let terms = |count| numbered(count, |n| format!(r#""t{n}":"e:{n}","#));
+    let nest = |open: &str, middle: &str, close: &str| open.repeat(40) + middle + &close.repeat(40);
+    let documents: [&dyn Fn(usize) -> String; 13] = [
+        &|n| format!(r#"{{"@id":"e:{long}","e:p":[{}]}}"#, list(n, "1")),
+        &|n| format!(r#"{{"@context":{{"a":"@id","b":"a"}},"b":"e:{long}","e:p":[{}]}}"#, list(n, "1")),
+        &|n| format!(r#"{{"@context":{{"p":"e:{long}/"}},"p:p":[{}]}}"#, list(n, r#"{"@id":"p:o"}"#)),
+        &|n| format!(r#"{{"@context":{{"@vocab":"e:{long}"}},"@type":[{}]}}"#, list(n, r#""t""#)),
+        &|n| {
+            format!(
+                r#"{{"@context":{{"@language":"en-x{}"}},"e:p":[{}]}}"#,
+                "-abcd".repeat(1000),
+                list(n, r#""""#)
+            )
+        },
+        &|n| {
+            format!(
+                r#"{{"@context":[{}],"p":[{}]}}"#,
+                list(50, &format!(r#"{{"@vocab":"{long:.200}"}}"#)).replacen("xx", "e:", 1),
+                list(n, "1")
+            )
+        },
+        &|n| format!(r#"{{"e:p":{{"@list":[{}]}}}}"#, list(n, "{}")),
+        &|n| nest(r#"{"e:p":"#, &format!("[{}]", list(n, "1")), "}"),
+        &|n| {
+            format!(
+                r#"{{"@context":{{{}"p":"e:p"}},"p":{}}}"#,
+                terms(n),
+                nest(r#"{"@context":{},"p":"#, "1", "}")
+            )
+        },
+        &|n| {
+            format!(
+                r#"{{"@context":{{{}"p":{{"@id":"e:p","@context":{{}}}}}},"p":{}}}"#,
+                terms(n),
+                nest(r#"{"p":"#, "1", "}")
+            )
+        },
+        &|n| {
+            format!(
+                r#"{{"@context":{{{}"T":{{"@id":"e:T","@context":{{}}}}}},"e:p":{}}}"#,
+                terms(n),
+                nest(r#"{"@type":"T","e:p":"#, "1", "}")
+            )
+        },
+        &|n| {
+            format!(
+                r#"{{"@context":{{"p":"e:{long}/",{}"q":"e:q"}},"q":1}}"#,
+                numbered(n, |n| format!(r#""t{n}":"p:{n}","#))
+            )
+        },
+        &|n| format!(r#"{{"e:p":{{"@type":"@json","@value":[{}]}}}}"#, list(n, r#"{"a":[]}"#)),
+    ];
+    for document in documents {
+        assert!(
+            read(JSON_LD, &document(1)).is_ok(),
+            "{:?}: {:.300}",
+            read(JSON_LD, &document(1)),
+            document(1)
+        );
+        let mut outcomes = (1..22).map(|power| read(JSON_LD, &document(1 << power)));
+        assert!(
+            matches!(outcomes.find(Result::is_err), Some(Err(Error::OverBudget(_)))),
+            "{:.300}",
+            document(1)
+        );
+    }
+}
+
+#[test]
+fn json_ld_cannot_overflow_the_stack() {
+    let chain = numbered(5000, |n| format!(r#""t{}":"t{n}:a/","#, n + 1));
+    let nest = |depth| r#"{"e:p":"#.repeat(depth) + "1" + &"}".repeat(depth);
+    assert_eq!(read(JSON_LD, &nest(99)).unwrap().0, 99);
+    for text in [nest(100_000), "[".repeat(100_000), format!(r#"{{"@context":{{{chain}"t0":"e:/"}}}}"#)] {
+        assert!(matches!(read(JSON_LD, &text), Err(Error::Syntax { .. })), "{text:.100}");
+    }
+}
+
+#[test]
+fn a_json_ld_array_of_any_length_is_read_in_the_same_memory() {
+    let nodes =
+        vec![r#"{"@id":"http://e/s","http://e/p":[{"@value":"some text"},{"@id":"http://e/o"}]}"#; 50_000];
+    let (quads, granted_bytes) = read(JSON_LD, &format!("[{}]", nodes.join(",\n"))).unwrap();
+    assert!(quads == 100_000 && granted_bytes < 6 << 20, "{quads} quads in {granted_bytes} bytes");
+}

@@ -185,9 +185,20 @@ fn a_compressed_file_that_is_cut_off_anywhere_is_refused() {
     let text = b"<e:s> <e:p> <e:o> .\n";
     let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     gzip.write_all(text).unwrap();
-    for (name, whole) in
-        [("a.nt.gz", gzip.finish().unwrap()), ("a.nt.zst", zstd::encode_all(&text[..], 1).unwrap())]
-    {
+    let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    bzip2.write_all(text).unwrap();
+    for (name, whole) in [
+        ("a.nt.gz", gzip.finish().unwrap()),
+        ("a.nt.zst", zstd::encode_all(&text[..], 1).unwrap()),
+        ("a.nt.xz", liblzma::encode_all(&text[..], 1).unwrap()),
+        ("a.nt.bz2", bzip2.finish().unwrap()),
+    ] {
+        // Parallel compressors write several streams, one after another.
+        let twice = whole.repeat(2);
+        assert_eq!(
+            decompress(name, &twice[..], 1 << 30).unwrap().read_to_end(&mut Vec::new()).unwrap(),
+            2 * text.len()
+        );
         let text_of =
             |length: usize| decompress(name, &whole[..length], 1 << 30)?.read_to_end(&mut Vec::new());
         assert_eq!(text_of(whole.len()).unwrap(), text.len());
@@ -334,4 +345,31 @@ fn a_name_may_follow_a_boolean_and_its_dot_without_a_space() {
             assert_eq!(read(format, padded).unwrap(), read(format, spaced).unwrap(), "{offset}");
         }
     }
+}
+
+#[test]
+fn an_xz_window_is_reserved_first_and_refused_if_it_is_too_large() {
+    let (stored, mut reserved) = (liblzma::encode_all(&b"text"[..], 6).unwrap(), 0);
+    hexad_formats::decompress_reserving("", &stored[..], 8 << 20, |bytes| reserved = bytes).unwrap();
+    assert_eq!(reserved, 8 << 20);
+    assert!(decompress("", &stored[..], 4 << 20).is_err());
+}
+
+#[test]
+fn a_format_that_cannot_be_read_is_named_whatever_it_was_taken_for() {
+    for (text, name) in [
+        ("format-version: 1.2\n\n[Term]\nid: GO:1\n", "OBO"),
+        ("# comment\n\nPrefix(:=<http://e/>)\nOntology(<http://e/>)", "functional"),
+        ("Prefix: owl: <http://www.w3.org/2002/07/owl#>\n", "Manchester"),
+        (
+            "<?xml version='1.0'?>\n<Ontology xmlns='http://www.w3.org/2002/07/owl#'\n ontologyIRI='e:'/>",
+            "OWL/XML",
+        ),
+    ] {
+        for format in [RdfFormat::RdfXml, RdfFormat::Turtle, RdfFormat::NQuads] {
+            let complaint = read(format, text).unwrap_err().to_string();
+            assert!(complaint.contains(name) && complaint.contains("robot convert"), "{complaint}");
+        }
+    }
+    assert_eq!(read(RdfFormat::Turtle, "Prefix : <e:> :s :p :o .").unwrap().len(), 1);
 }

@@ -11,6 +11,7 @@ use oxrdfio::RdfFormat;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, Connection};
+use crate::input::contexts::parse_place;
 use crate::input::source::{Source, parse_format};
 use crate::load::{Failure, Inputs, Report, StagedReport};
 use crate::settings::Settings;
@@ -23,10 +24,11 @@ const INTERRUPTED_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
-    /// N-Triples, N-Quads, Turtle, TriG or RDF/XML; plain, gzip or zstd. With `-` or none, standard input
+    /// Files or folders of N-Triples, N-Quads, Turtle, TriG, RDF/XML or JSON-LD; plain, gzip, zstd, xz or bzip2. With
+    /// `-` or none, standard input
     #[arg(value_name = "FILE")]
     files: Vec<PathBuf>,
-    /// The syntax: nt, nq, ttl, trig or rdf [default: from each file's name; nq, which includes nt, for pipes]
+    /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
     /// The graph for triples that name none; with it, the write role is enough [default: the default graph]
@@ -35,6 +37,12 @@ pub struct LoadArgs {
     /// Remove what the graph holds in the same commit, so that it then holds exactly these files
     #[arg(long, requires = "graph")]
     replace: bool,
+    /// Leave out the statements that are invalid, and name each with its file and line
+    #[arg(long)]
+    lenient: bool,
+    /// A URL or a folder below which JSON-LD contexts may be fetched; it may be repeated [default: nowhere]
+    #[arg(long, value_name = "PLACE", value_parser = parse_place)]
+    contexts_from: Vec<reqwest::Url>,
     /// What relative IRIs are resolved against [default: each file's own URL]
     #[arg(long, value_name = "IRI")]
     base: Option<String>,
@@ -73,10 +81,16 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
     if args.files.is_empty() {
         args.files.push("-".into());
     }
-    let settings = Settings { graph: args.graph, replaces_graph: args.replace, ..args.resources.settings() };
-    let sources = args.files.iter().map(|path| Source::from_path(path, args.format, args.base.as_deref()));
+    let settings = Settings {
+        graph: args.graph,
+        replaces_graph: args.replace,
+        is_lenient: args.lenient,
+        context_places: args.contexts_from,
+        ..args.resources.settings()
+    };
+    let sources = args.files.iter().map(|path| Source::all_at(path, args.format, args.base.as_deref()));
     let sources = match args.files.iter().filter(|path| path.as_os_str() == "-").count() {
-        0 | 1 => sources.collect(),
+        0 | 1 => sources.collect::<Result<Vec<_>>>().map(|sources| sources.into_iter().flatten().collect()),
         _ => Err(Error::Invalid("standard input can be read only once".into())),
     };
     run(connection, settings, |_| {

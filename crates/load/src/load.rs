@@ -117,7 +117,7 @@ fn parse(
 ) -> Result<Parsed> {
     let input_bytes = inputs.sources.iter().map(|source| source.size_bytes).sum();
     let parsed = steps.run("parse", Amount::Bytes(input_bytes), |progress| {
-        input::parse(&inputs.sources, settings, partitions, space, progress, &cluster.stop)
+        input::parse(&inputs.sources, settings, partitions, space, progress, cluster)
     })?;
     // An interruption also ends the input, which must not be taken for all of it.
     cluster.stop.check()?;

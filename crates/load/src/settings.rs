@@ -35,6 +35,10 @@ pub(crate) struct Settings {
     pub replaces_graph: bool,
     /// Whether a quad that names another graph than `graph` is an error.
     pub has_one_graph: bool,
+    /// Whether invalid statements are left out, rather than errors.
+    pub is_lenient: bool,
+    /// Where JSON-LD contexts may be fetched from.
+    pub context_places: Vec<reqwest::Url>,
     pub origin: Origin,
 }
 
@@ -50,6 +54,8 @@ impl Settings {
             graph: None,
             replaces_graph: false,
             has_one_graph: false,
+            is_lenient: false,
+            context_places: Vec::new(),
             origin: Origin::Documents,
         }
     }

@@ -30,7 +30,7 @@ pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem
             sd:supportedLanguage sd:SPARQL10Query, sd:SPARQL11Query, sd:SPARQL11Update ;
             sd:resultFormat :SPARQL_Results_JSON, :SPARQL_Results_XML, :SPARQL_Results_CSV, :SPARQL_Results_TSV,
                 :Turtle, :N-Triples, :RDF_XML, :N-Quads, :TriG, :JSON-LD ;
-            sd:inputFormat :Turtle, :N-Triples, :RDF_XML ;
+            sd:inputFormat :Turtle, :N-Triples, :RDF_XML, :JSON-LD ;
             sd:feature sd:BasicFederatedQuery ;
             {union}
             sd:defaultEntailmentRegime <http://www.w3.org/ns/entailment/Simple> ;

@@ -5,22 +5,23 @@ use std::io::Read;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
-use hexad_formats::{BlankNodes, Document, Sink};
+use hexad_formats::{BlankNodes, Document, RemoteContext, Sink};
 use hexad_model::{Error, TermParts};
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
 use spargebra::term::{GraphName, Quad};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout_at;
 
 use crate::parameters::{self, header_text};
 use crate::room::Room;
-use crate::{Problem, Server};
+use crate::{Problem, Server, outbound};
 
 /// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
 const QUAD_BYTES: usize = 2 * size_of::<Quad>();
 const TERM_COPIES: usize = 2;
-/// The most that `zstd` uses unless it is given `--long` or `--ultra`.
-const ZSTD_WINDOW_BYTES_MAX: usize = 8 << 20;
+/// The most that `zstd` and `xz` use with their default settings. `bzip2` uses less.
+const WINDOW_BYTES_MAX: usize = 8 << 20;
 const DECOMPRESS_STEP_BYTES: u64 = 256 << 10;
 
 /// A document as it came, which may be compressed.
@@ -50,6 +51,7 @@ pub async fn in_body(headers: &HeaderMap, body: Bytes) -> Result<Vec<Stored>, Pr
     let mut documents = Vec::new();
     while let Some(field) = form.next_field().await.map_err(malformed)? {
         let media_type = field.content_type().map(ToString::to_string).unwrap_or_default();
+        hexad_formats::refuse_by_name(field.file_name().unwrap_or_default())?;
         let by_name = field.file_name().and_then(hexad_formats::format_of_name);
         let format =
             by_name.or(RdfFormat::from_media_type(&media_type)).ok_or_else(|| unsupported(&media_type))?;
@@ -103,7 +105,7 @@ pub fn charset_of_rdf_xml(headers: &HeaderMap) -> Option<String> {
 /// A compressed file that has lost all its bytes can be told from an empty document only by its name.
 pub fn refuse_if_cut_off(name: &str, stored: &[u8]) -> Result<(), Error> {
     match stored {
-        [] => hexad_formats::decompress(name, stored, ZSTD_WINDOW_BYTES_MAX).map(drop).map_err(unreadable),
+        [] => hexad_formats::decompress(name, stored, WINDOW_BYTES_MAX).map(drop).map_err(unreadable),
         _ => Ok(()),
     }
 }
@@ -131,7 +133,9 @@ pub async fn parse(
     let env = server.node.env();
     let (deadline, abandon) = (room.deadline, room.abandoned.clone().drop_guard());
     let held_bytes = documents.iter().map(|document| document.bytes.len()).sum();
-    let mut collector = Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0 };
+    let (context_requests, mut wanted_contexts) = mpsc::channel(1);
+    let mut collector =
+        Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0, context_requests };
     let random = env.random.u128();
     let work = move || {
         for (number, Stored { format, charset, bytes }) in (0..).zip(documents) {
@@ -144,7 +148,21 @@ pub async fn parse(
         }
         Ok(Parsed { quads: collector.quads, size_bytes: collector.held_bytes, room: collector.room })
     };
-    let parsed = timeout_at(deadline, env.tasks.blocking(work)).await.map_err(|_| out_of_time())?;
+    // The reader's thread waits while a context is fetched here. If that fails, the reading is abandoned.
+    let fetch_contexts = async {
+        while let Some(ContextRequest { url, room, reply }) = wanted_contexts.recv().await {
+            let _ = reply.send(outbound::fetch_context(&server.settings.load_from, &url, room).await?);
+        }
+        std::future::pending().await
+    };
+    let reading = async {
+        tokio::select! {
+            biased;
+            failed = fetch_contexts => failed,
+            parsed = env.tasks.blocking(work) => parsed,
+        }
+    };
+    let parsed = timeout_at(deadline, reading).await.map_err(|_| out_of_time())?;
     abandon.disarm();
     parsed
 }
@@ -157,6 +175,15 @@ struct Collector {
     /// The documents, and the quads so far.
     held_bytes: usize,
     reader_bytes: usize,
+    context_requests: mpsc::Sender<ContextRequest>,
+}
+
+/// Asks for the context of a JSON-LD document.
+struct ContextRequest {
+    url: String,
+    /// For its bytes while they come.
+    room: Room,
+    reply: oneshot::Sender<RemoteContext>,
 }
 
 impl Collector {
@@ -174,13 +201,12 @@ impl Collector {
         if !hexad_formats::is_compressed(&stored) {
             return Ok(stored);
         }
-        self.reserve(ZSTD_WINDOW_BYTES_MAX)?;
-        let mut reader =
-            hexad_formats::decompress("", &stored[..], ZSTD_WINDOW_BYTES_MAX).map_err(unreadable)?;
+        self.reserve(WINDOW_BYTES_MAX)?;
+        let mut reader = hexad_formats::decompress("", &stored[..], WINDOW_BYTES_MAX).map_err(unreadable)?;
         let mut text = Vec::new();
         while reader.by_ref().take(DECOMPRESS_STEP_BYTES).read_to_end(&mut text).map_err(unreadable)? > 0 {
             // Twice, because the vector grows by doubling.
-            self.reserve(ZSTD_WINDOW_BYTES_MAX + 2 * text.len())?;
+            self.reserve(WINDOW_BYTES_MAX + 2 * text.len())?;
         }
         self.held_bytes += text.len();
         Ok(text.into())
@@ -212,6 +238,13 @@ impl Sink for Collector {
         }
         self.reader_bytes = bytes;
         self.room.cover(self.held_bytes.saturating_add(bytes))
+    }
+
+    fn fetch_context(&mut self, url: &str) -> Result<RemoteContext, Error> {
+        let (reply, context) = oneshot::channel();
+        let request = ContextRequest { url: url.to_owned(), room: self.room.another(), reply };
+        self.context_requests.blocking_send(request).map_err(|_| out_of_time())?;
+        context.blocking_recv().map_err(|_| out_of_time())
     }
 }
 

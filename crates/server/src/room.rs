@@ -197,6 +197,19 @@ impl Rooms {
 }
 
 impl Room {
+    /// An empty room for the same client and deadline.
+    pub fn another(&self) -> Self {
+        Self {
+            text_bytes: 0,
+            abandoned: self.abandoned.child_token(),
+            memory: self.memory.clone(),
+            reservation: self.memory.empty(self.pool),
+            quotas: self.quotas.clone(),
+            permits: [None, None],
+            ..*self
+        }
+    }
+
     async fn wait_for(&mut self, bytes: usize) -> Result<(), Error> {
         let [own, everybodys] = self.quotas.each_ref().map(|quotas| &quotas[self.line as usize]);
         let _waiting_for_own = own.waiters.try_acquire().map_err(|_| full())?;

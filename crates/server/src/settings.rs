@@ -42,7 +42,7 @@ pub struct Settings {
     pub client_requests_max: Option<u32>,
     /// How many requests one client may start on one node in a second.
     pub client_requests_per_second: Option<u32>,
-    /// The places below which SPARQL's `LOAD` may read, such as `file:///srv/rdf` or `https://example.org/data`.
+    /// The places below which SPARQL's `LOAD` may read, and JSON-LD contexts may be, such as `file:///srv/rdf` or `https://example.org/data`.
     pub load_from: Places,
     /// The endpoints that SPARQL's `SERVICE` may call, such as `https://sparql.uniprot.org/sparql`.
     pub services: Places,

@@ -23,4 +23,4 @@ pub use parse::{
 };
 pub use sort_key::sort_key;
 pub use update::{Operation, Transfer, Update};
-pub use value::{Arithmetic, Computed, STRING_BYTES_MAX};
+pub use value::{Arithmetic, Computed, STRING_BYTES_MAX, is_ill_typed};

@@ -212,10 +212,8 @@ fn check_syntaxes(cluster: &Cluster, case: &Case) {
         let read: Vec<_> =
             quads(media_type, &reply.body).into_iter().map(|(_, statement)| statement).collect();
         assert_eq!(read, [case.statement()], "{media_type}");
-        if media_type != "application/ld+json" {
-            put(cluster, "urn:copy", media_type, reply.body).ok();
-            assert_eq!(stored(cluster, "urn:copy"), [case.statement()], "sent back as {media_type}");
-        }
+        put(cluster, "urn:copy", media_type, reply.body).ok();
+        assert_eq!(stored(cluster, "urn:copy"), [case.statement()], "sent back as {media_type}");
     }
 }
 

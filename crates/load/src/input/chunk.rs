@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hexad_model::{Id, Inline, Result, TermList, TermParts, TermRef};
 use parking_lot::Mutex;
 
+use super::ill_typed::IllTyped;
 use crate::hubs::HubCounts;
 use crate::partitions::Partitions;
 use crate::scratch::{Extent, Scratch, ScratchSpace};
@@ -39,12 +40,20 @@ pub(crate) struct Parsed {
     /// For each partition, its terms in each chunk, for [`segment_terms`].
     pub segments: Vec<Vec<Extent>>,
     pub hub_counts: HubCounts,
+    pub ill_typed: IllTyped,
 }
 
 impl Parsed {
     pub fn new(partitions: &Partitions) -> Self {
         let segments = vec![Vec::new(); partitions.count()];
-        Self { quad_count: 0, term_bytes: 0, chunks: Vec::new(), segments, hub_counts: HubCounts::default() }
+        Self {
+            quad_count: 0,
+            term_bytes: 0,
+            chunks: Vec::new(),
+            segments,
+            hub_counts: HubCounts::default(),
+            ill_typed: IllTyped::default(),
+        }
     }
 }
 
@@ -159,7 +168,10 @@ impl<'a> ChunkBuilder<'a> {
             known_ids: self.quad_scratch.put(bytemuck::cast_slice(&known_ids))?,
         };
 
+        let ill_typed = IllTyped::among(terms.iter().zip(object_counts.iter().copied()));
+
         let mut parsed = self.parsed.lock();
+        parsed.ill_typed.add(ill_typed);
         parsed.quad_count += quad_count;
         parsed.term_bytes += term_bytes;
         parsed.chunks.push(chunk);

@@ -5,19 +5,25 @@
 
 mod allowance;
 pub(crate) mod chunk;
+pub(crate) mod contexts;
+mod ill_typed;
 pub(crate) mod source;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_channel::{Receiver, Sender};
-use hexad_formats::{BlankNodes, Block, Blocks, Document, Sink};
+use hexad_formats::{BlankNodes, Block, Blocks, Document, RemoteContext, Sink};
 use hexad_model::{Error, Result, TermParts};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
 use self::allowance::Allowance;
 use self::chunk::{ChunkBuilder, Parsed};
+use self::contexts::Contexts;
 use self::source::Source;
+use crate::cluster::Cluster;
 use crate::parallel;
 use crate::partitions::Partitions;
 use crate::progress::Stop;
@@ -55,6 +61,9 @@ struct Input<'a> {
     error: Mutex<Option<(Place, Error)>>,
     spare_buffers: Mutex<Vec<Vec<u8>>>,
     large_allowance: Mutex<()>,
+    contexts: Contexts<'a>,
+    /// How many statements `--lenient` has left out.
+    left_out: AtomicU64,
 }
 
 pub(crate) fn parse(
@@ -63,8 +72,9 @@ pub(crate) fn parse(
     partitions: &Partitions,
     space: &Arc<ScratchSpace>,
     progress: &ProgressBar,
-    stop: &Stop,
+    cluster: &Cluster,
 ) -> Result<Parsed> {
+    let (stop, contexts) = (&*cluster.stop, Contexts::new(&settings.context_places, &cluster.runtime));
     let document = |source: &Source| {
         let blank_nodes = match settings.origin {
             Origin::Documents => BlankNodes::Fresh(rand::random()),
@@ -73,8 +83,19 @@ pub(crate) fn parse(
         Document::new(source.format, source.base_iri.as_deref(), blank_nodes)
     };
     let documents = sources.iter().map(document).collect::<Result<_>>()?;
-    let (error, spare_buffers, large_allowance) = Default::default();
-    let input = Input { sources, documents, settings, progress, stop, error, spare_buffers, large_allowance };
+    let (error, spare_buffers, large_allowance, left_out) = Default::default();
+    let input = Input {
+        sources,
+        documents,
+        settings,
+        progress,
+        stop,
+        error,
+        spare_buffers,
+        large_allowance,
+        contexts,
+        left_out,
+    };
     let parsed = Mutex::new(Parsed::new(partitions));
     let chunks = (0..settings.threads)
         .map(|_| ChunkBuilder::new(settings.chunk_bytes(), partitions, space, &parsed))
@@ -97,8 +118,23 @@ pub(crate) fn parse(
             Some(source) => naming(source, error),
             None => error,
         }),
-        None => Ok(parsed.into_inner()),
+        None => finish(parsed.into_inner(), input.left_out.into_inner()),
     }
+}
+
+/// Prints the warnings about an input that has been read to its end.
+fn finish(parsed: Parsed, left_out: u64) -> Result<Parsed> {
+    match left_out {
+        0 => {}
+        // It is more likely to be in another syntax, and with `--replace` it would empty the graph.
+        _ if parsed.quad_count == 0 => {
+            return Err(Error::Invalid("no statement of the input is valid".into()));
+        }
+        1 => eprintln!("warning: 1 invalid statement was left out."),
+        _ => eprintln!("warning: {left_out} invalid statements were left out."),
+    }
+    parsed.ill_typed.warn();
+    Ok(parsed)
 }
 
 /// Adds the name of the document to an error that is the document's fault.
@@ -116,6 +152,7 @@ fn naming(source: &Source, error: Error) -> Error {
 /// Puts the quads of documents into a chunk.
 struct ChunkSink<'a, 'c> {
     input: &'a Input<'a>,
+    source: &'a Source,
     chunk: &'a mut ChunkBuilder<'c>,
     allowance: Allowance<'a>,
 }
@@ -137,6 +174,25 @@ impl Sink for ChunkSink<'_, '_> {
     fn reserve(&mut self, bytes: usize) -> Result<()> {
         self.allowance.reserve(bytes)?;
         self.input.stop.check()
+    }
+
+    fn is_lenient(&self) -> bool {
+        self.input.settings.is_lenient
+    }
+
+    fn left_out(&mut self, problem: Error) {
+        self.input.left_out.fetch_add(1, Relaxed);
+        let name = &self.source.name;
+        self.input.progress.suspend(|| match problem {
+            Error::Syntax { message, line, column } => {
+                eprintln!("{name}:{line}:{column}: left out: {message}")
+            }
+            other => eprintln!("{name}: left out: {other}"),
+        });
+    }
+
+    fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
+        self.input.contexts.get(url)
     }
 }
 
@@ -190,7 +246,12 @@ impl Input<'_> {
     fn parse_all(&self, work: &Receiver<Work>, mut chunk: ChunkBuilder<'_>) {
         for Work { place, text, _unfinished } in work.iter().filter(|work| !self.is_moot(work.place)) {
             let document = &self.documents[place.0];
-            let mut sink = ChunkSink { input: self, chunk: &mut chunk, allowance: self.allowance() };
+            let mut sink = ChunkSink {
+                input: self,
+                source: &self.sources[place.0],
+                chunk: &mut chunk,
+                allowance: self.allowance(),
+            };
             let parsed = match text {
                 Text::Block(block) => {
                     let parsed = document.read_block(&block, &mut sink);

@@ -1,13 +1,14 @@
-//! Opens one input: a file, standard input, or a part of a backup.
+//! Finds and opens the inputs. Each is a file, standard input, or a part of a backup.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use hexad_formats::{decompress_reserving, format_of_name};
+use hexad_formats::{decompress_reserving, format_of_name, refuse_by_name};
 use hexad_model::{Error, Result, iri_of_url};
 use indicatif::ProgressBar;
-use oxrdfio::RdfFormat;
+use oxrdfio::{JsonLdProfileSet, RdfFormat};
+use walkdir::WalkDir;
 
 use super::allowance::Allowance;
 use crate::settings::Settings;
@@ -26,8 +27,42 @@ pub(crate) struct Source {
 }
 
 impl Source {
+    /// The file at `path`, or all the files in and below the folder there.
+    ///
+    /// Unless `format` is given, those files of a folder whose names give no syntax are named and passed over.
+    pub fn all_at(path: &Path, format: Option<RdfFormat>, base_iri: Option<&str>) -> Result<Vec<Self>> {
+        if path == Path::new("-") || !path.is_dir() {
+            return Ok(vec![Self::from_path(path, format, base_iri)?]);
+        }
+        let is_hidden = |entry: &walkdir::DirEntry| {
+            entry.depth() > 0 && entry.file_name().as_encoded_bytes().starts_with(b".")
+        };
+        let mut sources = Vec::new();
+        for entry in WalkDir::new(path)
+            .follow_links(true)
+            .sort_by_file_name()
+            .into_iter()
+            .filter_entry(|it| !is_hidden(it))
+        {
+            let entry = entry.map_err(|error| Error::Invalid(error.to_string()))?;
+            let name = entry.path().display().to_string();
+            // A file in a format that cannot be read is an error, since it is part of the data.
+            let is_data =
+                format.is_some() || format_of_name(&name).is_some() || refuse_by_name(&name).is_err();
+            if entry.file_type().is_file() && is_data {
+                sources.push(Self::from_path(entry.path(), format, base_iri)?);
+            } else if !entry.file_type().is_dir() {
+                eprintln!("warning: {name} is not loaded, since it is not a file whose name gives a syntax.");
+            }
+        }
+        if sources.is_empty() {
+            return Err(Error::Invalid(format!("{}: this folder holds no file to load", path.display())));
+        }
+        Ok(sources)
+    }
+
     /// `-` is standard input.
-    pub fn from_path(path: &Path, format: Option<RdfFormat>, base_iri: Option<&str>) -> Result<Self> {
+    fn from_path(path: &Path, format: Option<RdfFormat>, base_iri: Option<&str>) -> Result<Self> {
         let base_iri = base_iri.map(str::to_owned);
         if path == Path::new("-") {
             // N-Quads includes N-Triples.
@@ -37,8 +72,8 @@ impl Source {
         }
         let name = path.display().to_string();
         let metadata = path.metadata().map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
-        if metadata.is_dir() {
-            return Err(Error::Invalid(format!("{name} is a folder; name the files in it")));
+        if format.is_none() {
+            refuse_by_name(&name).map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
         }
         let format = format
             .or_else(|| format_of_name(&name))
@@ -79,6 +114,12 @@ pub(crate) fn parse_format(name: &str) -> Result<RdfFormat, String> {
         "ttl" | "turtle" | "textturtle" => Ok(RdfFormat::Turtle),
         "trig" | "applicationtrig" => Ok(RdfFormat::TriG),
         "rdf" | "xml" | "owl" | "rdfxml" | "applicationrdf+xml" => Ok(RdfFormat::RdfXml),
-        _ => Err("the syntaxes are nt, nq, ttl, trig and rdf".into()),
+        "jsonld" | "json" | "applicationld+json" => {
+            Ok(RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() })
+        }
+        other => {
+            refuse_by_name(&format!(".{other}")).map_err(|error| error.to_string())?;
+            Err("the syntaxes are nt, nq, ttl, trig, rdf and jsonld".into())
+        }
     }
 }

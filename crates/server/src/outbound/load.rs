@@ -4,6 +4,7 @@
 use std::path::PathBuf;
 
 use axum::http::{StatusCode, header};
+use hexad_formats::{CONTEXT_MEDIA_TYPES, RemoteContext, alternate_context};
 use hexad_model::iri_of_url;
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
@@ -20,7 +21,8 @@ use crate::{Problem, Server, documents};
 
 const REDIRECTS_MAX: usize = 5;
 const READ_BYTES: usize = 64 << 10;
-const ACCEPT: &str = "application/n-triples, text/turtle, application/rdf+xml;q=0.8";
+const ACCEPT: &str =
+    "application/n-triples, text/turtle, application/rdf+xml;q=0.8, application/ld+json;q=0.7";
 
 /// Gives the memory that holds the documents' triples.
 pub async fn load_documents(
@@ -63,12 +65,13 @@ async fn quads_of(
 ) -> Result<Parsed, Problem> {
     let places = &server.settings.load_from;
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
-    let mut document = Document { source, moved_to: None, charset: None, bytes: Vec::new(), room };
-    let declared = match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
-        Some(path) => document.read_file(path, places).await.map(|()| None)?,
-        None => document.download(url.clone(), places).await?,
-    };
+    let mut document = Document::new(source, room);
+    let declared = document.fetch(&url, ACCEPT, places).await?;
     let Document { moved_to, charset, bytes, room, .. } = document;
+    let unreadable = |error| cannot_load(source, error);
+    if declared.is_none() {
+        hexad_formats::refuse_by_name(url.path()).map_err(unreadable)?;
+    }
     let format = declared
         .or_else(|| moved_to.iter().chain([&url]).find_map(|url| hexad_formats::format_of_name(url.path())));
     let format =
@@ -84,16 +87,52 @@ async fn quads_of(
         .await
 }
 
+/// Gets the context of a JSON-LD document, if it is in one of the `places`.
+pub async fn fetch_context(places: &Places, iri: &str, room: Room) -> Result<RemoteContext, Problem> {
+    let source = NamedNode::new_unchecked(iri);
+    let mut url = places.admit(iri).ok_or_else(|| forbidden(&source))?;
+    let mut document = Document::new(&source, room);
+    document.fetch(&url, CONTEXT_MEDIA_TYPES, places).await?;
+    if let Some(alternate) = document.alternate.take() {
+        if alternate.scheme() == "file" || !places.contain(&alternate) {
+            return Err(forbidden(&NamedNode::new_unchecked(alternate)));
+        }
+        url = alternate;
+        document.bytes.clear();
+        document.fetch(&url, CONTEXT_MEDIA_TYPES, places).await?;
+    }
+    Ok(RemoteContext { url: document.moved_to.unwrap_or(url).into(), text: document.bytes })
+}
+
 struct Document<'a> {
     source: &'a NamedNode,
     /// Where redirects have led, if there were any.
     moved_to: Option<Url>,
+    /// Where its server says that it can be had as JSON-LD.
+    alternate: Option<Url>,
     charset: Option<String>,
     bytes: Vec<u8>,
     room: Room,
 }
 
-impl Document<'_> {
+impl<'a> Document<'a> {
+    fn new(source: &'a NamedNode, room: Room) -> Self {
+        Self { source, moved_to: None, alternate: None, charset: None, bytes: Vec::new(), room }
+    }
+
+    /// `url` has been admitted. Gives the syntax that its server declared, if any.
+    async fn fetch(
+        &mut self,
+        url: &Url,
+        accept: &str,
+        places: &Places,
+    ) -> Result<Option<RdfFormat>, Problem> {
+        match url.to_file_path().ok().filter(|_| url.scheme() == "file") {
+            Some(path) => self.read_file(path, places).await.map(|()| None),
+            None => self.download(url.clone(), accept, places).await,
+        }
+    }
+
     async fn read_file(&mut self, path: PathBuf, places: &Places) -> Result<(), Problem> {
         let failed = |error| cannot_load(self.source, error);
         // A symbolic link must not lead out of the allowed folders.
@@ -109,7 +148,12 @@ impl Document<'_> {
     }
 
     /// Gives the syntax that the server declared. Plain text is what servers say when they do not know.
-    async fn download(&mut self, mut url: Url, places: &Places) -> Result<Option<RdfFormat>, Problem> {
+    async fn download(
+        &mut self,
+        mut url: Url,
+        accept: &str,
+        places: &Places,
+    ) -> Result<Option<RdfFormat>, Problem> {
         let failed = |error| cannot_load(self.source, error);
         url.set_fragment(None);
         let allowed = places.clone();
@@ -121,7 +165,7 @@ impl Document<'_> {
             }
         });
         let client = places.client(redirects).map_err(failed)?;
-        let response = client.get(url.clone()).header(header::ACCEPT, ACCEPT).send().await;
+        let response = client.get(url.clone()).header(header::ACCEPT, accept).send().await;
         let mut response = response.map_err(failed)?;
         // Any other success, such as 206 or 202, does not carry the whole document.
         if response.status() != StatusCode::OK {
@@ -138,6 +182,8 @@ impl Document<'_> {
         self.charset = documents::charset_of_rdf_xml(response.headers());
         // Without its parameters, since the library does not know a type that has another charset than UTF-8.
         let content_type = header_text(response.headers(), header::CONTENT_TYPE);
+        let links = response.headers().get_all(header::LINK).iter().filter_map(|link| link.to_str().ok());
+        self.alternate = alternate_context(response.url(), content_type.unwrap_or_default(), links);
         let media_type = content_type.and_then(|text| text.split(';').next()).map(str::to_ascii_lowercase);
         Ok(media_type
             .as_deref()

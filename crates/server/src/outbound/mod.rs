@@ -1,4 +1,5 @@
-//! The two ways in which a client can have a node fetch something: `LOAD` and `SERVICE`.
+//! The two ways in which a client can have a node fetch something: `LOAD` and `SERVICE`. The contexts of
+//! JSON-LD documents are fetched as `LOAD` fetches documents.
 //!
 //! A request that could name any IRI could read this machine's files, and call whatever lies behind its
 //! firewall. So each has a list of allowed [`Places`], which is empty until an operator fills it.
@@ -9,8 +10,7 @@ mod service;
 use std::borrow::Cow;
 use std::path::PathBuf;
 
-pub use load::load_documents;
-use percent_encoding::percent_decode_str;
+pub use load::{fetch_context, load_documents};
 use reqwest::{Client, Url, redirect};
 use serde::Deserialize;
 pub use service::Endpoints;
@@ -62,17 +62,8 @@ impl Places {
         (!hides_a_parameter && self.0.iter().any(is_endpoint)).then_some(url)
     }
 
-    /// Parsing has resolved any plain `..`. A place that has parameters is one document, with nothing below it.
     fn contain(&self, url: &Url) -> bool {
-        self.0.iter().any(|place| {
-            let is_within = match place.query() {
-                Some(query) => url.path() == place.path() && url.query() == Some(query),
-                None => (url.path().strip_prefix(place.path().trim_end_matches('/'))).is_some_and(|rest| {
-                    (rest.is_empty() || rest.starts_with('/')) && rest.split('/').all(is_plain_name)
-                }),
-            };
-            (url.scheme(), url.authority()) == (place.scheme(), place.authority()) && is_within
-        })
+        self.0.iter().any(|place| hexad_formats::is_within(url, place))
     }
 
     /// Those on this machine, with their symbolic links followed.
@@ -88,14 +79,6 @@ impl Places {
         let uses_tls = self.0.iter().any(|place| place.scheme() == "https");
         if uses_tls { builder } else { builder.tls_certs_only([]) }.build()
     }
-}
-
-/// Whether no server would take this segment of a path for a way up, or for several segments. Behind a proxy a
-/// path may be decoded twice, and servlet containers drop all that follows a semicolon.
-fn is_plain_name(segment: &str) -> bool {
-    let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
-    let name = decode(&decode(segment));
-    !name.contains(['/', '\\']) && name.split(';').next() != Some("..")
 }
 
 #[cfg(test)]

@@ -31,6 +31,18 @@ pub(crate) enum Meaning<'a> {
     Unknown,
 }
 
+/// Whether this is a literal of an XSD datatype that hexad can compute with, spelled in a way that the datatype does not
+/// allow. Such a literal is stored and returned as it is, but compares with nothing.
+pub fn is_ill_typed(term: TermParts<'_>) -> bool {
+    let TermParts::Typed { value, datatype } = term else { return false };
+    let Some(name) = datatype.strip_prefix(XSD) else { return false };
+    let is_known = matches!(name, "boolean" | "decimal" | "double" | "float")
+        || MomentKind::of(name).is_some()
+        || DurationKind::of(name).is_some()
+        || integer_range(name).is_some();
+    is_known && Meaning::parse(value, name).is_none()
+}
+
 impl<'a> Meaning<'a> {
     #[inline]
     pub fn of(parts: TermParts<'a>) -> Self {

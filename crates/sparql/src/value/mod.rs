@@ -15,6 +15,7 @@ pub(crate) use duration::{Duration, DurationKind};
 use hexad_model::{Error, Id, Inline, Term, TermKind, TermParts, TermRef};
 pub(crate) use long_number::{LongNumber, check_digits};
 pub(crate) use meaning::Meaning;
+pub use meaning::is_ill_typed;
 pub(crate) use moment::{Moment, MomentKind};
 pub use number::Arithmetic;
 pub(crate) use number::{Digits, Number, integer_range};

@@ -1,0 +1,94 @@
+//! Formats that ontologies and datasets are published in, and that hexad does not read. Each is named, with a
+//! command that converts it, since a syntax error on line 1 would help nobody.
+
+use hexad_model::{Error, Result};
+
+use crate::compression::extension;
+use crate::document::BYTE_ORDER_MARK;
+
+/// How much of a document is looked at.
+pub(crate) const START_BYTES: usize = 4096;
+
+const ROBOT: &str = "convert it with ROBOT: `robot convert --input FILE --output FILE.ttl`";
+
+struct Foreign {
+    name: &'static str,
+    extension: &'static str,
+    /// No document that hexad reads can begin with one of these.
+    starts: &'static [&'static str],
+    remedy: &'static str,
+}
+
+const OWL_XML: Foreign =
+    Foreign { name: "OWL/XML (not RDF/XML)", extension: "owx", starts: &[], remedy: ROBOT };
+const FORMATS: [Foreign; 6] = [
+    Foreign {
+        name: "the OBO format",
+        extension: "obo",
+        starts: &["format-version:", "[Term]"],
+        remedy: ROBOT,
+    },
+    Foreign {
+        name: "OWL functional syntax",
+        extension: "ofn",
+        starts: &["Prefix(", "Prefix (", "Ontology(", "Ontology ("],
+        remedy: ROBOT,
+    },
+    Foreign {
+        name: "OWL Manchester syntax",
+        extension: "omn",
+        starts: &["Prefix: ", "Ontology:"],
+        remedy: ROBOT,
+    },
+    OWL_XML,
+    Foreign {
+        name: "HDT",
+        extension: "hdt",
+        starts: &["$HDT"],
+        remedy: "convert it with `hdt2rdf FILE FILE.nt`",
+    },
+    Foreign {
+        name: "a ZIP archive",
+        extension: "zip",
+        starts: &["PK\x03\x04"],
+        remedy: "unpack it with `unzip`, and load the folder",
+    },
+];
+
+impl Foreign {
+    fn refusal(&self) -> Error {
+        Error::Invalid(format!("this is {}, which hexad does not read; {}", self.name, self.remedy))
+    }
+}
+
+/// Fails if a name such as `go.obo.gz` stands for a format that is known, but cannot be read.
+pub fn refuse_by_name(name: &str) -> Result<()> {
+    let extension = extension(name);
+    FORMATS
+        .iter()
+        .find(|format| extension.as_deref() == Some(format.extension))
+        .map_or(Ok(()), |it| Err(it.refusal()))
+}
+
+/// Fails if a text begins as one of those formats does. Files called `.owl` come in most of them.
+pub(crate) fn refuse_by_start(text: &[u8]) -> Result<()> {
+    let start = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
+    let start = String::from_utf8_lossy(&start[..start.len().min(START_BYTES)]);
+    let mut lines =
+        start.lines().map(str::trim_start).filter(|line| !line.is_empty() && !line.starts_with(['#', '!']));
+    let first_line = lines.next().unwrap_or_default();
+    if let Some(format) =
+        FORMATS.iter().find(|it| it.starts.iter().any(|start| first_line.starts_with(start)))
+    {
+        return Err(format.refusal());
+    }
+    let root = start.split('<').skip(1).find(|tag| !tag.starts_with(['?', '!'])).unwrap_or_default();
+    let is_ontology = root.strip_prefix("Ontology").is_some_and(|rest| rest.starts_with(char::is_whitespace));
+    if first_line.starts_with('<')
+        && is_ontology
+        && (root.contains("ontologyIRI=") || start.contains("<Prefix name="))
+    {
+        return Err(OWL_XML.refusal());
+    }
+    Ok(())
+}

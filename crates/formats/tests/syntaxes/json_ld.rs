@@ -1,0 +1,93 @@
+//! JSON-LD means the same in pieces as it does to the library in one.
+
+use oxrdfio::{JsonLdProfileSet, RdfFormat, RdfParser};
+
+use crate::{BASE, canonical, read};
+
+pub const JSON_LD: RdfFormat = RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() };
+
+const CONTEXT: &str =
+    r#""@context": {"@vocab": "e:", "id": "@id", "l": {"@id": "e:l", "@container": "@list"}}"#;
+
+fn nodes(count: usize) -> String {
+    let node =
+        |n| format!(r#"{{"id": "s{n}", "e:n": {n}, "e:b": {{"@id": "_:b{}"}}, "e:t": "a, ]}}\"\n"}}"#, n % 3);
+    (0..count).map(node).collect::<Vec<_>>().join(" ,\n")
+}
+
+#[test]
+fn every_shape_of_document_means_what_it_does_whole() {
+    for count in [0, 1, 700] {
+        let graph = format!(r#""@graph" : [ {} ]"#, nodes(count));
+        for text in [
+            format!("[{}]", nodes(count).replace(r#""id""#, r#""@id""#)),
+            format!("{{{CONTEXT}, {graph}}}"),
+            format!("\u{FEFF}{{{graph}, {CONTEXT}}} "),
+            format!(r#"{{{CONTEXT}, {graph}, "@id": "e:g"}}"#),
+            format!(r#"{{{CONTEXT}, "l": [1, {{"p": true}}], {graph}}}"#),
+            format!(r#"{{{graph}, "id": "g", {CONTEXT}, "p": {{"@value": "x", "@language": "EN-gb"}}}}"#),
+            format!(r#"{{{CONTEXT}, "@graph": {{"id": "s", "p": [{}]}}}}"#, nodes(count)),
+        ] {
+            let parser = RdfParser::from_format(JSON_LD).with_base_iri(BASE).unwrap();
+            let whole = canonical(parser.for_slice(&text).map(Result::unwrap));
+            assert!(
+                whole.len() >= 3 * count && canonical(read(JSON_LD, &text).unwrap()) == whole,
+                "{text:.300}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_key_after_a_graph_that_has_been_given_out_is_refused() {
+    let node = format!(r#"{{"id": "s", "p": "{}"}}"#, "x".repeat(1 << 20));
+    let start = format!(r#"{{{CONTEXT}, "@graph": [{}]"#, vec![node; 20].join(","));
+    assert_eq!(read(JSON_LD, format!("{start}}}")).unwrap().len(), 20);
+    assert!(
+        read(JSON_LD, format!(r#"{start}, "@id": "e:g"}}"#)).unwrap_err().to_string().contains("last key")
+    );
+}
+
+#[test]
+fn remote_contexts_come_from_the_sink() {
+    let text = r#"{"@context": "outer", "@id": "e:s", "q": {"@id": "e:o", "p": "x"}}"#;
+    assert_eq!(read(JSON_LD, text).unwrap(), ["<e:s> <e:q> <e:o>", r#"<e:o> <e:p> "x""#]);
+    for context in [r#""other""#, r#"{"@import": "other"}"#, r#"{"t": {"@id": "e:t", "@context": "other"}}"#]
+    {
+        let refusal = read(JSON_LD, format!(r#"{{"@context": {context}, "e:p": 1}}"#)).unwrap_err();
+        assert!(refusal.to_string().contains("is not allowed"), "{refusal}");
+    }
+}
+
+#[test]
+fn what_would_be_lost_without_a_word_is_refused() {
+    for text in [
+        "",
+        "7",
+        r#"{"name": "plain JSON"}"#,
+        r#"{"@id": "e:a b", "e:p": 1}"#,
+        r#"{"e:p": {"@id": "e:<"}}"#,
+        r#"{"e:p": {"@value": "x", "@language": "not a tag"}}"#,
+        r#"{"e:p": 1} {"e:p": 2}"#,
+        r#"[{"e:p": 1} {"e:p": 2}]"#,
+    ] {
+        assert!(read(JSON_LD, text).is_err(), "{text}");
+    }
+    assert_eq!(
+        read(JSON_LD, r#"{"@id": "e:s", "unmapped": 1, "e:p": "x"}"#).unwrap(),
+        [r#"<e:s> <e:p> "x""#]
+    );
+}
+
+#[test]
+fn a_document_that_is_cut_off_is_refused_and_one_that_is_edited_gives_valid_terms() {
+    let text = format!(r#"{{{CONTEXT}, "@graph": [{}, {{"l": [[1], {{"@type": "T"}}]}}]}}"#, nodes(2));
+    for position in 0..text.len() {
+        assert!(read(JSON_LD, &text[..position]).is_err(), "{position}");
+        for byte in b" []{}\",:@\\1\xff" {
+            let mut edited = text.clone().into_bytes();
+            edited[position] = *byte;
+            let _ = read(JSON_LD, edited);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! A lenient reader leaves out exactly the invalid statements, and names the line of each.
+
+use oxrdfio::RdfFormat;
+
+use crate::json_ld::JSON_LD;
+use crate::{read, read_leniently};
+
+/// The valid triples have the objects `<e:1>`, `<e:2>` and so on.
+#[track_caller]
+fn check(format: RdfFormat, text: impl AsRef<[u8]>, kept: usize, left_out: &[u64]) -> Vec<String> {
+    assert!(read(format, &text).is_err());
+    let (quads, lines) = read_leniently(format, &text).unwrap();
+    let objects: Vec<&str> = quads.iter().map(|quad| quad.split(' ').nth(2).unwrap()).collect();
+    assert_eq!(objects, (1..=kept).map(|n| format!("<e:{n}>")).collect::<Vec<_>>());
+    assert_eq!(lines, left_out);
+    quads
+}
+
+#[test]
+fn a_bad_line_of_n_triples_costs_only_itself() {
+    let lines: [&[u8]; 7] = [
+        b"<e:s> <e:p> <e:1> .",
+        b"<e:s> <e:p> <e:no-dot>",
+        b"<e:s> <e:p> <e:2> .",
+        b"<e:s> <e:p> \"\xff\" .",
+        b"<e:s> <e:p> <e:junk> . junk",
+        b"<e:s> <e:p> <e:a b> .",
+        b"<e:s> <e:p> <e:3> .",
+    ];
+    for line_break in ["\n", "\r\n", "\r"] {
+        check(RdfFormat::NTriples, lines.join(line_break.as_bytes()), 3, &[2, 4, 5, 6]);
+    }
+}
+
+#[test]
+fn a_bad_term_in_turtle_costs_its_triple_and_bad_syntax_its_statement() {
+    let text = "@prefix : <e:> .
+        :s :p :1, <e:a b>, 'x'@not-a-real-tag-at-all-toolongsubtag ;
+           unknown:p :o ; :p :2 .
+        :s :p :lost, [ :p :lost :o ] .
+        :s :p 'not closed .
+        :s :p :3 .";
+    check(RdfFormat::Turtle, text, 3, &[2, 2, 3, 4, 5]);
+}
+
+#[test]
+fn what_follows_an_error_in_trig_stays_in_its_graph() {
+    let text = "<e:g> { <e:s> <e:p> .\n <e:s> <e:p> <e:1> . <e:s> }\n <e:a b> { <e:s> <e:p> <e:o> }\n <e:s> <e:p> <e:2> .";
+    assert_eq!(check(RdfFormat::TriG, text, 2, &[1, 2, 3]), ["<e:s> <e:p> <e:1> <e:g>", "<e:s> <e:p> <e:2>"]);
+}
+
+#[test]
+fn an_error_that_could_change_what_follows_is_never_passed_over() {
+    for text in [
+        "<e:s> <e:p> <e:o> . <e:s> <e:p>",
+        "<e:g> { <e:s> <e:p> <e:o> .",
+        "<e:g> { <e:s> <e:p> <e:o> . <e:h> { <e:s> <e:p> <e:o> . <e:s> <e:p> 1 . }",
+        "GRAPH 'g' { <e:s> <e:p> <e:o> . <e:s> <e:p> 1 . }",
+        "@prefix : <e:> . @prefix : f: . :s :p :o .",
+        "@prefix : <e:> . :s :p :o \n @prefix : <f:> . :s :p :o .",
+        "@base <a b> . <s> <p> <o> .",
+    ] {
+        assert!(read_leniently(RdfFormat::TriG, text).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn a_bad_term_in_rdf_xml_or_json_ld_costs_its_triple() {
+    let xml = "<r:Description xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns='e:' r:about='e:s'>
+        <p r:resource='e:1'/><p r:resource='a b'/>
+        <p xml:lang='en_US'>x</p><p r:resource='e:2'/></r:Description>";
+    check(RdfFormat::RdfXml, xml, 2, &[2, 3]);
+    check(JSON_LD, r#"{"@id": "e:s", "e:p": [{"@id": "e:1"}, {"@id": "e:a b"}, {"@id": "e:2"}]}"#, 2, &[1]);
+}
