@@ -73,6 +73,8 @@ pub(crate) struct Threads {
     control: Option<Runtime>,
     /// Started by its first task, since most nodes never have one. `None` if that failed.
     background: OnceLock<Option<Runtime>>,
+    /// Used only for its pool of blocking threads, so it has no thread while there is no such work.
+    background_blocking: OnceLock<Option<Runtime>>,
 }
 
 impl Threads {
@@ -81,7 +83,12 @@ impl Threads {
         let ordinary = Handle::current();
         let control_threads = cores(&ordinary).div_ceil(CORES_PER_CONTROL_THREAD);
         let control = builder("hexad-control", control_threads).enable_all().build()?;
-        Ok(Self { ordinary, control: Some(control), background: OnceLock::new() })
+        Ok(Self {
+            ordinary,
+            control: Some(control),
+            background: OnceLock::new(),
+            background_blocking: OnceLock::new(),
+        })
     }
 
     pub fn spawn<F>(&self, pool: ThreadPool, future: F) -> JoinHandle<F::Output>
@@ -107,7 +114,16 @@ impl Threads {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
-        self.background().map_or(&self.ordinary, Runtime::handle).spawn_blocking(work)
+        let start = || {
+            let (niceness, mut builder) = (own_niceness() + NICENESS, Builder::new_current_thread());
+            builder
+                .thread_name("hexad-long")
+                .thread_stack_size(STACK_BYTES)
+                .thread_keep_alive(IDLE_THREAD_LIFE);
+            builder.on_thread_start(move || set_niceness(niceness)).build().ok()
+        };
+        let runtime = self.background_blocking.get_or_init(start).as_ref();
+        runtime.map_or(&self.ordinary, Runtime::handle).spawn_blocking(work)
     }
 
     fn background(&self) -> Option<&Runtime> {
@@ -123,7 +139,11 @@ impl Threads {
 impl Drop for Threads {
     /// A runtime that is simply dropped waits for its threads, and this may be one of them.
     fn drop(&mut self) {
-        let runtimes = [self.control.take(), self.background.take().flatten()];
+        let runtimes = [
+            self.control.take(),
+            self.background.take().flatten(),
+            self.background_blocking.take().flatten(),
+        ];
         runtimes.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }

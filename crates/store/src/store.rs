@@ -23,8 +23,6 @@ const MEMTABLE_SIZE_RATIO: usize = 4;
 const FLUSH_BYTES: usize = 16 << 20;
 /// Clears take memory, and only a flush finds those that hide nothing.
 const FLUSH_CLEARS: usize = 1000;
-/// With more runs than this in one list, writers should wait for compaction.
-const BACKLOG_RUNS: usize = 24;
 
 /// What a snapshot reads. It is replaced, never changed.
 #[derive(Clone, Default)]
@@ -309,23 +307,20 @@ impl ShardStore {
 
     /// Whether the memtables or the new clears are enough to be worth a flush, or memory for memtables is getting short.
     pub fn needs_flush(&self) -> bool {
-        let (layers, old_clears) = {
+        let (layers, old_clears, flushing) = {
             let state = self.state.lock();
-            (state.layers.clone(), state.durable_clears)
+            (state.layers.clone(), state.durable_clears, state.flushing)
         };
         // A flush writes all the clears that it keeps, so it waits until they have doubled.
         if layers.clears.len().saturating_sub(old_clears) >= FLUSH_CLEARS.max(old_clears) {
             return true;
         }
-        let bytes = layers.memtable_bytes();
+        // Those that are being flushed do not count, or each flush would be followed at once by a tiny one.
+        let waiting = layers.memtables.iter().filter(|memtable| memtable.first_commit > flushing);
+        let bytes: usize = waiting.map(|memtable| memtable.size_bytes()).sum();
         let (used, limit) = (self.memory.used(Pool::Memtable), self.memory.limit(Pool::Memtable));
         // Merging memtables needs room for a copy, and commits keep coming during the flush.
         bytes >= FLUSH_BYTES.min(limit / 3) || (used > limit / 2 && bytes >= limit / 32)
-    }
-
-    /// Whether compaction has fallen so far behind that writers should wait.
-    pub fn is_backlogged(&self) -> bool {
-        self.layers().runs.depth() > BACKLOG_RUNS
     }
 
     pub fn disk_bytes(&self) -> u64 {

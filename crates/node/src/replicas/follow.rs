@@ -13,6 +13,9 @@ use super::{Replica, Role, Shared};
 
 /// A tick with no more entries than this is applied without a change of thread.
 const INLINE_ENTRIES_MAX: usize = 256;
+/// Writers do not wait for one replica alone. So one that is this many runs behind with merging stops applying
+/// commits, and queries go to the others until it has caught up.
+const BACKLOG_RUNS_MAX: usize = 72;
 
 /// A failure names its commit.
 type Applied = Result<(), (Commit, Error)>;
@@ -41,6 +44,11 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                      for. Move this folder aside and keep it, since it may hold the only copy of some writes"
                 )));
                 return std::future::pending().await;
+            }
+            while store.flush_backlog() > BACKLOG_RUNS_MAX && !tick.events.is_empty() {
+                replica.note_progress(false);
+                replica.compaction_wanted.notify_one();
+                sleep(DISK_RETRY_GAP).await;
             }
             let is_current = tick.is_current;
             if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {

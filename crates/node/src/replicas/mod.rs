@@ -47,9 +47,11 @@ use crate::{ReplicaState, ReplicaStatus, Settings};
 /// How long a read waits for its commit on a replica that is current, and on one that is catching up.
 const CURRENT_WAIT_MAX: Duration = Duration::from_secs(2);
 const CATCHING_UP_WAIT_MAX: Duration = Duration::from_millis(100);
-/// A writer is asked to wait for this part of the time that a replica has been under strain. So the pause
+/// A writer is asked to wait for this part of the time that a replica has been behind its feed. So the pause
 /// grows until the replica keeps up, however many writers there are.
-const PAUSE_PER_STRAIN: f64 = 0.1;
+const PAUSE_PER_LAG: f64 = 0.1;
+/// It is also asked to wait this long, times the square of the number of runs that merging is behind by.
+const PAUSE_PER_BACKLOG: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How many of a node's replicas may take a step of compaction at once, and how many may be built.
 const COMPACTIONS_MAX: usize = 2;
@@ -156,12 +158,13 @@ impl Replicas {
         if let Some(problem) = replica.problem() {
             return Err(self.0.cannot_serve(shard, problem));
         }
-        Ok(replica.strain().mul_f64(PAUSE_PER_STRAIN).min(PAUSE_MAX))
+        let backlog = replica.store().map_or(0, |store| store.flush_backlog()) as u32;
+        Ok((replica.lag().mul_f64(PAUSE_PER_LAG) + PAUSE_PER_BACKLOG * backlog * backlog).min(PAUSE_MAX))
     }
 
     /// Whether the shard is here and in good order, but outrun by the writers.
     pub(crate) fn is_outrun(&self, shard: ShardId) -> bool {
-        let is_behind = |replica: Arc<Replica>| replica.problem().is_none() && !replica.strain().is_zero();
+        let is_behind = |replica: Arc<Replica>| replica.problem().is_none() && !replica.lag().is_zero();
         self.0.log.status().is_in_touch && self.0.replica(shard).is_some_and(is_behind)
     }
 

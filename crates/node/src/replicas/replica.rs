@@ -43,7 +43,6 @@ struct View {
     store: Option<Arc<ShardStore>>,
     progress: Progress,
     problem: Option<String>,
-    backlogged_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -142,23 +141,12 @@ impl Replica {
         self.view.send_modify(|view| view.progress = Progress::NeverCurrent);
     }
 
-    pub fn note_backlog(&self, is_backlogged: bool) {
-        self.view.send_if_modified(|view| {
-            view.backlogged_since = is_backlogged.then(|| view.backlogged_since.unwrap_or_else(Instant::now));
-            false
-        });
-    }
-
-    /// For how long it has been unable to keep up with the writers, in applying or in compacting.
-    pub fn strain(&self) -> Duration {
-        let view = self.view.borrow();
-        let behind_since = if let Progress::BehindSince(since) = view.progress { Some(since) } else { None };
-        behind_since
-            .into_iter()
-            .chain(view.backlogged_since)
-            .map(|since| since.elapsed())
-            .max()
-            .unwrap_or_default()
+    /// For how long it has been behind its feed, since it was last current.
+    pub fn lag(&self) -> Duration {
+        match self.view.borrow().progress {
+            Progress::BehindSince(since) => since.elapsed(),
+            _ => Duration::ZERO,
+        }
     }
 
     /// Records why there is no store yet, unless an earlier fault says so already.

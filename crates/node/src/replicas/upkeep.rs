@@ -16,7 +16,7 @@ pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
 /// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
 /// machine start their large merges together, and without rests would take every core for seconds.
 const REST_PER_STEP: u32 = 5;
-/// A step that takes longer has waited for the disk, which earns it no rest.
+/// A step that takes longer has waited for the disk or for a core, which earns it no rest.
 const STEP_TIME_MAX: Duration = Duration::from_millis(50);
 /// The horizon moves in steps of this part of the longest query's time.
 const HORIZON_STEPS: u32 = 16;
@@ -84,7 +84,7 @@ async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStor
 async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
     loop {
         replica.compaction_wanted.notified().await;
-        match compact(shared, replica, store).await {
+        match compact(shared, store).await {
             Ok(()) => {}
             Err(error @ Error::Corrupt(_)) => replica.quarantine(&error),
             Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
@@ -92,18 +92,22 @@ async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardSt
     }
 }
 
-async fn compact(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Result<()> {
+/// Merges give way to queries, until there are so many runs that queries gain more from having them merged.
+async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
     while store.needs_compaction() {
-        replica.note_backlog(store.is_backlogged());
         let turn = shared.compactions.acquire().await;
         let (start, stepping) = (Instant::now(), store.clone());
-        shared.env.tasks.blocking(move || stepping.compact_step()).await?;
+        let step = move || stepping.compact_step();
+        if store.is_compaction_urgent() {
+            shared.env.tasks.blocking(step).await?;
+        } else {
+            shared.env.tasks.blocking_in_background(step).await?;
+        }
         drop(turn);
         if !store.is_compaction_overdue() {
             sleep(start.elapsed().min(STEP_TIME_MAX) * REST_PER_STEP).await;
         }
     }
-    replica.note_backlog(false);
     Ok(())
 }
 

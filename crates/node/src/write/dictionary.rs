@@ -17,7 +17,7 @@ use hexad_scheduler::tuning::{TIMEOUT_MIN, UNAVAILABLE_AFTER};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::WriteRequest;
 use super::cache::TermCache;
@@ -69,7 +69,7 @@ pub(crate) struct Found {
     pub ids: Vec<Option<Id>>,
     /// A commit at which none of the terms without an id had one.
     pub absent_at: Commit,
-    /// How long the most strained shard asks a writer to wait.
+    /// How long the shard that is furthest behind asks a writer to wait.
     pub pause: Duration,
 }
 
@@ -159,8 +159,9 @@ impl Dictionary {
             let request =
                 LookUp { shard: shard.id, at_least: question.at_least, terms: part.terms(question) };
             let replicas = self.peers.preferred_replicas(placement, shard, &self.zone);
-            let reply = self.peers.first_answer(&replicas, request, part.work()).await;
+            let reply = self.peers.first_answer(&replicas, request.clone(), part.work()).await;
             let reply = reply.map_err(|failures| all_failed(&format!("shard {}", shard.id), failures))?;
+            let reply = self.second_opinion(&replicas, request, part.work(), reply).await;
             if reply.pause.is_zero() {
                 self.all_clear.lock().insert(shard.id, Instant::now());
             } else {
@@ -169,6 +170,24 @@ impl Dictionary {
             Ok::<_, Error>((part, reply))
         });
         Ok(self.gather(question, found, try_join_all(calls).await?))
+    }
+
+    /// If `reply` asks for a pause, asks the replicas after the first as well, and gives the reply that asks for
+    /// less. So a single replica that has fallen behind slows nobody, while two do. It waits no longer than the pause.
+    async fn second_opinion(
+        &self,
+        replicas: &[NodeId],
+        request: LookUp,
+        work: Duration,
+        reply: Found,
+    ) -> Found {
+        if reply.pause.is_zero() {
+            return reply;
+        }
+        match timeout(reply.pause, self.peers.first_answer(&replicas[1..], request, work)).await {
+            Ok(Ok(other)) if other.pause < reply.pause => other,
+            _ => reply,
+        }
     }
 
     async fn ask_relays(&self, placement: &Placement, question: &Question) -> Result<Found> {

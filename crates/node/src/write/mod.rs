@@ -4,8 +4,8 @@
 //! one record of id quads, together with the terms that nobody knew, and the log numbers those. Shards learn
 //! of the write from their feeds, like any other commit; nothing here talks to them about it.
 //!
-//! The look-up is also where a writer meets the shards' brakes: a replica that is falling behind
-//! asks for a pause, and one whose disk is full refuses.
+//! The look-up is also where a writer meets the shards' backpressure: it pauses if two replicas of a shard are
+//! falling behind, and a replica whose disk is full refuses.
 
 mod cache;
 mod dictionary;

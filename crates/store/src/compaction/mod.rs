@@ -32,6 +32,8 @@ const STEP_ENTRIES: usize = 256 << 10;
 const OVERDUE_PERCENT: u64 = 150;
 /// Runs are rewritten, whatever their sizes, once one in this many entries is cleared or a tombstone.
 const DEAD_SHARE: u64 = 4;
+/// Merges that keep up leave fewer runs than this in a list.
+const USUAL_RUNS_MAX: usize = 24;
 const CLEARS_ALLOWED: u64 = 1000;
 /// A larger run is allowed more clears, so that each pays for rewriting no more than this.
 const ENTRIES_PER_CLEAR: u64 = 10_000;
@@ -92,10 +94,13 @@ fn size_percent(order: Option<Order>) -> u64 {
     if matches!(order, Some(Order::Pso | Order::Pos)) { 300 } else { 100 }
 }
 
-/// From the oldest run at or after `first` that the runs after it have caught up with.
+/// From the oldest run at or after `first` that the runs after it have caught up with. If those are too many for
+/// one merge, the smallest neighbours go first, so that a long list is merged as a tree and no run is rewritten often.
 fn geometric_tail(files: &[&RunFile], first: usize, percent: u64) -> Option<Range<usize>> {
     let start = (first..files.len()).find(|&index| is_caught_up(&files[index..], percent))?;
-    Some(start.max(files.len().saturating_sub(MERGE_WIDTH_MAX))..files.len())
+    let width = MERGE_WIDTH_MAX.min(files.len() - start);
+    let bytes = |range: &Range<usize>| files[range.clone()].iter().map(|file| file.bytes).sum::<u64>();
+    (start..=files.len() - width).map(|start| start..start + width).min_by_key(bytes)
 }
 
 /// Whether the first file is at most `percent` of the others together.
@@ -147,6 +152,22 @@ impl ShardStore {
             let percent = size_percent(order) * 100 / OVERDUE_PERCENT;
             (0..files.len()).any(|index| is_judged(files[index]) && is_caught_up(&files[index..], percent))
         })
+    }
+
+    /// Whether a list has so many runs that scans suffer more from them than from a merge at full speed.
+    pub fn is_compaction_urgent(&self) -> bool {
+        self.layers().runs.depth() > USUAL_RUNS_MAX
+    }
+
+    /// How many more runs than usual flushes have left in the longest list. The runs of bulk loads are not counted:
+    /// however many there are, slowing the writers would not make them fewer.
+    pub fn flush_backlog(&self) -> usize {
+        let flushed = |files: Vec<&RunFile>| files.iter().filter(|file| file.name.adopted_at == 0).count();
+        lists(&self.layers())
+            .map(|(_, files)| flushed(files))
+            .max()
+            .unwrap_or(0)
+            .saturating_sub(USUAL_RUNS_MAX)
     }
 
     /// Does some milliseconds of the most urgent merge. False if there was nothing to do. An error abandons

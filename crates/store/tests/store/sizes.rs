@@ -9,7 +9,7 @@ use hexad_store::{Cache, Matches, ShardStore};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::model::{Quads, WHOLE, check_order, check_terms, numbered_commit, scan};
+use crate::model::{Quads, WHOLE, check_order, check_terms, numbered_commit, scan, stage};
 
 fn open(env: &Env) -> ShardStore {
     ShardStore::open(env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap()
@@ -63,6 +63,34 @@ fn a_merge_is_overdue_only_once_much_has_piled_up() {
         assert!(store.is_compaction_overdue());
         settle(&store);
         assert!(!store.is_compaction_overdue());
+    });
+}
+
+#[test]
+fn the_runs_of_many_loads_are_no_backlog_of_flushes_and_are_merged_as_a_tree() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = open(&env);
+        for commit in 1..=100 {
+            let mut quads = Quads::default();
+            quads.apply(&numbered_commit(commit, 200));
+            store.adopt(commit, &stage(&env, &quads, &[]), None).unwrap();
+        }
+        assert!(store.is_compaction_urgent() && store.flush_backlog() == 0);
+
+        let (loaded_bytes, mut seen) = (store.disk_bytes(), BTreeMap::from_iter(store.checkpoint().files()));
+        store.set_horizon(100);
+        while store.compact_step().unwrap() {
+            seen.extend(store.checkpoint().files());
+        }
+        let written_bytes = seen.values().sum::<u64>() - loaded_bytes;
+        assert!(written_bytes < 3 * store.disk_bytes(), "{written_bytes} for {}", store.disk_bytes());
+
+        for commit in 101..=130 {
+            store.apply(commit, &numbered_commit(commit, 10)).unwrap();
+            store.flush().unwrap();
+        }
+        assert!(store.flush_backlog() > 0);
     });
 }
 
