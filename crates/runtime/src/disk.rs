@@ -14,7 +14,6 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hexad_model::{Error, Result};
 
 /// What a real or a simulated disk must do.
@@ -41,9 +40,6 @@ pub(crate) trait OpenFile: Send + Sync {
             offset += buffer.len() as u64;
             self.read_at(offset - buffer.len() as u64, buffer).is_ok()
         })
-    }
-    fn map(&self) -> Option<Bytes> {
-        None
     }
     fn expect_random_reads(&self) {}
     fn read_ahead(&self, _bytes: Range<u64>) {}
@@ -240,11 +236,6 @@ impl File {
         self.open.try_read_at(offset, buffers)
     }
 
-    /// The whole file, mapped into memory. It must never change again. A simulated disk cannot be mapped.
-    pub fn map(&self) -> Option<Bytes> {
-        self.open.map()
-    }
-
     /// Has the operating system fetch only what is read, and what [`File::read_ahead`] names. Left to guess, it
     /// takes two neighbouring reads for a stream, and fetches up to megabytes that push useful pages out.
     pub fn expect_random_reads(&self) {
@@ -360,13 +351,6 @@ impl Volume for Folder {
 }
 
 impl OpenFile for std::fs::File {
-    fn map(&self) -> Option<Bytes> {
-        // SAFETY: run files are immutable. Whoever changes or shortens one from outside breaks this.
-        let map = unsafe { memmap2::Mmap::map(self) }.ok()?;
-        map.advise(memmap2::Advice::Random).ok()?;
-        Some(Bytes::from_owner(map))
-    }
-
     #[cfg(not(target_os = "linux"))]
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)

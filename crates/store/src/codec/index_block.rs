@@ -13,7 +13,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use hexad_model::{Id, Order, Result};
 use hexad_runtime::prefetch;
 
@@ -36,7 +35,7 @@ const SHORT_COLUMN_LEN: u16 = 128;
 const HITS_PER_ROUND: usize = 32;
 
 pub(crate) struct IndexBlock {
-    bytes: Bytes,
+    bytes: Box<[u8]>,
     first_count: u16,
     second_count: u16,
     entry_count: u16,
@@ -53,7 +52,7 @@ pub(crate) struct IndexBlock {
 impl Block for IndexBlock {
     type Shared = ();
 
-    fn decode(bytes: Bytes) -> Result<Self> {
+    fn decode(bytes: Vec<u8>) -> Result<Self> {
         let reader = &mut Reader { bytes: &bytes, offset: 0 };
         let entries = reader.at_most(BLOCK_ENTRIES_MAX)?;
         let seconds = reader.at_most(entries)?;
@@ -70,7 +69,7 @@ impl Block for IndexBlock {
             thirds: Column::decode(reader, entries)?,
             graphs: Column::decode(reader, entries)?,
             stamps: Column::decode(reader, entries)?,
-            bytes,
+            bytes: bytes.into(),
         })
     }
 

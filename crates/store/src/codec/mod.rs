@@ -12,7 +12,6 @@ mod frequent;
 mod index_block;
 mod term_block;
 
-use bytes::Bytes;
 use hexad_model::{Error, Id, Result};
 
 pub(crate) use column::repeat;
@@ -26,7 +25,7 @@ pub(crate) trait Block: Sized + Send + Sync + 'static {
     /// What the blocks of one index page have in common.
     type Shared: Send + Sync + 'static;
 
-    fn decode(bytes: Bytes) -> Result<Self>;
+    fn decode(bytes: Vec<u8>) -> Result<Self>;
     fn decode_shared(bytes: &[u8]) -> Result<Self::Shared>;
 
     /// The block's first key, if the directory's record of its `last` tells that too.
@@ -88,7 +87,7 @@ impl Reader<'_> {
 /// Decodes arbitrary bytes as each kind of block, and reads all of it. This is the fuzzer's way in.
 #[doc(hidden)]
 pub fn exercise_decoders(bytes: &[u8]) {
-    if let Ok(block) = IndexBlock::decode(bytes.to_vec().into()) {
+    if let Ok(block) = IndexBlock::decode(bytes.to_vec()) {
         let (mut entries, mut columns) = (Vec::new(), Default::default());
         block.read_all(None, &mut columns, &mut entries);
         (0..block.len()).step_by(97).for_each(|index| _ = block.count_through(&block.quad(index)));
@@ -107,9 +106,7 @@ pub fn exercise_decoders(bytes: &[u8]) {
             });
         }
     }
-    if let (Ok(block), Ok(symbols)) =
-        (TermBlock::decode(bytes.to_vec().into()), TermBlock::decode_shared(bytes))
-    {
+    if let (Ok(block), Ok(symbols)) = (TermBlock::decode(bytes.to_vec()), TermBlock::decode_shared(bytes)) {
         let mut text = Text::default();
         for index in 0..block.len() {
             block.prefetch(0, block.key(index));

@@ -9,7 +9,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use fsst::{Compressor, ESCAPE_CODE};
 use hexad_model::Result;
 use hexad_runtime::prefetch;
@@ -29,7 +28,7 @@ const STALE_SYMBOLS_RATIO: f64 = 1.03;
 const TEXT_GROWTH_BYTES: usize = 4 << 10;
 
 pub(crate) struct TermBlock {
-    bytes: Bytes,
+    bytes: Box<[u8]>,
     count: u32,
     prefix_offset: u32,
     text_offset: u32,
@@ -45,7 +44,7 @@ pub(crate) struct Symbols {
 impl Block for TermBlock {
     type Shared = Symbols;
 
-    fn decode(bytes: Bytes) -> Result<Self> {
+    fn decode(bytes: Vec<u8>) -> Result<Self> {
         let reader = &mut Reader { bytes: &bytes, offset: 0 };
         let count = reader.at_most(BLOCK_TERMS_MAX)?;
         let prefix_len = reader.at_most(bytes.len())?;
@@ -55,7 +54,7 @@ impl Block for TermBlock {
             starts: Column::decode(reader, count + 1)?,
             prefix_offset: reader.skip(prefix_len)?,
             text_offset: reader.skip(0)?,
-            bytes,
+            bytes: bytes.into(),
         })
     }
 

@@ -1,11 +1,8 @@
 //! Finding blocks in a table.
 
 use std::io::IoSliceMut;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use hexad_model::{Error, Result};
 use hexad_runtime::{File, Reservation};
 use parking_lot::Mutex;
@@ -13,15 +10,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::table_writer::INDEX_PAGE_BLOCKS_MAX;
 use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, CacheSlots, Page};
 use crate::codec::{Block, LONG_BYTES};
 use crate::entry::{Key, precedes};
-
-/// Selects how blocks are read, for a comparison: `once` reads a mapped file in place and checks each block at its
-/// first use; `each` copies a block out of the mapping and checks it at every miss.
-static MAPPING: LazyLock<String> = LazyLock::new(|| std::env::var("HEXAD_MAPPING").unwrap_or_default());
 
 /// How much of a table comes before some point. Estimates are differences of these.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -110,7 +102,6 @@ pub(super) struct IndexPage<B: Block> {
     blocks: Directory,
     pub slots: CacheSlots<B>,
     pub has_long_block: bool,
-    first_block: usize,
     pub shared: Arc<B::Shared>,
 }
 
@@ -132,8 +123,6 @@ impl<B: Block> IndexPage<B> {
 
 pub(crate) struct Table<B: Block> {
     file: Arc<File>,
-    map: Option<Bytes>,
-    is_verified: Vec<AtomicBool>,
     index_pages: Directory,
     slots: CacheSlots<IndexPage<B>>,
     /// The shared bytes that were decoded last, by their checksum. Most index pages of a table have the same, and
@@ -147,8 +136,6 @@ impl<B: Block> Table<B> {
     pub fn new(file: Arc<File>, index_pages: Directory, cache: &Cache) -> Self {
         let charge = cache.charge(index_pages.size_bytes() + index_pages.len() * CacheSlots::<B>::SLOT_BYTES);
         Self {
-            map: (!MAPPING.is_empty()).then(|| file.map()).flatten(),
-            is_verified: (0..index_pages.len() * INDEX_PAGE_BLOCKS_MAX).map(|_| false.into()).collect(),
             file,
             slots: CacheSlots::new(index_pages.len()),
             last_shared: Mutex::default(),
@@ -192,34 +179,13 @@ impl<B: Block> Table<B> {
             _ => last_shared.insert((checksum, Arc::new(B::decode_shared(&bytes)?))).1.clone(),
         };
         let has_long_block = blocks.longest_page_bytes() > LONG_BYTES;
-        Ok(IndexPage {
-            slots: CacheSlots::new(blocks.len()),
-            blocks,
-            has_long_block,
-            first_block: index * INDEX_PAGE_BLOCKS_MAX,
-            shared,
-        })
+        Ok(IndexPage { slots: CacheSlots::new(blocks.len()), blocks, has_long_block, shared })
     }
 
     #[inline]
     pub(super) fn block(&self, index_page: &IndexPage<B>, index: usize) -> Result<Arc<Page<B>>> {
-        if let Some(block) = index_page.slots.get(index) {
-            return Ok(block);
-        }
-        let extent = index_page.extent(index);
-        let Some(map) = &self.map else { return self.offer(index_page, index, extent.read(&self.file)?) };
-        let (range, is_verified) = (
-            extent.offset as usize..extent.end() as usize,
-            &self.is_verified[index_page.first_block + index],
-        );
-        if *MAPPING == "each" {
-            return self.offer(index_page, index, extent.check(&self.file, map[range].to_vec())?);
-        }
-        if !is_verified.load(Relaxed) {
-            extent.check(&self.file, map[range.clone()].to_vec())?;
-            is_verified.store(true, Relaxed);
-        }
-        Ok(self.cache.offer(&index_page.slots, index, B::decode(map.slice(range))?, 0))
+        let read = || self.offer(index_page, index, index_page.extent(index).read(&self.file)?);
+        index_page.slots.get(index).map_or_else(read, Ok)
     }
 
     /// Reads adjacent blocks from `first` on in one system call, if the operating system has them at hand.
@@ -231,13 +197,6 @@ impl<B: Block> Table<B> {
         blocks: &mut [Option<Arc<Page<B>>>],
     ) -> Result<()> {
         let indexes = first..first + blocks.len();
-        if let Some(map) = &self.map {
-            for extent in indexes.map(|index| index_page.extent(index)) {
-                let len = if *MAPPING == "each" { extent.len as usize } else { 128 };
-                hexad_runtime::prefetch(map.as_ptr().wrapping_add(extent.offset as usize), len);
-            }
-            return Ok(());
-        }
         let mut buffers: SmallVec<[_; GROUP_BLOCKS]> =
             indexes.clone().map(|index| vec![0; index_page.extent(index).len as usize]).collect();
         let mut slices: SmallVec<[_; GROUP_BLOCKS]> =
@@ -259,7 +218,7 @@ impl<B: Block> Table<B> {
 
     fn offer(&self, index_page: &IndexPage<B>, index: usize, bytes: Vec<u8>) -> Result<Arc<Page<B>>> {
         let heap_bytes = bytes.len();
-        Ok(self.cache.offer(&index_page.slots, index, B::decode(bytes.into())?, heap_bytes))
+        Ok(self.cache.offer(&index_page.slots, index, B::decode(bytes)?, heap_bytes))
     }
 
     /// The first block that ends at or after `key`, and the rank of its first entry.
@@ -341,7 +300,7 @@ impl<B: Block> Stream<B> {
     pub fn block(&mut self, table: &Table<B>) -> Result<Option<(&B, &B::Shared)>> {
         let Some((index_page, index)) = &self.index_page else { return Ok(None) };
         if self.block.is_none() {
-            self.block = Some(B::decode(index_page.extent(*index).read(&table.file)?.into())?);
+            self.block = Some(B::decode(index_page.extent(*index).read(&table.file)?)?);
         }
         Ok(self.block.as_ref().map(|block| (block, &*index_page.shared)))
     }
