@@ -82,6 +82,9 @@ pub(crate) fn remove_if(disk: &Disk, is_unwanted: impl Fn(Folder) -> bool) -> Re
 pub(crate) fn recover(disk: &Disk) -> Result<Vec<Folder>> {
     disk.create_dir(FOLDER)?;
     for name in disk.list(FOLDER)?.iter().filter(|name| name.ends_with(".part")) {
+        // The last process may have been killed between renaming it and syncing. A crash would then bring back the
+        // old name, on a folder that lacks some of its files.
+        disk.sync_dir(FOLDER)?;
         disk.remove_dir(format!("{FOLDER}/{name}"))?;
     }
     let folders = list(disk)?;
