@@ -29,6 +29,7 @@ pub struct Node {
     pub(crate) queries: Queries,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
+    pub(crate) lease: placement::Lease,
 }
 
 impl Node {
@@ -70,6 +71,7 @@ impl Node {
             dictionary,
             queries,
             arrival: OnceLock::new(),
+            lease: placement::Lease::default(),
         });
 
         let (net, tasks) = (&node.env.net, &node.env.tasks);
@@ -81,9 +83,9 @@ impl Node {
         let this = node.clone();
         node.peers.report_readiness(move || this.is_fit_to_serve());
         tasks.spawn(placement::control(node.clone())).detach();
+        tasks.spawn(placement::keep_lease(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
-        tasks.spawn(scrub_identity_copy(node.clone())).detach();
         tasks.spawn(hubs::tend(node.clone())).detach();
         Ok(node)
     }
@@ -115,17 +117,6 @@ impl Node {
 
     pub fn replicas(&self) -> &Replicas {
         &self.replicas
-    }
-}
-
-/// Only a recovery uses the copy of the folder's identity, so damage to it would otherwise stay until it mattered.
-async fn scrub_identity_copy(node: Arc<Node>) {
-    loop {
-        sleep(node.settings().review_interval).await;
-        let disk = node.env.disk.clone();
-        if let Err(error) = node.env.tasks.blocking(move || Identity::repair_copy(&disk)).await {
-            tracing::debug!(%error, "cannot check the copy of this folder's identity");
-        }
     }
 }
 

@@ -17,7 +17,8 @@ pub struct NodeStatus {
     /// Whether it leads the commit log.
     pub leader: bool,
     pub state: NodeState,
-    /// Whether it is ready, except perhaps that its zone is new and still lacks a vote or a shard.
+    /// Whether it is ready, except perhaps that its zone is new and still lacks a vote or a shard, or that its
+    /// lease as a voter has run out.
     pub is_current: bool,
     /// Whether it is in touch with the commit log and, if it is a voter, has caught up. Its replicas need not have.
     pub can_vote: bool,
@@ -34,7 +35,7 @@ pub struct NodeStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum NodeState {
-    /// It holds all that is assigned to it, and is current.
+    /// It holds all that is assigned to it, and is current. If it votes, it is not about to lose its vote for silence.
     Ready,
     CatchingUp,
     /// It runs, but has lost touch with the commit log.
@@ -93,18 +94,20 @@ impl Node {
         let (log, layout, replicas) = (self.log().status(), self.log().layout(), self.replicas().statuses());
         let can_vote = !log.is_abstaining && log.is_in_touch && self.arrival.get().is_some();
         let is_current = can_vote && self.holds_current(&layout, &replicas, |_| true);
+        let me = &self.config().me;
+        let voter = layout.placement.member(me.id).is_some_and(|member| member.voter);
+        let is_vote_secure = !voter || self.lease.is_held();
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
-        } else if is_current && is_whole(&layout.placement, &self.config().me.zone) {
+        } else if is_current && is_vote_secure && is_whole(&layout.placement, &me.zone) {
             NodeState::Ready
         } else {
             NodeState::CatchingUp
         };
-        let me = &self.config().me;
         NodeStatus {
             id: me.id,
             zone: me.zone.clone(),
-            voter: layout.placement.member(me.id).is_some_and(|member| member.voter),
+            voter,
             leader: log.is_leader,
             state,
             is_current,

@@ -98,8 +98,7 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
 
         let any_other = || *random.choose(&others).expect("there are nodes");
         if voter_count == 3 {
-            // If a voter has just lost its vote, the missing one is half of them, and the 503 asks for the flag.
-            let options = ResumeOptions { confirms_stopped: true, ..ResumeOptions::default() };
+            let options = ResumeOptions::default();
             let resume = async move |node: Arc<Node>| {
                 node.resume(&[away], options, Instant::now() + 20 * SECOND).await
             };

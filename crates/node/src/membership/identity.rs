@@ -98,14 +98,15 @@ impl Identity {
         Ok(Some((read?.identity, false)))
     }
 
-    /// Writes the copy again if it is damaged or missing, and the file itself is not. This blocks.
-    pub(crate) fn repair_copy(disk: &Disk) -> Result<()> {
-        if disk.read(COPY_FILE)?.is_some_and(|sealed| unseal(&sealed).is_some()) {
+    /// Writes this identity again if the file or its copy is damaged. A folder that has lost the file is left alone,
+    /// since it may have lost everything else too. This blocks.
+    pub(super) fn repair(&self, disk: &Disk) -> Result<()> {
+        let Some(bytes) = disk.read(FILE)? else { return Ok(()) };
+        if disk.read(COPY_FILE)?.is_some_and(|sealed| unseal(&sealed) == Some(&bytes)) {
             return Ok(());
         }
-        let Some(bytes) = disk.read(FILE)? else { return Ok(()) };
-        Self::parse(&bytes)?;
-        disk.write_atomically(COPY_FILE, &seal(&bytes))
+        tracing::warn!("{FILE} or its copy is damaged, and is written again");
+        self.write(disk)
     }
 
     fn parse(bytes: &[u8]) -> Result<Stored> {

@@ -55,15 +55,26 @@ impl Bootstrap {
             }
         };
         node.arrival.get_or_init(|| arrival);
-        if !node.identity().has_joined {
-            let joined =
-                Identity { known_commit: arrival.commit, has_joined: true, ..node.identity().clone() };
-            while let Err(error) = self.save(joined.clone()).await {
+        let mut identity = node.identity().clone();
+        if !identity.has_joined {
+            (identity.known_commit, identity.has_joined) = (arrival.commit, true);
+            while let Err(error) = self.save(identity.clone()).await {
                 tracing::warn!(%error, "cannot note that this node has joined");
                 sleep(LOG_TIMEOUT).await;
             }
         }
-        std::future::pending().await
+        self.scrub_identity(identity).await
+    }
+
+    /// A running node does not read its identity, so damage would otherwise stay until a restart or a recovery.
+    async fn scrub_identity(&self, identity: Identity) -> ! {
+        loop {
+            sleep(self.0.config.settings.review_interval).await;
+            let (disk, identity) = (self.env().disk.clone(), identity.clone());
+            if let Err(error) = self.env().tasks.blocking(move || identity.repair(&disk)).await {
+                tracing::debug!(%error, "cannot check this folder's identity");
+            }
+        }
     }
 
     /// Asks the seeds whenever they may know more than the log: when it is out of reach or does not list them all, and

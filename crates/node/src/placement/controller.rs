@@ -1,7 +1,7 @@
 //! The loop that keeps the placement healthy. It runs on every node, and acts only on the log's leader.
 //!
-//! The leader asks every member for its status. That is one message for each node in each review, and no
-//! other node does anything to be known alive.
+//! The leader asks every member for its status. That is one message for each node in each review, and only
+//! the voters do anything to be known alive: they renew a [lease](super::lease).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::{Outcome, Record};
-use hexad_model::{Commit, NodeId, Placement};
+use hexad_model::{Commit, Error, NodeId, Placement, Result};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::lease::{AskLease, Grant};
 use super::review::{Observation, Review};
 use crate::replicas::recovery_points;
 use crate::status::AskStatus;
@@ -47,6 +48,18 @@ pub(crate) async fn control(node: Arc<Node>) {
         }
         std::future::ready(Ok(()))
     });
+    // Held from the moment that a node is judged dead until the placement has been changed accordingly.
+    let deciding = Arc::new(tokio::sync::Mutex::new(()));
+    let shared = (node.clone(), silences.clone(), deciding.clone());
+    node.env().net.handle(move |from, AskLease| {
+        let (node, silences, deciding) = shared.clone();
+        async move {
+            let decided = deciding.lock().await;
+            forget_silence(&node, from, &silences);
+            drop(decided);
+            grant_lease(&node).await
+        }
+    });
     let mut points = BTreeMap::new();
     loop {
         let (began, term) = (Instant::now(), node.log().status().term);
@@ -56,15 +69,14 @@ pub(crate) async fn control(node: Arc<Node>) {
         }
         let layout = node.log().layout();
         let statuses = ask_statuses(&node, &layout.placement, &points).await;
+        let _deciding = deciding.lock().await;
         // One that has lost the lead meanwhile may itself be what is cut off.
         if !node.log().status().is_leader {
             continue;
         }
         let watched = if node.log().status().term == term { began.elapsed() } else { Duration::ZERO };
         let observations = silences.lock().observe(statuses, watched, node.settings().dead_after);
-        for voter in layout.placement.voters().filter(|it| it.id != node.env().node) {
-            node.env().net.send(voter.id, silences.lock().clone());
-        }
+        tell_voters(&node, &silences);
         let review = Review {
             observations: &observations,
             founders: &founders,
@@ -92,6 +104,31 @@ pub(crate) async fn control(node: Arc<Node>) {
             }
         }
     }
+}
+
+fn tell_voters(node: &Node, silences: &Mutex<Silences>) {
+    for voter in node.log().layout().placement.voters().filter(|it| it.id != node.env().node) {
+        node.env().net.send(voter.id, silences.lock().clone());
+    }
+}
+
+/// Forgets that `voter` has been silent, so that it keeps its vote for at least another `dead_after`.
+fn forget_silence(node: &Node, voter: NodeId, silences: &Mutex<Silences>) {
+    let was_silent = silences.lock().0.remove(&voter).is_some();
+    if was_silent {
+        tell_voters(node, silences);
+    }
+}
+
+async fn grant_lease(node: &Node) -> Result<Grant> {
+    let term = node.log().status().term;
+    // A leader that has been deposed must promise nothing, so a quorum confirms that this one has not.
+    let point = node.log().read_commit().await?;
+    let status = node.log().status();
+    if !status.is_leader || status.term != term {
+        return Err(Error::Unavailable("this node does not lead the commit log".into()));
+    }
+    Ok(Grant::new(point.layout_version, node.settings().dead_after))
 }
 
 /// A node that cannot reach the log is of no more use than one that is down, so neither has a status.

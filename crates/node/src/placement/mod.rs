@@ -7,9 +7,11 @@
 mod controller;
 mod draft;
 mod initial;
+mod lease;
 mod orders;
 mod review;
 
 pub(crate) use self::controller::control;
 pub use self::initial::{choose_voters, initial_placement};
+pub(crate) use self::lease::{Lease, keep_lease};
 pub use self::orders::PlacementOrder;

@@ -516,3 +516,43 @@ fn a_cluster_goes_on_when_every_node_has_moved_and_one_has_lost_its_disk_on_the_
         assert_eq!(count_rows(&cluster.node(2), "?s <p> ?o").await, 1);
     });
 }
+
+/// The voter returns at moments on both sides of the one at which the leader judges it dead.
+#[test]
+fn a_returning_voter_keeps_its_vote_once_every_node_is_ready() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.dead_after = Duration::from_secs(3);
+        let cluster = TestCluster::start_with(world, config).await;
+        let voters = || cluster.layout().placement.voters().count();
+        for quarters in 10..24 {
+            let away = if cluster.leader() == Some(6) { 5 } else { 6 };
+            world.isolate(away);
+            sleep(Duration::from_millis(250) * quarters).await;
+            world.heal();
+            let is_whole = || voters() == 6 && cluster.running().iter().all(|node| node.is_ready());
+            cluster.wait_until("six voters are ready", is_whole).await;
+            for _ in 0..50 {
+                sleep(Duration::from_millis(50)).await;
+                assert_eq!(voters(), 6, "node {away} was away for {quarters} quarters of a second");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_running_node_repairs_its_identity_and_the_copy() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        for files in [&["identity.json"][..], &["identity.copy"], &["identity.json", "identity.copy"]] {
+            sleep(Duration::from_secs(2)).await;
+            let sound = world.disk(1).contents();
+            assert!(files.iter().all(|file| world.disk(1).corrupt(file)));
+            sleep(Duration::from_secs(2)).await;
+            let repaired = world.disk(1).contents();
+            assert!(files.iter().all(|&file| repaired[file] == sound[file]), "{files:?}");
+        }
+        world.crash(1);
+        cluster.restart(1).await.unwrap();
+    });
+}

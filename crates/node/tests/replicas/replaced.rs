@@ -74,7 +74,7 @@ fn a_frozen_voter_that_was_replaced_counts_for_nothing_when_it_wakes_and_stops()
 fn a_frozen_node_without_a_vote_that_was_replaced_stops_when_it_wakes() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
-        world.set_address(5, "node5:1");
+        world.set_address(5, &cluster.config.member(5).peer_address);
         world.pause(5);
         let old = world.replace_machine(5);
         start_elsewhere(&cluster, 5, true).await;
