@@ -313,6 +313,16 @@ pub(crate) struct Interned {
     pub known_by: Commit,
 }
 
+/// Asks for the ids of the terms that a replica has stored by the time that it has applied `commit`. It is part of no
+/// attempt, and so can be sent before a query has its snapshot. The reply names a commit as [`Interned`] does.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FindTerms {
+    pub shard: ShardId,
+    pub commit: Commit,
+    pub priority: Priority,
+    pub terms: TermList,
+}
+
 /// Asks for the entries under each prefix, and the distinct values of the next column.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Estimate {
@@ -371,6 +381,7 @@ messages! {
     Push: Query -> (), cancellable: false;
     TermsOf: Query -> WithEpoch<Option<TermList>>, cancellable: true;
     Intern: Query -> WithEpoch<Interned>, cancellable: true;
+    FindTerms: Query -> (Vec<Option<Id>>, Commit), cancellable: true;
     Estimate: Query -> Vec<(u64, u64)>, cancellable: true;
     FetchSlice: Query -> Arc<ShardChanges>, cancellable: true;
     Bundle<Push>: Query -> Vec<()>, cancellable: true;

@@ -20,6 +20,11 @@ fn equal_widths(shards: usize) -> impl Iterator<Item = Bucket> {
     (0..shards).map(move |index| ((index + 1) * BUCKETS / shards - index * BUCKETS / shards) as Bucket)
 }
 
+/// Whether the shards share the buckets equally.
+pub(crate) fn are_even(routes: &[(ShardId, NodeId)]) -> bool {
+    routes.iter().map(|(shard, _)| shard.end - shard.start).eq(equal_widths(routes.len()))
+}
+
 pub(crate) fn serialize<S: Serializer>(
     routes: &[(ShardId, NodeId)],
     serializer: S,
@@ -33,8 +38,7 @@ pub(crate) fn serialize<S: Serializer>(
             _ => steps.push((step, 1)),
         }
     }
-    Packed { widths: widths().ne(equal_widths(routes.len())).then(|| widths().collect()), steps }
-        .serialize(serializer)
+    Packed { widths: (!are_even(routes)).then(|| widths().collect()), steps }.serialize(serializer)
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(

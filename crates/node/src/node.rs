@@ -7,7 +7,7 @@ use std::time::Duration;
 use hexad_log::{Log, LogConfig, ReadPoint};
 use hexad_model::{Layout, Result};
 use hexad_runtime::Env;
-use hexad_scheduler::{Peers, Scheduler};
+use hexad_scheduler::{Health, Peers, Scheduler};
 use tokio::time::sleep;
 
 use crate::query::Queries;
@@ -83,7 +83,8 @@ impl Node {
             ready(Ok(this.status()))
         });
         let this = node.clone();
-        node.peers.report_readiness(move || this.is_fit_to_serve());
+        node.peers
+            .report_health(move || Health { is_ready: this.is_fit_to_serve(), lag: this.replicas().lag() });
         tasks.spawn(placement::control(node.clone())).detach();
         crate::load::answer_peers(&node);
         tasks.spawn(placement::keep_lease(node.clone())).detach();

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -15,7 +15,13 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 const SIMULATED_WAKE_COST: Duration = Duration::from_micros(20);
 const SIMULATED_ROW_COST: Duration = Duration::from_nanos(30);
 
+/// Reading the thread's CPU clock is a system call, and most morsels are too short to be worth two. Work that ends
+/// within this time is taken to have had its core throughout.
+const CPU_CLOCK_RESOLUTION: Duration = Duration::from_micros(400);
+
 thread_local! {
+    /// When this thread last read its CPU clock, and what it showed.
+    static LAST_READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
     static GIVE_UP_CORE: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
 }
 
@@ -50,8 +56,14 @@ impl Cpu {
         if self.0.is_some() {
             return (work(), SIMULATED_WAKE_COST);
         }
-        let before = thread_time();
-        (work(), thread_time().saturating_sub(before))
+        let began = Instant::now();
+        let recent = LAST_READING.get().filter(|&(at, _)| began - at < CPU_CLOCK_RESOLUTION);
+        let before = recent.map_or_else(thread_time, |(_, reading)| reading);
+        let (output, elapsed) = (work(), began.elapsed());
+        if elapsed < CPU_CLOCK_RESOLUTION {
+            return (output, elapsed);
+        }
+        (output, thread_time().saturating_sub(before).min(elapsed))
     }
 
     /// Says what the calling thread does before it next waits for the disk, if anything. If `give_up_core` returns
@@ -101,5 +113,7 @@ pub(crate) fn read_without_stalling_others(
 
 fn thread_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    let reading = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+    LAST_READING.set(Some((Instant::now(), reading)));
+    reading
 }

@@ -29,5 +29,5 @@ mod waits;
 pub use admission::{Admission, Estimate};
 pub use hedge::RetryBudget;
 pub use job::{Class, ClientKey, Expense, Job, Priority};
-pub use peers::{Condition, Peers};
+pub use peers::{Condition, Health, Peers};
 pub use scheduler::Scheduler;

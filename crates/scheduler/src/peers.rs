@@ -21,16 +21,31 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::tuning::{
     ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
+    TIMEOUTS_PER_LAG,
 };
 use crate::{Class, Scheduler};
 
 #[derive(Serialize, Deserialize)]
 struct Ping;
 
+/// What a node says of its own replicas.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Health {
+    /// Whether the replicas that the node is meant to serve are current.
+    pub is_ready: bool,
+    /// How long one of them has been keeping readers waiting for a commit. A node whose feed is cut may be unable
+    /// to call anybody, so this is how its callers hear of that.
+    pub lag: Duration,
+}
+
+impl Health {
+    /// The health of a node that has nothing to report.
+    pub const GOOD: Self = Self { is_ready: true, lag: Duration::ZERO };
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Pong {
-    /// Whether the replicas that the node is meant to serve are current.
-    is_ready: bool,
+    health: Health,
     /// The queueing delays that are long enough to matter.
     delays: Vec<(Class, Duration)>,
 }
@@ -46,7 +61,7 @@ impl Message for Ping {
 pub struct Condition {
     /// It is silent, is not ready, or has lately failed a call.
     pub is_down: bool,
-    /// How much later than on an idle neighbour a call would start there: the round trip and the queueing delay.
+    /// How much later than on an idle neighbour a call would start there: the round trip, the queueing delay and the lag.
     pub latency: Duration,
     /// The part of its reported queueing delay that cannot have passed yet.
     pub backlog: Duration,
@@ -59,7 +74,7 @@ pub struct Peers(Arc<Shared>);
 struct Shared {
     env: Env,
     scheduler: Scheduler,
-    is_ready: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    health: OnceLock<Box<dyn Fn() -> Health + Send + Sync>>,
     state: Mutex<State>,
 }
 
@@ -101,8 +116,17 @@ impl Peer {
         self.pinged_at.map_or(Duration::ZERO, |at| at.elapsed())
     }
 
+    /// The lag that it last reported, unless that was short enough to be a matter of course.
+    fn lag(&self) -> Duration {
+        self.pong
+            .as_ref()
+            .map(|pong| pong.health.lag)
+            .filter(|&lag| lag >= TIMEOUT_MIN * TIMEOUTS_PER_LAG)
+            .unwrap_or_default()
+    }
+
     fn fails_pings(&self, timeout: Duration) -> bool {
-        let was_ready = self.pong.as_ref().is_some_and(|pong| pong.is_ready);
+        let was_ready = self.pong.as_ref().is_some_and(|pong| pong.health.is_ready);
         (self.ping_ended_at.is_some() && !was_ready) || self.silence() > timeout
     }
 
@@ -112,34 +136,34 @@ impl Peer {
         let age = self.ping_ended_at.filter(|_| !delay.is_zero()).map_or(Duration::ZERO, |at| at.elapsed());
         Condition {
             is_down: self.blamed_at.is_some() || self.fails_pings(timeout),
-            latency: self.round_trip.max(self.silence()) + delay,
+            latency: self.round_trip.max(self.silence()) + delay + self.lag(),
             backlog: delay.saturating_sub(age),
         }
     }
 }
 
 impl Peers {
-    /// Answers pings from now on. Until [`Peers::report_readiness`] is called, the node says that it is not ready.
+    /// Answers pings from now on. Until [`Peers::report_health`] is called, the node says that it is not ready.
     pub fn start(env: &Env, scheduler: &Scheduler) -> Self {
-        let (is_ready, state) = Default::default();
+        let (health, state) = Default::default();
         let peers = Self(Arc::new(Shared {
             env: env.for_control_plane(),
             scheduler: scheduler.clone(),
-            is_ready,
+            health,
             state,
         }));
         let shared = peers.0.clone();
         env.net.handle(move |_, Ping| {
             let mut delays = shared.scheduler.delays();
             delays.retain(|(_, delay)| *delay > STEERING_MARGIN);
-            ready(Ok(Pong { is_ready: shared.is_ready.get().is_some_and(|is_ready| is_ready()), delays }))
+            ready(Ok(Pong { health: shared.health.get().map(|health| health()).unwrap_or_default(), delays }))
         });
         peers
     }
 
-    /// Supplies the test of whether this node's own replicas are current. It runs on a control thread.
-    pub fn report_readiness(&self, is_ready: impl Fn() -> bool + Send + Sync + 'static) {
-        self.0.is_ready.get_or_init(|| Box::new(is_ready));
+    /// Supplies what this node says of its own replicas. It runs on a control thread.
+    pub fn report_health(&self, health: impl Fn() -> Health + Send + Sync + 'static) {
+        self.0.health.get_or_init(|| Box::new(health));
     }
 
     pub(crate) fn env(&self) -> &Env {
@@ -151,8 +175,8 @@ impl Peers {
         self.0.state.lock().timeout()
     }
 
-    /// Pings `node` for as long as this is polled, and completes once it has been silent for a whole timeout.
-    /// It gives the length of the silence, which may have begun before the call.
+    /// Pings `node` for as long as this is polled, and completes once it has been silent for a whole timeout, or
+    /// says that its replicas lag. It gives the length of the silence or the lag, which may have begun before the call.
     pub async fn falls_silent(&self, node: NodeId) -> Duration {
         // Silence is counted in rounds, not read off a clock, so that a node that was itself frozen blames nobody.
         let mut silent_rounds = 0;
@@ -165,6 +189,9 @@ impl Peers {
             let is_silent = has_failed || peer.pinged_at.is_some_and(|at| at <= round_began);
             silent_rounds = if is_silent { silent_rounds + 1 } else { 0 };
             self.ping_unless_recent(node, peer, timeout);
+            if !peer.lag().is_zero() && peer.ping_ended_at.is_some_and(|at| at >= round_began) {
+                return peer.lag();
+            }
         }
         let state = self.0.state.lock();
         let peer = &state.peers[&node];
@@ -198,7 +225,7 @@ impl Peers {
 
     /// Asks `node` now, and waits at most `limit` for it to say that its replicas are current.
     pub async fn is_ready(&self, node: NodeId, limit: Duration) -> bool {
-        matches!(timeout(limit, self.0.env.net.call(node, Ping)).await, Ok(Ok(Pong { is_ready: true, .. })))
+        matches!(timeout(limit, self.0.env.net.call(node, Ping)).await, Ok(Ok(pong)) if pong.health.is_ready)
     }
 
     /// What is known of `node`. A node of which nothing is known is taken to be well.
@@ -285,7 +312,7 @@ mod tests {
     fn start(world: &World, node: NodeId) -> Peers {
         let env = world.start(node);
         let peers = Peers::start(&env, &Scheduler::new(&env));
-        peers.report_readiness(|| true);
+        peers.report_health(|| Health::GOOD);
         peers
     }
 

@@ -1,9 +1,9 @@
 //! The run queue: the order in which waiting jobs get a core.
 //!
 //! Each [`Class`] has a queue of its own, and the classes share the cores by start-time fair queueing (Goyal et
-//! al., 1996): the next morsel goes to the class that has had the least service. A level's service counts twice
-//! as much as that of the level before. So short queries pass long ones, one client's flood delays only that
-//! client, and nobody starves.
+//! al., 1996): the next morsel goes to the class that has had the least service. A class's service counts four
+//! times while a lighter level is waiting, and sixteen times while two or more are. So short queries pass long ones,
+//! one client's flood delays only that client, and however costly a query is, it keeps a fair part of the cores.
 //!
 //! Within a class the oldest query goes first. Under a backlog queries then finish one after another, and free
 //! their memory, where taking turns would make all of them late. It also means that a query waits only once:
@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Class;
-use crate::tuning::MORSEL;
+use crate::tuning::{LEVEL_FACTOR, MORSEL};
 
 /// A job that waits for the disk keeps its thread, and each thread takes a megabyte or two that no pool accounts for.
 const DISK_WAITS_PER_CORE: usize = 3;
@@ -124,9 +124,17 @@ impl State {
         queue.waiters.remove(&key).is_some()
     }
 
+    /// How many levels below that of `class` have waiters: none, one, or two for any more.
+    fn lighter_levels_waiting(&self, class: Class) -> u32 {
+        let waiting = self.classes.iter().filter(|queue| !queue.waiters.is_empty());
+        let mut lighter = waiting.map(|queue| queue.class.level).filter(|&level| level < class.level);
+        lighter.next().map_or(0, |first| 1 + u32::from(lighter.any(|level| level != first)))
+    }
+
     fn release(&mut self, class: Class, cost: Duration) {
         if !self.classes.is_empty() {
-            self.queue_of(class).weighted_service += cost.as_nanos() << class.level.min(u32::BITS as u8);
+            let weight = LEVEL_FACTOR.pow(self.lighter_levels_waiting(class));
+            self.queue_of(class).weighted_service += cost.as_nanos() * u128::from(weight);
         }
         let waiting = self.classes.iter_mut().filter(|queue| !queue.waiters.is_empty());
         let Some(next) = waiting.min_by_key(|queue| (queue.weighted_service, queue.class.level)) else {

@@ -114,11 +114,10 @@ impl Scheduler {
     }
 
     /// As [`Scheduler::run`], but `work` moves to the background threads as soon as `job` is long.
-    pub async fn run_movable<F>(&self, job: Arc<Job>, work: F) -> F::Output
+    pub async fn run_movable<F>(&self, job: Arc<Job>, mut work: Pin<Box<F>>) -> F::Output
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        let mut work = Box::pin(work);
         if let Some(output) = self.run_until(&self.0.foreground, &job, work.as_mut(), || job.is_long()).await
         {
             return output;
@@ -349,11 +348,11 @@ mod tests {
             let (scheduler, cost) = (scheduler(&world), 50 * MILLISECOND);
             let endless =
                 async |_| while compute(&scheduler, &job("a", Duration::ZERO), MILLISECOND).await.is_ok() {};
-            // It is four levels down, and so gets one part in seventeen.
+            // One lighter level is waiting, so it gets one part in five.
             let long = job("a", cost);
             tokio::select! {
                 _ = join_all((0..8).map(endless)) => unreachable!(),
-                took = compute(&scheduler, &long, cost) => assert!(took.unwrap() < 20 * cost),
+                took = compute(&scheduler, &long, cost) => assert!(took.unwrap() < 8 * cost),
             }
         });
     }
@@ -373,7 +372,7 @@ mod tests {
                     }
                     job.service()
                 };
-                scheduler.run_movable(job.clone(), work(job)).await
+                scheduler.run_movable(job.clone(), Box::pin(work(job))).await
             };
             let unannounced = time_in_foreground(job("a", Duration::ZERO)).await;
             assert!((LONG_QUERY..LONG_QUERY + 2 * MORSEL).contains(&unannounced), "{unannounced:?}");

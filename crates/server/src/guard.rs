@@ -5,14 +5,15 @@ use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Router};
 use futures::FutureExt;
+use tower_service::Service;
 
 use crate::access::Client;
-use crate::{Problem, Role, Server, body};
+use crate::{Problem, Role, Server, body, hosts};
 
 /// Leaves the [`Client`] among the request's extensions.
 pub async fn admit(
@@ -42,8 +43,16 @@ pub async fn admit(
     }
 }
 
-pub async fn survive_and_count(State(server): State<Arc<Server>>, request: Request, next: Next) -> Response {
-    let response = or_problem(next.run(request)).await.into_response();
+/// Stands before every route. It is a plain function, because each layer of a router is copied for every request.
+pub async fn handle(server: &Server, router: &Router, request: Request) -> Response {
+    let response = if server.hosts.lets_in(request.headers()) {
+        let Ok(response) = or_problem(async { router.clone().call(request).await })
+            .await
+            .unwrap_or_else(|problem| Ok(problem.into_response()));
+        response
+    } else {
+        hosts::refuse(request).await
+    };
     server.metrics.count_response(response.status());
     response
 }

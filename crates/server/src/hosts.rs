@@ -23,11 +23,13 @@ pub struct Hosts {
     asks_for_tokens: bool,
 }
 
-/// Stands before every route. A cluster that asks for no tokens answers nothing under a stranger's name.
+/// A layer for a router: it refuses what [`Hosts::lets_in`] does not.
 pub async fn check(State(hosts): State<Arc<Hosts>>, request: Request, next: Next) -> Response {
-    if hosts.asks_for_tokens || hosts.are_trusted(request.headers()) {
-        return next.run(request).await;
-    }
+    if hosts.lets_in(request.headers()) { next.run(request).await } else { refuse(request).await }
+}
+
+/// Turns away a request that came under a stranger's name.
+pub async fn refuse(request: Request) -> Response {
     let (head, unread) = request.into_parts();
     body::discard(&head.headers, unread).await;
     refusal().into_response()
@@ -46,6 +48,11 @@ impl Hosts {
             is_loopback: listener.is_loopback(),
             asks_for_tokens: settings.admin_token_sha256.is_some(),
         })
+    }
+
+    /// A cluster that asks for no tokens answers nothing under a stranger's name.
+    pub fn lets_in(&self, headers: &HeaderMap) -> bool {
+        self.asks_for_tokens || self.are_trusted(headers)
     }
 
     /// Whether the `Host` header is one of our names. A request without one does not come from a browser.

@@ -1,5 +1,6 @@
 //! Accepting clients' connections, and letting go of them when the node stops.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -7,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use hexad_runtime::{Memory, Pool};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -17,11 +19,10 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tower_service::Service;
 
 use crate::connections::{Capacity, Connection, Resource};
 use crate::patience::{BUFFER_BYTES_MAX, HangUp, Patient, WatchedBody};
-use crate::{Server, Settings};
+use crate::{Server, Settings, guard};
 
 const BACKLOG: u32 = 4096;
 /// One connection is allowed for each so much of the memory budget. Beyond that, an idle one makes way for a new one.
@@ -161,11 +162,12 @@ impl Session {
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
             let held =
                 (self.connection.busy(), self.connection.hold(Resource::BufferBytes, url_bytes as u64));
-            let request = request.map(|body| WatchedBody { body, connection: self.connection.clone() });
-            let response = self.router.clone().call(request);
+            let request =
+                request.map(|body| Body::new(WatchedBody { body, connection: self.connection.clone() }));
+            let (server, router) = (&*self.server, &self.router);
             async move {
                 let _held = held;
-                response.await
+                Ok::<_, Infallible>(guard::handle(server, router, request).await)
             }
         });
         let mut connection = pin!(
@@ -176,7 +178,9 @@ impl Session {
                 .title_case_headers(true)
                 .serve_connection(TokioIo::new(stream), service)
         );
-        if let Some(outcome) = self.server.draining.run_until_cancelled(connection.as_mut()).await {
+        // Every poll takes the token's lock, so each connection has a token of its own.
+        let draining = self.server.draining.child_token();
+        if let Some(outcome) = draining.run_until_cancelled(connection.as_mut()).await {
             return outcome;
         }
         connection.as_mut().graceful_shutdown();

@@ -57,7 +57,9 @@ async fn handle(
             let (mut query, room) = body::parse(&server, room, parse).await?;
             set_query_dataset(&mut query, &mut parameters)?;
             let question = Question::new(&server, job, query, Some(room), &head, &mut parameters)?;
-            let (response, _digest) = question.answer(&server).await;
+            // A query is woken many times. In a task of its own, that does not go through all the layers of HTTP.
+            let tasks = server.node.env().tasks.clone();
+            let (response, _digest) = tasks.spawn(async move { question.answer(&server).await }).await;
             Ok(response)
         }
         (None, Some(text)) if head.method == Method::POST => {

@@ -10,8 +10,7 @@ use axum::routing::get;
 use tower_http::cors::{AllowHeaders, Any, CorsLayer};
 
 use crate::{
-    Problem, Role, Server, admin, description, graph_store, guard, hosts, metrics, probes, protocol,
-    workbench,
+    Problem, Role, Server, admin, description, graph_store, guard, metrics, probes, protocol, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -42,8 +41,6 @@ pub fn router(server: &Arc<Server>) -> Router {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })
         .method_not_allowed_fallback(wrong_method)
-        .layer(from_fn_with_state(server.hosts.clone(), hosts::check))
-        .layer(from_fn_with_state(server.clone(), guard::survive_and_count))
         .with_state(server.clone())
 }
 

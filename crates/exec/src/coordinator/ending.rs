@@ -32,7 +32,7 @@ impl Ending {
         self.running.extend(cell.tasks.iter().map(|task| task.shard));
         let held = cell.deliveries.iter().filter_map(|delivery| Some((delivery.held.as_ref()?, cell.head)));
         let own = cell.tasks.iter().flat_map(|task| task.inputs.iter().map(|input| (input, task.shard)));
-        for (input, shard) in held.chain(own) {
+        for (input, shard) in held.chain(own).filter(|(input, _)| !input.due.is_empty()) {
             let part = (input.relation, shard);
             let _ = if input.last_use { self.unread.remove(&part) } else { self.unread.insert(part) };
         }

@@ -13,6 +13,7 @@
 mod answer;
 mod chain;
 mod closure;
+mod constants;
 mod correlate;
 mod cycle;
 mod ending;
@@ -32,12 +33,10 @@ mod triple;
 
 use std::sync::Arc;
 
-use hexad_model::{AnswerRows, Commit, Id, Inline, Layout, Member, NodeId, Result, Term};
+use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Result};
 use hexad_plan::{Program, Slot, Var};
-use hexad_runtime::{Env, Pool, Reservation};
+use hexad_runtime::Env;
 use hexad_scheduler::Job;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use rustc_hash::FxHashSet;
 
 use self::ending::Ending;
@@ -48,9 +47,6 @@ use crate::operator::{Graphs, Operand};
 use crate::protocol::{ENTRY, Header, OverlaySlice, RelationId, ShardIndex, Stall};
 use crate::worker::{Context, Engine, SharedOverlay};
 
-/// The part of the query memory that remembers the ids of constants.
-const CONSTANTS_SHARE: usize = 64;
-const CONSTANT_OVERHEAD_BYTES: usize = 96;
 /// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.
 const UNGROUPED_NODES_MAX: f64 = 12.0;
 /// A cell has up to this many times √n shards. Messages between cells grow with the square of their number.
@@ -91,32 +87,17 @@ pub struct Attempt<'a> {
 
 /// What a node remembers from one query to the next: ids, statistics and hints, never results.
 pub(crate) struct Caches {
-    constants: Cache<Term, (Id, Commit), TermWeight>,
+    constants: constants::Cache,
     statistics: statistics::Cache,
     hints: closure::Hints,
-    _reservation: Reservation,
-}
-
-#[derive(Clone)]
-struct TermWeight;
-
-impl Weighter<Term, (Id, Commit)> for TermWeight {
-    fn weight(&self, term: &Term, _: &(Id, Commit)) -> u64 {
-        (term.as_ref().encoded().len() + CONSTANT_OVERHEAD_BYTES) as u64
-    }
 }
 
 impl Caches {
     pub fn new(env: &Env) -> Self {
-        let (bytes, mut reservation) =
-            (env.memory.limit(Pool::Query) / CONSTANTS_SHARE, env.memory.empty(Pool::Query));
-        reservation.force_grow(bytes);
-        let constants = Cache::with_weighter(256, bytes as u64, TermWeight);
         Self {
-            constants,
+            constants: constants::Cache::new(env),
             statistics: statistics::Cache::default(),
             hints: closure::Hints::new(env),
-            _reservation: reservation,
         }
     }
 }
@@ -151,12 +132,13 @@ impl Engine {
             attempt,
             ending,
         );
-        coordinator.resolve_constants(union_default_graph).await?;
+        coordinator.resolve_constants().await?;
+        coordinator.choose_graphs(union_default_graph);
         coordinator.absorb_own_usage()?;
         let explanation = match explain {
             Explain::No => coordinator.answer(sink).await.map(|()| None)?,
-            Explain::Plan => Some(coordinator.explain().await?),
-            Explain::Analyze => Some(coordinator.analyze(sink).await?),
+            Explain::Plan => Some(Box::pin(coordinator.explain()).await?),
+            Explain::Analyze => Some(Box::pin(coordinator.analyze(sink)).await?),
         };
         coordinator.absorb_own_usage()?;
         coordinator.ending.is_complete = true;
@@ -165,7 +147,8 @@ impl Engine {
 
     fn cells(&self, attempt: &Attempt<'_>) -> Cells {
         let nodes = attempt.replicas;
-        if FxHashSet::from_iter(nodes).len() as f64 <= self.tuned(UNGROUPED_NODES_MAX) {
+        let nodes_max = self.tuned(UNGROUPED_NODES_MAX) as usize;
+        if nodes.len() <= nodes_max || FxHashSet::from_iter(nodes).len() <= nodes_max {
             return Cells::default();
         }
         let machine = |&node: &NodeId| attempt.layout.placement.member(node).map(Member::host);
@@ -229,24 +212,8 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    /// A constant that the store has never seen gets a temporary id, which matches nothing.
-    async fn resolve_constants(&mut self, union_default_graph: bool) -> Result<()> {
-        let (cache, terms) = (&self.context.engine.caches.constants, &self.program.constants);
-        // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
-        let cached =
-            |term: &Term| cache.get(term).filter(|(_, known_by)| *known_by <= self.context.header.commit);
-        let known = |term: &Term| Inline::id_of(term.as_ref()).or_else(|| Some(cached(term)?.0));
-        self.constants = terms.iter().map(|term| known(term).unwrap_or_default()).collect();
-        let unknown: Vec<usize> =
-            (0..terms.len()).filter(|&index| !self.constants[index].is_bound()).collect();
-        let asked: Vec<_> = unknown.iter().map(|&index| terms[index].as_ref()).collect();
-        for (index, (id, known_by)) in unknown.into_iter().zip(self.context.intern(&asked).await?) {
-            self.constants[index] = id;
-            if id.is_stored() && cache.peek(&terms[index]).is_none() {
-                cache.insert(terms[index].clone(), (id, known_by));
-            }
-        }
-
+    /// Sets the graphs that the query reads, once its constants are known.
+    fn choose_graphs(&mut self, union_default_graph: bool) {
         let among = |graphs: &Vec<usize>| {
             let mut ids: Vec<Id> = graphs.iter().map(|&graph| self.constants[graph]).collect();
             ids.sort_unstable();
@@ -257,7 +224,6 @@ impl<'a> Coordinator<'a> {
             if union_default_graph { Graphs::All } else { Graphs::Among(vec![Id::DEFAULT_GRAPH]) };
         self.default_graphs = self.program.dataset.default.as_ref().map_or(own_default, among);
         self.named_graphs = self.program.dataset.named.as_ref().map_or(Graphs::Named, among);
-        Ok(())
     }
 
     fn shards(&self) -> usize {

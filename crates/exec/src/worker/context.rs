@@ -21,15 +21,23 @@ const BATCH_ROWS_MIN: usize = 512;
 const HANDLINGS_PER_ROW: u64 = 4;
 
 /// Finds the shard of an id without a search.
-pub(crate) struct Router(Vec<ShardIndex>);
+pub(crate) enum Router {
+    /// So many shards share the buckets equally, as they do until one splits. This needs no table.
+    Even(usize),
+    /// The shard of each bucket.
+    Table(Vec<ShardIndex>),
+}
 
 impl Router {
     fn new(routes: &[(ShardId, NodeId)]) -> Self {
+        if crate::routes::are_even(routes) {
+            return Self::Even(routes.len());
+        }
         let mut shards = Vec::with_capacity(BUCKETS);
         for (index, (shard, _)) in routes.iter().enumerate() {
             shards.resize(usize::from(shard.end), index as ShardIndex);
         }
-        Self(shards)
+        Self::Table(shards)
     }
 
     #[inline]
@@ -39,7 +47,10 @@ impl Router {
 
     #[inline]
     pub fn owner(&self, bucket: Bucket) -> ShardIndex {
-        self.0[usize::from(bucket)]
+        match self {
+            Self::Even(shards) => (((usize::from(bucket) + 1) * shards - 1) / BUCKETS) as ShardIndex,
+            Self::Table(shards) => shards[usize::from(bucket)],
+        }
     }
 }
 
@@ -198,7 +209,14 @@ impl Context {
 
     pub async fn await_input(&self, input: Input) -> Result<()> {
         let relation = input.relation;
-        let buffer = self.state.collect(&self.engine, &self.header, self.shard, input).await?;
+        let buffer = if input.due.is_empty() {
+            // All the rows came with the task, so they need no inbox.
+            let mut buffer = self.buffer();
+            input.rows.map(|rows| buffer.push(Arc::unwrap_or_clone(rows))).transpose()?;
+            Arc::new(buffer)
+        } else {
+            Box::pin(self.state.collect(&self.engine, &self.header, self.shard, input)).await?
+        };
         self.count_spill(&buffer);
         self.inputs.lock().insert(relation, buffer);
         Ok(())
@@ -268,6 +286,20 @@ impl Context {
         let (entry, epochs) = ((self.header.node(shard), epoch), &mut self.usage.lock().epochs);
         if !epochs.contains(&entry) {
             epochs.push(entry);
+        }
+    }
+}
+
+#[test]
+fn the_router_finds_the_shard_of_every_bucket_however_many_share_them() {
+    for count in [1, 2, 3, 7, 133, 333, BUCKETS] {
+        let bound = |index: usize| (index * BUCKETS / count) as Bucket;
+        let routes: Vec<_> =
+            (0..count).map(|it| (ShardId { start: bound(it), end: bound(it + 1) }, 1)).collect();
+        let router = Router::new(&routes);
+        assert!(matches!(router, Router::Even(_)));
+        for (index, (shard, _)) in (0..).zip(&routes) {
+            assert!((shard.start..shard.end).all(|bucket| router.owner(bucket) == index));
         }
     }
 }

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Error, Result, TermList};
+use hexad_model::{Commit, Error, Id, Result, TermList};
 use hexad_store::Snapshot;
 
 use super::Engine;
-use crate::protocol::{Intern, Interned, TermsOf, WithEpoch};
+use crate::protocol::{FindTerms, Intern, Interned, TermsOf, WithEpoch};
 
 /// Computed terms stay in memory up to this size, however short it is.
 const SPILL_BYTES_MIN: f64 = 262_144.0;
@@ -25,6 +25,12 @@ pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithE
     let ids =
         request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored, spill_bytes_min));
     Ok((Interned { ids: ids.collect::<Result<_>>()?, known_by }, Some(state.epoch)))
+}
+
+pub(super) async fn find_terms(engine: Arc<Engine>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {
+    let snapshot = engine.host.snapshot(request.shard, request.commit).await?;
+    let ids = snapshot.ids_of(&request.terms).map_err(|error| engine.blame_disk(request.shard, error))?;
+    Ok((ids, snapshot.applied()))
 }
 
 pub(super) async fn terms_of(engine: Arc<Engine>, request: TermsOf) -> Result<WithEpoch<Option<TermList>>> {
@@ -73,7 +79,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::BoxFuture;
-    use hexad_model::{BUCKETS, Bucket, Commit, Id, Layout, ShardChanges, ShardId, Term};
+    use hexad_model::{BUCKETS, Bucket, Layout, ShardChanges, ShardId, Term};
     use hexad_runtime::sim;
     use hexad_scheduler::{Class, Job, Peers, Scheduler};
     use hexad_store::{Cache, ShardStore};

@@ -58,12 +58,12 @@ impl<'a> Exchange<'a> {
         Ok(())
     }
 
-    /// Ends a task. What is left rides to its head, unless it is much.
-    pub async fn finish_task(mut self) -> Result<Report> {
+    /// Ends a task. What is left rides to its head, unless it is much or the task `is_head` itself.
+    pub async fn finish_task(mut self, is_head: bool) -> Result<Report> {
         if self.output.route == Route::Stay || self.pending.size_bytes() > self.output.task_bytes_max {
             self.send_directly().await?;
         }
-        self.finish().await
+        if is_head { self.finish_head().await } else { self.finish().await }
     }
 
     /// Ends a head's part of the stage.
@@ -103,12 +103,12 @@ impl<'a> Exchange<'a> {
 
     async fn finish(mut self) -> Result<Report> {
         let cells = self.outgoing.iter().map(|push| self.context.header.cells.shuffle_relay(push.to));
-        if cells.collect::<FxHashSet<_>>().len() < self.outgoing.len() {
+        if self.outgoing.len() > 1 && cells.collect::<FxHashSet<_>>().len() < self.outgoing.len() {
             self.flush().await?;
         }
         let Self { context, sent, outgoing, pending, .. } = self;
         for push in outgoing {
-            context.send(push.to, push).await?;
+            Box::pin(context.send(push.to, push)).await?;
         }
         self.report.sent.extend(sent.into_iter().map(|((relation, to), batches)| Sent {
             relation,
@@ -166,6 +166,7 @@ impl<'a> Exchange<'a> {
     async fn flush(&mut self) -> Result<()> {
         let (context, pushes) = (self.context, std::mem::take(&mut self.outgoing));
         self.outgoing_bytes = 0;
-        context.call_each(pushes.into_iter().map(|push| (push.to, push)).collect()).await.map(drop)
+        // Boxed, because it is large and most tasks never get here.
+        Box::pin(context.call_each(pushes.into_iter().map(|push| (push.to, push)).collect())).await.map(drop)
     }
 }

@@ -12,6 +12,7 @@ use hexad_scheduler::tuning::STEERING_MARGIN;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::exchange::Exchange;
+use super::task::{self, Role};
 use super::{Addressed, Context, Engine, Tidy};
 use crate::protocol::{Delivery, Report, RunCell, RunTask, ShardIndex, Task};
 use crate::rows::Buffer;
@@ -22,6 +23,19 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Re
     if is_unknown(head) || tasks.iter().any(|task| is_unknown(task.shard) || task.branch >= pipelines.len()) {
         return Err(Error::Internal("a stage for a shard or a branch that is not in the attempt".into()));
     }
+    if tasks.len() == 1 && tasks[0].shard == head {
+        // The task is its own head, as every task is in a small cluster.
+        let (pipeline, task) = (pipelines[tasks[0].branch].clone(), tasks.remove(0));
+        let task = RunTask { header, priority, pipeline, output, task };
+        return task::run(engine, job, task, Role::AlsoHead { deliveries }).await;
+    }
+    // Boxed, so that the common case does not carry this one's state about.
+    let cell = RunCell { header, priority, head, number, pipelines, output, deliveries, tasks };
+    Box::pin(run_members(engine, job, cell)).await
+}
+
+async fn run_members(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Result<Report> {
+    let RunCell { header, priority, head, number, pipelines, output, deliveries, mut tasks } = cell;
     let _tidy = Tidy { engine: engine.clone(), attempt: header.id };
     let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
     let width = pipelines.iter().map(|pipeline| pipeline.width).max().unwrap_or(0);
@@ -49,7 +63,12 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, cell: RunCell) -> Re
 }
 
 /// Cuts the cell's rows of one relation among the tasks that read it, and gives their size.
-async fn deliver(context: &Context, hubs: &Hubs, delivery: Delivery, tasks: &mut [Task]) -> Result<usize> {
+pub(super) async fn deliver(
+    context: &Context,
+    hubs: &Hubs,
+    delivery: Delivery,
+    tasks: &mut [Task],
+) -> Result<usize> {
     let Delivery { relation, route, mut rows, held } = delivery;
     if let Some(held) = held {
         let name = held.relation;

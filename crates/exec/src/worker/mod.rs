@@ -39,8 +39,8 @@ use crate::budget::{Budget, Limits, Share};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
 use crate::protocol::{
-    AttemptId, Estimate, FetchSlice, Finish, Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask,
-    Target, TermsOf,
+    AttemptId, Estimate, FetchSlice, FindTerms, Finish, Intern, IsRunning, Push, Report, ReportStall,
+    RunCell, RunTask, Target, TermsOf,
 };
 
 /// Attempts that ended well have little left to free, so their ends are announced in batches.
@@ -121,16 +121,20 @@ impl Engine {
             engine.run_reporting(cell.priority, |engine, job| head::run(engine, job, cell))
         });
         engine.serve(|engine, task: RunTask| {
-            engine.run_reporting(task.priority, |engine, job| task::run(engine, job, task))
+            engine
+                .run_reporting(task.priority, |engine, job| task::run(engine, job, task, task::Role::Member))
         });
         engine.serve(|engine, call: TermsOf| {
-            engine.clone().run_call(call.target, dictionary::terms_of(engine, call))
+            engine.clone().run_call(call.target.priority, dictionary::terms_of(engine, call))
         });
         engine.serve(|engine, call: Intern| {
-            engine.clone().run_call(call.target, dictionary::intern(engine, call))
+            engine.clone().run_call(call.target.priority, dictionary::intern(engine, call))
+        });
+        engine.serve(|engine, call: FindTerms| {
+            engine.clone().run_call(call.priority, dictionary::find_terms(engine, call))
         });
         engine.serve(|engine, call: Estimate| {
-            engine.clone().run_call(call.target, task::estimate(engine, call))
+            engine.clone().run_call(call.target.priority, task::estimate(engine, call))
         });
         engine.serve(|engine, call: FetchSlice| async move { engine.offered_slice(call) });
         engine.serve(calls::pass_on::<Push>);
@@ -180,26 +184,31 @@ impl Engine {
     }
 
     /// Runs a short call as a job of the scheduler.
-    async fn run_call<F>(self: Arc<Self>, target: Target, work: F) -> F::Output
+    fn run_call<F>(self: Arc<Self>, priority: Priority, work: F) -> impl Future<Output = F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        self.scheduler.run_movable(Arc::new(Job::for_call(target.priority)), work).await
+        let work = Box::pin(work);
+        async move { self.scheduler.run_movable(Arc::new(Job::for_call(priority)), work).await }
     }
 
     /// Runs part of a stage as a job of the scheduler, and adds the CPU time that it took to its report.
-    async fn run_reporting<F>(
+    fn run_reporting<F, W>(
         self: Arc<Self>,
         priority: Priority,
-        work: impl FnOnce(Arc<Self>, Arc<Job>) -> F,
-    ) -> Result<Report>
+        work: W,
+    ) -> impl Future<Output = Result<Report>> + use<F, W>
     where
+        W: FnOnce(Arc<Self>, Arc<Job>) -> F,
         F: Future<Output = Result<Report>> + Send + 'static,
     {
         let job = Arc::new(Job::for_call(priority));
-        let mut report = self.scheduler.run_movable(job.clone(), work(self.clone(), job.clone())).await?;
-        report.usage.expense.add_serial(job.expense());
-        Ok(report)
+        let work = Box::pin(work(self.clone(), job.clone()));
+        async move {
+            let mut report = self.scheduler.run_movable(job.clone(), work).await?;
+            report.usage.expense.add_serial(job.expense());
+            Ok(report)
+        }
     }
 
     pub(crate) fn state(&self, id: AttemptId) -> Result<Arc<AttemptState>> {

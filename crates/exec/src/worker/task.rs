@@ -11,9 +11,9 @@ use tokio::time::Instant;
 
 use super::exchange::Exchange;
 use super::overlay::lay_over;
-use super::{Context, Engine, Tidy};
+use super::{Context, Engine, Tidy, head};
 use crate::operator::{self, Op, Rows};
-use crate::protocol::{Estimate, Report, RunTask, Source, Task};
+use crate::protocol::{Delivery, Estimate, Report, RunTask, Source};
 use crate::rows::Batch;
 
 /// Longer tasks are logged, so that a slow query's id leads to the shards where its time went.
@@ -21,7 +21,16 @@ const SLOW_TASK: Duration = Duration::from_secs(1);
 /// A batch of this many rows stays in the processor's cache from one operator to the next.
 const CACHED_BATCH_ROWS: usize = 4 << 10;
 
-pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, task: RunTask) -> Result<Report> {
+/// Whether a task has a head above it.
+pub(super) enum Role {
+    Member,
+    /// It is alone in its cell. So it takes the cell's rows in, and sends its own on, as a head would.
+    AlsoHead {
+        deliveries: Vec<Delivery>,
+    },
+}
+
+pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
     let Some(&(shard, _)) = task.header.routes.get(usize::from(task.task.shard)) else {
         return Err(Error::Internal("a task for a shard that is not in the attempt".into()));
     };
@@ -29,7 +38,7 @@ pub(super) async fn run(engine: Arc<Engine>, job: Arc<Job>, task: RunTask) -> Re
     let running =
         Running { engine: engine.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
     let _tidy = Tidy { engine: engine.clone(), attempt: task.header.id };
-    let report = run_counted(engine, job, task).await;
+    let report = run_counted(engine, job, task, role).await;
     report.map_err(|error| running.engine.blame_disk(shard, error))
 }
 
@@ -50,37 +59,39 @@ impl Drop for Running {
     }
 }
 
-async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask) -> Result<Report> {
-    let RunTask {
-        header,
-        priority,
-        pipeline,
-        output,
-        task: Task { shard, number, overlay, source, inputs, .. },
-    } = task;
+async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Role) -> Result<Report> {
+    let RunTask { header, priority, pipeline, output, mut task } = task;
+    let (shard, is_head) = (task.shard, matches!(role, Role::AlsoHead { .. }));
     let target = header.target(shard, priority);
     let snapshot = engine.catch_up(header.id, engine.host.snapshot(target.shard, target.commit)).await?;
-    let hubs = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?.hubs.clone();
+    let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
 
     // The source and the exchange each hold a batch too.
     let ids_per_row = (pipeline.width + 1) * (pipeline.ops.len() + 2)
         + pipeline.ops.iter().map(Op::scratch_ids).sum::<usize>();
-    let mut context = Context::new(engine, job, header, shard, number, ids_per_row)?;
-    context.snapshot = Some(match overlay {
-        Some(slice) => lay_over(&context, snapshot, slice).await?,
+    let mut context = Context::new(engine, job, header, shard, task.number, ids_per_row)?;
+    context.snapshot = Some(match task.overlay.take() {
+        Some(slice) => Box::pin(lay_over(&context, snapshot, slice)).await?,
         None => snapshot,
     });
-    for input in inputs {
+    if let Role::AlsoHead { deliveries } = role {
+        for delivery in deliveries {
+            head::deliver(&context, &layout.hubs, delivery, std::slice::from_mut(&mut task)).await?;
+        }
+    }
+    for input in task.inputs {
         context.await_input(input).await?;
     }
 
-    let mut rows = operator::pipeline(&context, &pipeline.ops, open(&context, source)?, CACHED_BATCH_ROWS);
-    let (mut exchange, mut count) = (Exchange::new(&context, &output, &hubs, Report::default()), 0);
+    let mut rows =
+        operator::pipeline(&context, &pipeline.ops, open(&context, task.source)?, CACHED_BATCH_ROWS);
+    let (mut exchange, mut count) = (Exchange::new(&context, &output, &layout.hubs, Report::default()), 0);
     while let Some(batch) = rows.try_next().await? {
         count += batch.len as u64;
         exchange.push(batch).await?;
     }
-    let report = Report { rows: count, senders: u32::from(count > 0), ..exchange.finish_task().await? };
+    let report =
+        Report { rows: count, senders: u32::from(count > 0), ..exchange.finish_task(is_head).await? };
     context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
     Ok(Report { usage: std::mem::take(&mut context.usage.lock()), ..report })
 }

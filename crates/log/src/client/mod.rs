@@ -126,6 +126,11 @@ impl Log {
         self.0.read_commit().await
     }
 
+    /// As [`Log::read_commit`], but it waits up to `slack` for other callers to share the cost of the messages.
+    pub async fn read_commit_with_slack(&self, slack: Duration) -> Result<ReadPoint> {
+        self.0.read_commit_with_slack(slack).await
+    }
+
     /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,
     /// nothing has changed.
     pub async fn append(&self, record: Record, deadline: Instant) -> Result<Outcome> {

@@ -5,7 +5,8 @@
 //! was put, so the leader's commit includes every write acknowledged by then. Raft's own read index has the
 //! leader do the asking, which takes a second round trip.
 //!
-//! Callers share a round, but only one that starts after they called. While there is no leader they do not poll:
+//! Callers share a round, but only one that starts after they called. A caller may let its round start a little
+//! later, so that more share it. While there is no leader they do not poll:
 //! each voter keeps their question, and the one that is elected answers it at once.
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use futures::stream::FuturesUnordered;
 use hexad_model::{Error, NodeId, Result};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Shared;
 use super::detour::Confirm;
@@ -37,9 +38,18 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 type Answer = Result<Result<ProbeReply, Surveying>>;
 
+/// The callers that the next round will serve.
+#[derive(Default)]
+struct NextRound {
+    callers: Vec<oneshot::Sender<Result<ReadPoint>>>,
+    /// The earliest time that any of them has asked for.
+    starts_at: Option<Instant>,
+}
+
 #[derive(Default)]
 pub(super) struct Reader {
-    waiting: Mutex<Vec<oneshot::Sender<Result<ReadPoint>>>>,
+    next_round: Mutex<NextRound>,
+    /// The next round has been given a start, or an earlier one.
     called: Notify,
     /// The voters that confirmed the last round.
     usual: Mutex<Vec<NodeId>>,
@@ -63,12 +73,36 @@ impl Shared {
     }
 
     pub(crate) async fn read_commit(&self) -> Result<ReadPoint> {
-        let (reply, answer) = oneshot::channel();
-        self.reader.waiting.lock().push(reply);
-        self.reader.called.notify_one();
+        self.read_commit_with_slack(Duration::ZERO).await
+    }
+
+    pub(super) async fn read_commit_with_slack(&self, slack: Duration) -> Result<ReadPoint> {
+        let ((reply, answer), starts_at) = (oneshot::channel(), Instant::now() + slack);
+        {
+            let mut next = self.reader.next_round.lock();
+            next.callers.push(reply);
+            if next.starts_at.is_none_or(|planned| starts_at < planned) {
+                next.starts_at = Some(starts_at);
+                self.reader.called.notify_one();
+            }
+        }
         match tokio::time::timeout(GIVE_UP_AFTER + Duration::from_secs(1), answer).await {
             Ok(Ok(point)) => point,
             _ => Err(Error::Unavailable(self.outage().unwrap_or_else(|| NO_LEADER.into()))),
+        }
+    }
+}
+
+impl Reader {
+    /// Waits until a round is due, and takes its callers. Dropping the future loses none of them.
+    async fn next_callers(&self) -> Vec<oneshot::Sender<Result<ReadPoint>>> {
+        loop {
+            let starts_at = self.next_round.lock().starts_at;
+            match starts_at {
+                None => self.called.notified().await,
+                Some(at) if at > Instant::now() && timeout_at(at, self.called.notified()).await.is_ok() => {}
+                Some(_) => return std::mem::take(&mut *self.next_round.lock()).callers,
+            }
         }
     }
 }
@@ -79,8 +113,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
         tokio::select! {
             biased;
             Some(()) = rounds.next() => {}
-            () = shared.reader.called.notified(), if rounds.len() < ROUNDS_MAX => {
-                let mut callers = std::mem::take(&mut *shared.reader.waiting.lock());
+            mut callers = shared.reader.next_callers(), if rounds.len() < ROUNDS_MAX => {
                 callers.retain(|caller| !caller.is_closed());
                 if !callers.is_empty() {
                     rounds.push(async {

@@ -220,7 +220,9 @@ impl Query<'_> {
         if is_futile || !(is_certain || self.node.queries.retry_budget.try_withdraw()) {
             return Ok(None);
         }
-        self.blame(&newest.plan, node, "it has stalled");
+        let reason =
+            format!("it has stalled for {waited:.0?}, in an attempt of {:.0?}", newest.began.elapsed());
+        self.blame(&newest.plan, node, &format!("{reason}, where pings may take {:.0?}", peers.timeout()));
         Ok(Some(Plan { replicas, ..newest.plan.clone() }))
     }
 

@@ -6,22 +6,33 @@
 mod attempts;
 mod routing;
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use hexad_exec::{AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay};
 use hexad_log::{Log, ReadPoint};
-use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result, ShardId};
+use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result, Shard, ShardId};
+use hexad_plan::Program;
 use hexad_runtime::Env;
-use hexad_scheduler::{Admission, ClientKey, Job, Peers, RetryBudget, Scheduler};
+use hexad_scheduler::tuning::STEERING_MARGIN;
+use hexad_scheduler::{Admission, Class, ClientKey, Job, Peers, RetryBudget, Scheduler};
 use hexad_store::Snapshot;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::attempts::{Plan, Query};
 use self::routing::Router;
 use crate::{Node, Replicas, Settings};
+
+/// On a busy node a query waits for others to share the confirmation of its snapshot, which saves most of the log's
+/// messages. The queries then start together, so their own messages share system calls too. The wait is this long
+/// for every few queries that are under way, so it is small beside the time that they spend in queues anyway.
+const SNAPSHOT_SLACK: Duration = Duration::from_millis(1);
+const RIVALS_PER_SLACK: u32 = 4;
+const SNAPSHOT_SLACK_MAX: Duration = Duration::from_millis(4);
 
 pub struct QueryRequest {
     /// Names it in the logs of every node that works on it.
@@ -50,6 +61,8 @@ pub(crate) struct Queries {
     admission: Admission,
     retry_budget: RetryBudget,
     failed_attempts: AtomicU64,
+    /// The queries that have entered here and not yet ended.
+    under_way: AtomicU32,
 }
 
 struct NodeHost {
@@ -94,6 +107,7 @@ impl Queries {
             admission: Admission::new(env),
             retry_budget: RetryBudget::default(),
             failed_attempts: 0.into(),
+            under_way: 0.into(),
         })
     }
 }
@@ -108,6 +122,22 @@ struct CostReport<'a> {
 impl Drop for CostReport<'_> {
     fn drop(&mut self) {
         self.admission.record(self.shape, self.job.service());
+    }
+}
+
+/// Counts a query until it is dropped.
+struct UnderWay<'a>(&'a AtomicU32);
+
+impl<'a> UnderWay<'a> {
+    fn count(counter: &'a AtomicU32) -> Self {
+        counter.fetch_add(1, Relaxed);
+        Self(counter)
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -133,7 +163,8 @@ impl Node {
         let Queries { scheduler, admission, retry_budget, .. } = &self.queries;
         let program = &crate::lowering::lower(&self.env().tasks, &request.query).await?;
         let asked_at = Instant::now();
-        let point = self.read_point(request).await?;
+        let _under_way = UnderWay::count(&self.queries.under_way);
+        let point = self.read_point_and_constants(request, program, deadline).await?;
         let backoff = Admission::backoff(asked_at.elapsed()).min((deadline - Instant::now()) / 2);
         if !backoff.is_zero() {
             sleep(backoff).await;
@@ -155,7 +186,7 @@ impl Node {
         let _report = CostReport { admission, shape, job: &job };
         let query = Query { node: self, request, program, job: job.clone() };
         let first = Plan { point, layout, replicas: route.replicas };
-        scheduler.run(&job, query.attempts(router, first, new_sink)).await
+        scheduler.run(&job, Box::pin(query.attempts(router, first, new_sink))).await
     }
 
     /// Lets queries read the uncommitted `changes` of an update that holds `request_bytes` of the query memory.
@@ -182,12 +213,45 @@ impl Node {
         self.queries.failed_attempts.load(Relaxed)
     }
 
+    /// Confirms the snapshot, and meanwhile has the query's constants looked up.
+    async fn read_point_and_constants(
+        &self,
+        request: &QueryRequest,
+        program: &Program,
+        deadline: Instant,
+    ) -> Result<ReadPoint> {
+        let (began, layout) = (Instant::now(), self.log().layout());
+        let class = Class::of(ClientKey::of(&request.client), Duration::ZERO);
+        let replica_of = |shard: &Shard| {
+            let replicas = self.peers().preferred_replicas(&layout.placement, shard, &self.config().me.zone);
+            replicas.first().copied().filter(|&node| !self.peers().is_down(node))
+        };
+        let constants = pin!(self.queries.engine.fetch_constants_ahead(
+            &program.constants,
+            &layout.placement,
+            self.log().known_commit(),
+            Job::for_query(class, began, deadline, 1).priority(),
+            replica_of,
+        ));
+        match select(pin!(self.read_point(request)), constants).await {
+            Either::Left((point, constants)) => {
+                // A replica that is much slower than the log is left to the attempt, which can go round it.
+                let point = point?;
+                let _ = timeout(STEERING_MARGIN, constants).await;
+                Ok(point)
+            }
+            Either::Right(((), point)) => point.await,
+        }
+    }
+
     async fn read_point(&self, request: &QueryRequest) -> Result<ReadPoint> {
         if let Some(point) = request.at {
             return Ok(point);
         }
         let leader = self.log().leader();
-        let point = self.log().read_commit().await?;
+        let rivals = self.queries.under_way.load(Relaxed).saturating_sub(1);
+        let slack = (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX);
+        let point = self.log().read_commit_with_slack(slack).await?;
         // A query that has waited out an election should not go on to wait for the node that caused it.
         if let Some(deposed) = leader.filter(|_| self.log().leader() != leader) {
             self.blame_machine_of(&self.log().layout().placement, deposed);

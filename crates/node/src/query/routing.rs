@@ -195,7 +195,7 @@ mod tests {
     fn start(world: &World, node: NodeId) -> Peers {
         let env = world.start(node);
         let peers = Peers::start(&env, &Scheduler::new(&env));
-        peers.report_readiness(|| true);
+        peers.report_health(|| hexad_scheduler::Health::GOOD);
         peers
     }
 

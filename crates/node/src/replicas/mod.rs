@@ -125,6 +125,13 @@ impl Replicas {
         store.snapshot(store.applied()).map_err(|error| self.0.cannot_serve(shard, error))
     }
 
+    /// The longest that one of this node's assigned replicas has been keeping readers waiting.
+    pub(crate) fn lag(&self) -> Duration {
+        let held = self.0.held.read();
+        let assigned = held.values().filter(|held| held.replica.role() == Role::Assigned);
+        assigned.filter_map(|held| held.replica.lag()).max().unwrap_or_default()
+    }
+
     pub fn applied(&self, shard: ShardId) -> Option<Commit> {
         Some(self.0.replica(shard)?.store()?.applied())
     }
@@ -187,6 +194,7 @@ impl Shared {
             return Ok(store);
         }
         self.log.expect(at);
+        replica.note_awaited(at);
         let patience =
             if replica.state() == ReplicaState::Current { CURRENT_WAIT_MAX } else { CATCHING_UP_WAIT_MAX };
         match timeout(patience, replica.reached(at)).await {

@@ -59,6 +59,8 @@ pub(super) struct Replica {
     /// Also sent whenever the store has applied more.
     view: watch::Sender<View>,
     is_resting: AtomicBool,
+    /// The first commit that a reader has had to wait for since the replica last caught up, and since when.
+    awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
     pub pin: Mutex<Option<Task<()>>>,
     pub flush_wanted: Notify,
@@ -72,6 +74,7 @@ impl Replica {
             role: watch::Sender::new(role),
             view: watch::Sender::default(),
             is_resting: AtomicBool::new(false),
+            awaited: Mutex::default(),
             pin: Mutex::default(),
             flush_wanted: Notify::new(),
             compaction_wanted: Notify::new(),
@@ -99,6 +102,19 @@ impl Replica {
 
     pub fn store(&self) -> Option<Arc<ShardStore>> {
         self.view.borrow().store.clone()
+    }
+
+    /// Notes that a reader has to wait for `commit`.
+    pub fn note_awaited(&self, commit: Commit) {
+        if self.lag().is_none() {
+            *self.awaited.lock() = Some((commit, Instant::now()));
+        }
+    }
+
+    /// For how long it has lacked a commit that a reader asked for, even if that reader has given up.
+    pub fn lag(&self) -> Option<Duration> {
+        let (commit, since) = (*self.awaited.lock())?;
+        self.store().filter(|store| store.applied() < commit).map(|_| since.elapsed())
     }
 
     /// Puts `store` into service, in place of any earlier one.

@@ -31,6 +31,6 @@ impl Network {
         }
         stream.extend(rest);
         let stream = Stream { reader: Box::new(Cursor::new(stream)), writer: Box::new(tokio::io::sink()) };
-        inbound::serve(stranger.0, async { Ok(stream) }).await;
+        inbound::serve(stranger.0, super::TrafficClass::Query, async { Ok(stream) }).await;
     }
 }

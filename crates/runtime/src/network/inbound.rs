@@ -38,7 +38,11 @@ struct Inbound {
     heard: AtomicBool,
 }
 
-pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io::Result<Stream>>) {
+pub(super) async fn serve(
+    network: Arc<Shared>,
+    traffic_class: TrafficClass,
+    stream: impl Future<Output = io::Result<Stream>>,
+) {
     let mut resumptions = network.resumptions.subscribe();
     let greeting = async {
         let Stream { reader, mut writer } = stream.await?;
@@ -54,7 +58,7 @@ pub(super) async fn serve(network: Arc<Shared>, stream: impl Future<Output = io:
         _ => return,
     };
     let connection = Arc::new(Inbound {
-        outbox: Outbox::new(&network.leaving),
+        outbox: Outbox::new(&network.leaving, traffic_class),
         network,
         peer,
         cancellable: Mutex::default(),

@@ -363,7 +363,11 @@ impl Network {
         traffic_class: TrafficClass,
         stream: impl Future<Output = io::Result<Stream>> + Send + 'static,
     ) {
-        self.0.tasks.in_pool(traffic_class.pool()).spawn(inbound::serve(self.0.clone(), stream)).detach();
+        self.0
+            .tasks
+            .in_pool(traffic_class.pool())
+            .spawn(inbound::serve(self.0.clone(), traffic_class, stream))
+            .detach();
     }
 
     /// Drops every handler, with all that it keeps alive. Callers get [`Error::Unreachable`] from now on.

@@ -71,7 +71,7 @@ impl Outbound {
         Arc::new(Self {
             peer,
             traffic_class,
-            outbox: Outbox::new(&network.leaving),
+            outbox: Outbox::new(&network.leaving, traffic_class),
             calls: Mutex::default(),
             used: Notify::new(),
             heard: AtomicBool::new(false),

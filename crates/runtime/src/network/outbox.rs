@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::TrafficClass;
 use super::backlog::{Backlog, Held};
 
 /// Above this, callers wait, and a peer's further requests are left unread.
@@ -21,6 +22,8 @@ pub(super) struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
     drained: Notify,
+    /// Whether fewer writes matter more than the soonest one.
+    gathers: bool,
 }
 
 struct Queue {
@@ -31,9 +34,15 @@ struct Queue {
 }
 
 impl Outbox {
-    pub fn new(backlog: &Arc<Backlog>) -> Self {
+    pub fn new(backlog: &Arc<Backlog>, traffic_class: TrafficClass) -> Self {
         let queue = Mutex::new(Queue { chunks: VecDeque::new(), held: backlog.hold(0), closed: false });
-        Self { backlog: backlog.clone(), queue, filled: Notify::new(), drained: Notify::new() }
+        Self {
+            backlog: backlog.clone(),
+            queue,
+            filled: Notify::new(),
+            drained: Notify::new(),
+            gathers: traffic_class == TrafficClass::Query,
+        }
     }
 
     pub fn push(&self, frame: Vec<u8>) {
@@ -92,6 +101,10 @@ impl Outbox {
             }
             self.unless_stalled(writer.flush()).await?;
             self.filled.notified().await;
+            if self.gathers {
+                // The thread's other tasks run first, and may add frames to the same write. An idle thread loses no time.
+                tokio::task::yield_now().await;
+            }
         }
     }
 
