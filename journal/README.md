@@ -32,6 +32,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Exchange among hundreds of shards](exchange-at-scale.md), and [overload that no single node can see](gate.md)
 - [A fault that meets a backlog](backlog.md)
 - [One scheduler](scheduler.md), which replaced the remedies of the three lines above
+- [What every query pays](short-queries.md)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 
 **The cluster**
