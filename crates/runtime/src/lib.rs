@@ -19,7 +19,7 @@ pub use cpu::Cpu;
 pub use disk::{Disk, File};
 pub use env::{Env, EnvConfig};
 pub use memory::{Memory, Pool, Reservation};
-pub use network::{MESSAGE_BYTES_MAX, Message, Network, PeerTls, Traffic, TrafficClass, was_never_sent};
+pub use network::{MESSAGE_BYTES_MAX, Message, Network, PeerTls, RpcError, Traffic, TrafficClass};
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;
 pub use tasks::{Task, Tasks};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_model::{Error, NodeId};
-use hexad_runtime::{Env, EnvConfig, Message, PeerTls, TrafficClass, sim, was_never_sent};
+use hexad_runtime::{Env, EnvConfig, Message, PeerTls, RpcError, TrafficClass, sim};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -85,8 +85,11 @@ async fn strangers_are_refused_and_do_no_harm() {
     let address = two.net.address(2).unwrap();
     alien.net.set_address(2, &address);
     one.net.set_address(3, &address);
-    let error = alien.net.call(2, echo("")).await.unwrap_err();
-    assert!(was_never_sent(&error) && error.to_string().contains("belongs to cluster"), "{error}");
+    let error = alien.net.try_call(2, echo("")).await.unwrap_err();
+    assert!(
+        matches!(&error, RpcError::NotSent(why) if why.to_string().contains("belongs to cluster")),
+        "{error:?}"
+    );
     let error = one.net.call(3, echo("")).await.unwrap_err();
     assert!(error.to_string().contains("this is node 2, not node 3"), "{error}");
 
@@ -157,12 +160,12 @@ fn a_slow_handler_is_waited_for_but_a_silent_peer_is_not() {
         let faults: [&dyn Fn(); 3] = [&|| world.cut(1, 2), &|| world.cut(2, 1), &|| world.pause(2)];
         for fault in faults {
             fault();
-            let error = timeout(5 * SECOND, one.net.call(2, slow())).await.unwrap().unwrap_err();
-            assert!(
-                matches!(error, Error::Unreachable { node: 2, .. }) && !was_never_sent(&error),
-                "{error}"
-            );
-            assert!(was_never_sent(&one.net.call(2, echo("")).await.unwrap_err()));
+            let error = timeout(5 * SECOND, one.net.try_call(2, slow())).await.unwrap().unwrap_err();
+            assert!(matches!(error, RpcError::Failed(Error::Unreachable { node: 2, .. })), "{error:?}");
+            assert!(matches!(
+                one.net.try_call(2, echo("")).await,
+                Err(RpcError::NotSent(Error::Unreachable { .. }))
+            ));
             world.heal();
             world.resume(2);
             one.net.call(2, echo("")).await.unwrap();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Error, NodeId, Result};
-use hexad_runtime::was_never_sent;
+use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Shared, detour};
@@ -75,13 +75,17 @@ impl Delivery<'_> {
                     }
                     Ok(AppendReply::Forgotten) if self.is_astray => return Err(unknown()),
                     Ok(AppendReply::Forgotten | AppendReply::NotTaken) => {}
-                    Err(error) if was_never_sent(&error) => {
+                    Err(NotSent(error)) => {
                         refusal = Some(Error::Unavailable(format!("the commit log's leader: {error}")));
                     }
-                    Err(error @ (Error::Overloaded(_) | Error::Unavailable(_))) => refusal = Some(error),
-                    Ok(AppendReply::Unknown) | Err(Error::Unreachable { .. }) => self.is_astray = true,
+                    Err(Failed(error @ (Error::Overloaded(_) | Error::Unavailable(_)))) => {
+                        refusal = Some(error)
+                    }
+                    Ok(AppendReply::Unknown) | Err(Failed(Error::Unreachable { .. })) => {
+                        self.is_astray = true
+                    }
                     Err(_) if self.is_astray => return Err(unknown()),
-                    Err(error) => return Err(error),
+                    Err(Failed(error)) => return Err(error),
                 }
             }
 

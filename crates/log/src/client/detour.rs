@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Error, NodeId, Result};
-use hexad_runtime::{Message, TrafficClass, was_never_sent};
+use hexad_runtime::{Message, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use super::Shared;
@@ -40,10 +40,10 @@ pub(super) async fn send(
     through: Option<NodeId>,
     leader: NodeId,
     append: Append,
-) -> Result<AppendReply> {
+) -> Result<AppendReply, RpcError> {
     match through {
-        None => shared.env.net.call(leader, append).await,
-        Some(voter) => shared.env.net.call(voter, Forward { leader, append }).await,
+        None => shared.env.net.try_call(leader, append).await,
+        Some(voter) => shared.env.net.try_call(voter, Forward { leader, append }).await,
     }
 }
 
@@ -70,10 +70,10 @@ pub(super) fn serve(shared: &Arc<Shared>) {
     shared.env.net.handle(move |_, Forward { leader, append }| {
         let net = net.clone();
         async move {
-            match net.call(leader, append).await {
-                Err(error) if was_never_sent(&error) => Ok(AppendReply::NotTaken),
-                Err(Error::Unreachable { .. }) => Ok(AppendReply::Unknown),
-                reply => reply,
+            match net.try_call(leader, append).await {
+                Err(RpcError::NotSent(_)) => Ok(AppendReply::NotTaken),
+                Err(RpcError::Failed(Error::Unreachable { .. })) => Ok(AppendReply::Unknown),
+                reply => Ok(reply?),
             }
         }
     });

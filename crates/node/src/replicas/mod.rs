@@ -129,7 +129,7 @@ impl Replicas {
     pub(crate) fn lag(&self) -> Duration {
         let held = self.0.held.read();
         let assigned = held.values().filter(|held| held.replica.role() == Role::Assigned);
-        assigned.filter_map(|held| held.replica.lag()).max().unwrap_or_default()
+        assigned.filter_map(|held| held.replica.keeps_readers_waiting()).max().unwrap_or_default()
     }
 
     pub fn applied(&self, shard: ShardId) -> Option<Commit> {

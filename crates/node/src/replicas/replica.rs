@@ -106,13 +106,13 @@ impl Replica {
 
     /// Notes that a reader has to wait for `commit`.
     pub fn note_awaited(&self, commit: Commit) {
-        if self.lag().is_none() {
+        if self.keeps_readers_waiting().is_none() {
             *self.awaited.lock() = Some((commit, Instant::now()));
         }
     }
 
     /// For how long it has lacked a commit that a reader asked for, even if that reader has given up.
-    pub fn lag(&self) -> Option<Duration> {
+    pub fn keeps_readers_waiting(&self) -> Option<Duration> {
         let (commit, since) = (*self.awaited.lock())?;
         self.store().filter(|store| store.applied() < commit).map(|_| since.elapsed())
     }

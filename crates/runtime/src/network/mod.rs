@@ -97,12 +97,25 @@ pub struct Traffic {
     pub bytes_arriving: usize,
 }
 
-const NEVER_SENT: &str = "cannot connect";
+/// Why a call has no reply.
+#[derive(Debug, Clone)]
+pub enum RpcError {
+    /// None of the request left this node, so it certainly had no effect.
+    NotSent(Error),
+    /// The connection broke, or the handler returned this error. The request may have had an effect.
+    Failed(Error),
+}
 
-/// Whether a call failed before any of it left this node, so that it certainly had no effect. Meaningful only
-/// if the message's handler does not pass on the errors of calls of its own.
-pub fn was_never_sent(error: &Error) -> bool {
-    matches!(error, Error::Unreachable { reason, .. } if reason.starts_with(NEVER_SENT))
+impl From<Error> for RpcError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<RpcError> for Error {
+    fn from((RpcError::NotSent(error) | RpcError::Failed(error)): RpcError) -> Self {
+        error
+    }
 }
 
 pub(crate) struct Stream {
@@ -206,8 +219,13 @@ impl Network {
     /// [`Error::Unreachable`] at once if the peer refuses or breaks the connection, and after about three
     /// seconds if the peer falls silent. A call to this node itself is not serialised.
     pub async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
+        Ok(self.try_call(to, message).await?)
+    }
+
+    /// As [`Network::call`], for a caller that must know whether a failed request may have been handled.
+    pub async fn try_call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply, RpcError> {
         if to == self.0.node {
-            return self.0.handlers.call_locally(to, message).await;
+            return Ok(self.0.handlers.call_locally(to, message).await?);
         }
         let mut connection = self.connection_with_room(to, M::TRAFFIC_CLASS).await;
         let mut request = encode(&message)?;
@@ -222,7 +240,7 @@ impl Network {
             connection = self.connection(to, M::TRAFFIC_CLASS);
         };
         self.0.sent.count(request_bytes);
-        decode::<Result<M::Reply>>(&call.reply().await?)?
+        Ok(decode::<Result<M::Reply>>(&call.reply().await?)??)
     }
 
     /// Calls this node itself, within the caller's task. That saves waking another thread, but the handler

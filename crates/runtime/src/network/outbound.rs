@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
 use super::outbox::Outbox;
-use super::{NEVER_SENT, Shared, Stream, TrafficClass, handshake};
+use super::{RpcError, Shared, Stream, TrafficClass, handshake};
 
 /// Shorter than the kernel's first retry of a lost SYN and its back-off, so a healed cut is noticed soon.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -48,7 +48,7 @@ pub(super) struct Outbound {
 
 #[derive(Default)]
 struct Calls {
-    waiting: FxHashMap<u64, oneshot::Sender<Result<Frame>>>,
+    waiting: FxHashMap<u64, oneshot::Sender<Result<Frame, RpcError>>>,
     last_number: u64,
     /// A caller has given up, and nothing has been heard since.
     is_doubted: bool,
@@ -63,7 +63,7 @@ impl Calls {
 
 enum Ending {
     Idle,
-    Failed(Error),
+    Failed(RpcError),
 }
 
 impl Outbound {
@@ -79,8 +79,9 @@ impl Outbound {
     }
 
     pub fn start(self: &Arc<Self>, network: &Arc<Shared>) {
-        let reason = format!("{NEVER_SENT}: this node is stopping");
-        let mut running = Running { connection: self.clone(), network: network.clone(), reason };
+        let reason = "this node is stopping".to_owned();
+        let mut running =
+            Running { connection: self.clone(), network: network.clone(), reason, was_connected: false };
         network.tasks.in_pool(self.traffic_class.pool()).spawn(async move { running.run().await }).detach();
     }
 
@@ -188,6 +189,8 @@ struct Running {
     connection: Arc<Outbound>,
     network: Arc<Shared>,
     reason: String,
+    /// Until this is set, no request has been written to a socket.
+    was_connected: bool,
 }
 
 impl Running {
@@ -225,9 +228,9 @@ impl Running {
         };
         let (mut reader, mut writer) = match connection.outbox.unless_stalled(connect).await {
             Ok(halves) => halves,
-            Err(error) => return self.reason = format!("{NEVER_SENT}: {error}"),
+            Err(error) => return self.reason = format!("cannot connect: {error}"),
         };
-        self.reason = "this node is stopping".to_owned();
+        self.was_connected = true;
         let outcome = tokio::select! {
             biased;
             outcome = handshake::outdated(&mut resumptions, connection.traffic_class == TrafficClass::Discovery) => outcome,
@@ -247,6 +250,7 @@ impl Drop for Running {
         let connection = &self.connection;
         self.network.outbound.write().remove(&(connection.peer, connection.traffic_class));
         let error = Error::Unreachable { node: connection.peer, reason: std::mem::take(&mut self.reason) };
+        let error = if self.was_connected { RpcError::Failed(error) } else { RpcError::NotSent(error) };
         let waiting = {
             let mut calls = connection.calls.lock();
             calls.ending.get_or_insert(Ending::Failed(error.clone()));
@@ -264,11 +268,11 @@ pub(super) struct Call<'a> {
     connection: &'a Outbound,
     number: u64,
     cancellable: bool,
-    reply: oneshot::Receiver<Result<Frame>>,
+    reply: oneshot::Receiver<Result<Frame, RpcError>>,
 }
 
 impl Call<'_> {
-    pub async fn reply(mut self) -> Result<Frame> {
+    pub async fn reply(mut self) -> Result<Frame, RpcError> {
         (&mut self.reply).await.expect("a waiting call is always answered")
     }
 }
