@@ -82,7 +82,9 @@ impl Remains {
     /// Whether the damage is all that stands in the way of a recovery.
     pub fn needs_damaged_stores(&self) -> bool {
         let has_whole_commit = |left_out| self.newest_whole_commit(left_out, |log| log.last).is_some();
-        !has_whole_commit(&[]) && has_whole_commit(&self.damaged)
+        // Sound stores that cover all the data need no damaged one, even if they share only commit 0.
+        let from_the_start = self.stores.iter().filter(|it| it.horizon == 0).map(|it| it.shard);
+        !covers_all(from_the_start) && !has_whole_commit(&[]) && has_whole_commit(&self.damaged)
     }
 
     /// The newest commit that all the data can certainly be brought to, or 0. A recovery must keep every write up to it.

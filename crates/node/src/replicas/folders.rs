@@ -93,3 +93,33 @@ pub(crate) fn recover(disk: &Disk) -> Result<Vec<Folder>> {
         .filter_map(|generations| generations.last().copied())
         .collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use hexad_runtime::sim;
+
+    use super::*;
+
+    #[test]
+    fn a_removal_that_a_new_process_finishes_leaves_no_part_that_looks_whole() {
+        for seed in 0..100 {
+            sim::run(seed, async |world| {
+                let folder = Folder { shard: ShardId { start: 0, end: 1 }, generation: 1 };
+                let disk = world.start(1).disk;
+                disk.create_dir(folder.path()).unwrap();
+                for name in ["a", "b"] {
+                    disk.write_atomically(format!("{}/{name}", folder.path()), b"x").unwrap();
+                }
+                disk.rename(folder.path(), folder.unfinished_path()).unwrap();
+                world.kill(1);
+
+                assert_eq!(recover(&world.start(1).disk), Ok(Vec::new()));
+                world.crash(1);
+                let disk = world.start(1).disk;
+                for found in list(&disk).unwrap() {
+                    assert_eq!(disk.list(found.path()).unwrap(), ["a", "b"], "seed {seed}");
+                }
+            });
+        }
+    }
+}

@@ -87,6 +87,16 @@ fn staged_files_do_not_wait_for_a_replica_that_the_log_has_left_behind() {
     });
 }
 
+#[test]
+fn staged_files_wait_for_a_lagging_voter_that_has_moved_away() {
+    for_each_seed(async |world| move_away_behind_a_load(world, TestConfig::new(6), [4, 5, 6], false).await);
+}
+
+#[test]
+fn staged_files_do_not_wait_for_a_voter_that_the_log_has_left_behind() {
+    for_each_seed(async |world| move_away_behind_a_load(world, TestConfig::new(6), [4, 5, 6], true).await);
+}
+
 async fn move_away_behind_a_load(
     world: &World,
     mut config: TestConfig,
@@ -101,7 +111,7 @@ async fn move_away_behind_a_load(
     let write = async |round: u32| {
         let triples: Vec<_> =
             (0..200).map(|it| [format!("<s{round}/{it}"), "<p".into(), format!("<o{it}")]).collect();
-        cluster.insert(2, &triples).await.unwrap();
+        cluster.insert(2, &triples).await.unwrap()
     };
     let (laggard, shard) = (cluster.node(slow), cluster.layout().placement.shards().last().unwrap().id);
     let opened = LoadRecord::Open { token: 1 }.answer(&laggard).await;
@@ -119,8 +129,10 @@ async fn move_away_behind_a_load(
     write(0).await;
     sleep(Duration::from_secs(1)).await;
     let hoard: Vec<_> = std::iter::from_fn(|| memory.try_reserve(Pool::Memtable, 1 << 10)).collect();
-    write(1).await;
+    let stuck_at = write(1).await;
     sleep(Duration::from_secs(1)).await;
+    // A voter whose disk fails gets its feed late, and would otherwise get the load in the same batch as this write.
+    cluster.wait_until("it has been sent the write", || laggard.log().known_commit() >= stuck_at).await;
     let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(2)).await.unwrap();
     step(LoadStep::PinHubs(Vec::new())).await;
     let outcome =

@@ -89,7 +89,9 @@ impl Model {
             shard_bytes_max: SHARD_BYTES_MAX,
             splits_from: Some(0),
         };
-        review.next_replicas(&self.placement).or_else(|| review.next_voters(&self.placement))
+        // As in the controller, both steps are taken on the same observations.
+        let moved = review.next_replicas(&self.placement);
+        review.next_voters(moved.as_ref().unwrap_or(&self.placement)).or(moved)
     }
 
     /// One review, checked for what must hold at every step. False if it changed nothing.
