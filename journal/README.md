@@ -36,7 +36,7 @@ figures come from a machine that was busy with other work, or from single runs o
 
 **The cluster**
 - [A cluster is founded once](founding.md): its id, its epochs, and finding its members
-- [Placement, health and hubs](placement-and-hubs.md)
+- [Placement, health and hubs](placement-and-hubs.md), and [when a voter may call itself ready](voter-leases.md)
 - [Catch-up and repair](catch-up-and-repair.md), and [moving and splitting shards](moving-shards.md)
 - [The transport](transport.md) and what its queues may hold, [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; and [whole backups](backups.md)

@@ -55,3 +55,21 @@ Changes to fault tests were read by somebody who had not made them. That was wor
 looser,** in each case after it had failed. They were the fuzzer's reference for quotients, the parser's stack test, the recovery simulation (twice),
 the cold starts, the test of full disks, the operator's restarts, and the test of overload. Making them strict again found real bugs behind two: full disks on
 followers gave a 504, and [a waiting query was charged for watching its peer](scheduler.md#where-we-were-wrong).
+
+A second review read every change to a fault test from 5773126 to 67f177a. Four had made a test looser. None of the four hid a further bug in the system, although the first hid a known one.
+
+| change | as strict? | what was done |
+| --- | --- | --- |
+| The cold starts pass `--confirm-stopped`, after seed 202786 failed | No. One of three voters is not half, so the flag only excused a lost vote. | The flag is out again, and [the cause is mended](voter-leases.md). |
+| `staged_files_do_not_wait…` with six voters has a laggard without a vote, after it failed | No. It dropped the case of a voter. | Both tests run with a voter too. See below. |
+| The judge of recoveries does not count commit 0, after seed 100355 failed | Not quite. It must ignore the empty store that can always be made, but it also ignored real ones. | Sound stores that cover all the data at commit 0 again forbid a refusal. Seeds 100000..101200 pass. |
+| The model of the placement changes votes only when no replica moves | No. The controller does both on the same observations. | The model does so too. |
+| Two tests no longer assert that a term is skipped, and one of them is deleted | Yes. That was the old mechanism. The scripted tests deliver the forgotten vote and acknowledgement themselves, each with a control, and other tests restart without the leader. | |
+| Tests that resume half of the voters pass `--confirm-stopped` | Yes. They first require a refusal without it, and then the same outcome as before. | |
+| The simulated operator and the checker pass it | Yes. It skips no other check, and the missing machines are really off. | |
+| The simulated disk does not reuse folder ids after a restore | Yes. No real disk has two folders that are one. | |
+| The recovery simulation excuses no refusal for damage alone, and requires every commit that can be reached | Stricter. | |
+| Runs with six voters, replaced processes, damage to the last entry, and renamed types | They add cases, or change nothing. | |
+
+The test of staged files failed with a voter because its premise was false. A voter whose disk fails gets its feed from a peer, a second or two late. So the write at which it was meant to stop
+came in one batch with the load, which it then rightly adopted, although every other voter had trimmed its log. The test now waits until the laggard has been sent that write. Its assertions are the same.

@@ -73,14 +73,11 @@ Seed 103348 was [a bug](simulated-operator.md), and so was 100017 in an earlier 
 replaced the only copy in a cluster of one zone. All five pass with the changes up to 1f3321d, and so did the 3,000 of the operator's
 4,500 seeds that were run again. The whole has not been repeated since.
 
-The two cold starts are not mended, although later changes of timing have made those seeds pass. In both, a voter was cut off for longer than
+In both of the cold starts, a voter was cut off for longer than
 `dead_after` (3 s). The leader's last question to it was sent before the cut healed and timed out after, so its vote went 0.5 and 0.9 s after it was back,
 and after the test had counted six. The power failed before the vote was returned, so five restarted without one and waited, as five must.
-Asking again would only move that window: a node can always return just after the last question, and one that is cut off calls itself ready for 8 s.
-So the test may assume what the cluster cannot promise. 7555d98 counted again at the power cut, and let five voters be resumed by hand. A review found that less strict,
-and none of the seeds 0..1000 reached the new case, so the test is as it was.
-Seed 202156 showed the same cause after [incarnations](incarnations.md) came in. It is still open. The only cure that we see is never to take the vote of a node that may still call itself ready,
-which would overrule any `dead_after` below about 10 s.
+7555d98 counted again at the power cut, and let five voters be resumed by hand. A review found that less strict, so the test is as it was.
+The system is what changed: [a voter is now ready only while it holds a lease](voter-leases.md).
 
 `recovery_from_one_zone` requires every recovery from sound folders to succeed, and up to one seed in 250 has failed: 400 and 462 at ab1123d, and 92 at 7c11d2e.
 In seed 92 a deposed leader is cut off while its zone's other node goes on. Two shards can be read at commits 43 to 60, and the only log ends at 61, in an entry
@@ -117,8 +114,9 @@ joined. With that change on a5cd8e0, both of its tests pass seeds 0..600, except
   node calls. We had feared that a stranger could then answer for a member that is down. But it needs the cluster's name, and would be let in as that member anyway.
 
 With [incarnations](incarnations.md), 5,600 new seeds were run over the six tests, in batches of 50 from 210000, 220000 and so on to 260000, and after the last fix from
-310000 to 360000. Two failed, and both are open. Cold start 340559 waited without one voter, as 202156 did. In seed 331014 of `recovery_from_one_zone`, a bit of `identity.json` flipped under a running node. Nothing scrubs that file, so the recovery was refused.
-An earlier run of the cold starts from 202000 found 202156, above, and 202786, in which the same race left two voters of three.
+310000 to 360000. Two failed. Cold start 340559 waited without one voter, as 202156 did. In seed 331014 of `recovery_from_one_zone`, a bit of `identity.json` flipped under a running node. Nothing scrubbed that file, so the recovery was refused. A running node now compares it with its copy, and writes both again if they differ.
+An earlier run of the cold starts from 202000 found 202156, and 202786, in which the same race left two voters of three.
+All these seeds pass now, but so they would after any change of timing. The evidence is that each cause has a test of its own, in `crates/node/tests/replicas/membership.rs`.
 
 ## Can it fail?
 
