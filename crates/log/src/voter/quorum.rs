@@ -13,10 +13,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{NodeId, Placement};
+use hexad_model::{Commit, NodeId, Placement};
 
 use super::messages::SurveyReply;
-use crate::state::{majority, voters_of};
+use crate::state::{FOUNDING_COMMIT, majority, voters_of};
 use crate::storage::Position;
 
 /// The fewest disks that are allowed for as being old, however small the zones are.
@@ -118,6 +118,22 @@ pub(super) fn may_have_lost_a_commit(
     let has_lost_it = |reply: &SurveyReply| reply.lost_entry.is_some_and(|lost| lost > newest);
     let may_have_had_it = replies.iter().filter(|reply| has_lost_it(reply) || reply.last.index == 0).count();
     replies.iter().any(has_lost_it) && missing + may_have_had_it >= majority(voters)
+}
+
+/// Why the log may not go on from `replies`, if most of the voters have empty folders although `known_commit` was made.
+pub(super) fn too_many_empty_folders(
+    replies: &[SurveyReply],
+    known_commit: Commit,
+    voters: usize,
+) -> Option<String> {
+    let blank = replies.iter().filter(|reply| reply.is_blank).count();
+    (blank >= majority(voters) && known_commit > FOUNDING_COMMIT).then(|| {
+        format!(
+            "{blank} of the {voters} voters have started on empty folders, and their own may hold commits that the \
+             others lack. If those disks are only unmounted, put them back; if they are gone for good, stop \
+             every node and run `hexad recover`"
+        )
+    })
 }
 
 pub(super) fn has_confirmed_leader(replies: &[SurveyReply], voters: usize) -> bool {

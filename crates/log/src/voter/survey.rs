@@ -29,10 +29,10 @@ use hexad_model::{Commit, NodeId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Canvass, Seen, Survey, SurveyReply};
-use super::quorum::{Basis, basis, has_confirmed_leader, may_have_lost_a_commit};
+use super::quorum::{Basis, basis, has_confirmed_leader, may_have_lost_a_commit, too_many_empty_folders};
 use super::{Handle, Input};
 use crate::client::Shared;
-use crate::state::{FOUNDING_COMMIT, majority};
+use crate::state::FOUNDING_COMMIT;
 use crate::storage::Position;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -102,7 +102,6 @@ impl Surveyor<'_> {
         if !is_allowed(second_basis) || !shared.incarnations.establish(incarnation) {
             return None;
         }
-        let blank = more.iter().filter(|reply| reply.is_blank).count();
         // With a waiver, an operator has accepted that the missing voters may hold more.
         let missing = if second_basis == Basis::Waiver { 0 } else { voters.len() - more.len() };
         let newest = replies.iter().chain(&more).map(|reply| reply.last).max().unwrap_or_default();
@@ -115,7 +114,7 @@ impl Surveyor<'_> {
             tracing::error!("{problem}");
             return Some(Finding::Lost(problem));
         }
-        replies.extend(more);
+        replies.extend_from_slice(&more);
 
         let floor = replies.iter().map(|reply| reply.last).max().unwrap_or_default();
         let committed = replies.iter().map(|reply| reply.lost_through).fold(seen.commit, Commit::max);
@@ -135,13 +134,8 @@ impl Surveyor<'_> {
             tracing::error!("{problem}");
             return Some(Finding::Lost(problem));
         }
-        if blank >= majority(voters.len()) && committed.max(*shared.known_commit.borrow()) > FOUNDING_COMMIT {
-            let problem = format!(
-                "{blank} of the {} voters have started on empty folders, and their own may hold commits that the \
-                 others lack. If those disks are only unmounted, put them back; if they are gone for good, stop \
-                 every node and run `hexad recover`",
-                voters.len()
-            );
+        let known_commit = committed.max(*shared.known_commit.borrow());
+        if let Some(problem) = too_many_empty_folders(&more, known_commit, voters.len()) {
             tracing::error!("{problem}");
             return Some(Finding::Lost(problem));
         }

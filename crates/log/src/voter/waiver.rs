@@ -15,6 +15,7 @@ use hexad_model::{Commit, Error, NodeId, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::Waiver;
+use super::quorum::{may_have_lost_a_commit, too_many_empty_folders};
 use super::survey::{ask_members, ask_voters};
 use super::{Stop, Voter};
 use crate::Log;
@@ -128,6 +129,20 @@ impl Log {
                 end.index
             ));
         }
+        // A waiver lifts neither of these stops. The command would fail, and yet have the disks that could end
+        // them set their logs aside.
+        let last_commit = seen.values().map(|seen| seen.commit).fold(layout.version, Commit::max);
+        let replies: Vec<_> = replies.into_values().collect();
+        if let Some(problem) = too_many_empty_folders(&replies, last_commit, voters.len()) {
+            return refuse(problem);
+        }
+        if may_have_lost_a_commit(&replies, end, 0, voters.len()) {
+            return refuse(format!(
+                "writes may be lost: the entries from {} on are damaged on every voter that answers and had them. \
+                 Start {machines}, or stop the other nodes and run `hexad recover`",
+                end.index + 1
+            ));
+        }
         let members = placement.members().iter().map(|member| member.id);
         let (mut present, absent): (Vec<_>, _) =
             members.partition(|node| seen.contains_key(node) && !without.contains(node));
@@ -136,7 +151,6 @@ impl Log {
             present.push(shared.env.node);
         }
         let is_half_missing = missing.len() * 2 == voters.len();
-        let last_commit = seen.values().map(|seen| seen.commit).fold(layout.version, Commit::max);
         Ok(Assessment { last_commit, last_entry: (end.term, end.index), present, absent, is_half_missing })
     }
 
