@@ -33,8 +33,7 @@ use self::discovery::{AskAddress, AskFounding, AskPresence, Census};
 use self::founding::Found;
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
 pub use self::identity::{Founding, Identity};
-pub(crate) use self::resumption::FILE as RESUMPTIONS_FILE;
-use self::resumption::Resumption;
+pub(crate) use self::resumption::{FILE as RESUMPTIONS_FILE, Resumption, read as read_resumptions};
 pub use self::resumption::{ResumeOptions, Resumed};
 use crate::{Node, NodeConfig};
 

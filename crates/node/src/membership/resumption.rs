@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Epoch, Error, NodeId, RandomId, Result};
+use hexad_model::{Commit, Epoch, Error, NodeId, RaftTerms, RandomId, Result};
 use hexad_runtime::{Disk, Env, Message, TrafficClass};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -29,29 +29,29 @@ pub(crate) const FILE: &str = "resumptions";
 const SET_ASIDE_FOLDER: &str = "set-aside";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// One use of `hexad cluster resume`, as a folder records it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Resumption {
-    id: RandomId,
-    epoch: Epoch,
+pub(crate) struct Resumption {
+    pub id: RandomId,
+    pub epoch: Epoch,
     /// The history up to this commit is the same on both sides of the resumption.
-    last_commit: Commit,
+    pub last_commit: Commit,
     /// The Raft term and the number of the entry that the log goes on from. Only an absent node may know that it was
     /// committed.
-    last_entry: (u64, Commit),
+    pub last_entry: (u64, Commit),
     /// The digest of the resumptions that were in force before it.
     earlier: RandomId,
     /// The nodes that were asked to prepare it.
     present: Vec<NodeId>,
-    is_in_force: bool,
+    pub is_in_force: bool,
 }
 
 impl Resumption {
-    /// Whether all that `store` holds is part of the history that goes on. Two entries of one term are from the same
+    /// Whether a store at `applied` holds only the history that goes on. Two entries of one term are from the same
     /// leader's log, so the earlier is kept with the later.
-    fn keeps(&self, store: &ShardStore) -> bool {
-        let ((term, last), applied) = (self.last_entry, store.applied());
-        applied <= self.last_commit
-            || (applied <= last && store.lineage().terms.term_at(applied) == Some(term))
+    pub fn keeps(&self, terms: &RaftTerms, applied: Commit) -> bool {
+        let (term, last) = self.last_entry;
+        applied <= self.last_commit || (applied <= last && terms.term_at(applied) == Some(term))
     }
 
     /// Whether each was made without knowledge of the other, and none of the nodes' `records` has both. Being present
@@ -324,7 +324,9 @@ fn set_aside(env: &Env, missed: &[Resumption], last_commit: Commit) -> Result<()
     let (disk, cache) = (&env.disk, Cache::new(&env.memory));
     let mut paths = Vec::new();
     for folder in folders::list(disk)? {
-        if !folder.open(env, &cache).is_ok_and(|store| missed.iter().all(|it| it.keeps(&store))) {
+        let is_kept =
+            |store: ShardStore| missed.iter().all(|it| it.keeps(&store.lineage().terms, store.applied()));
+        if !folder.open(env, &cache).is_ok_and(is_kept) {
             paths.push(folder.path());
         }
     }
@@ -357,7 +359,7 @@ fn set_aside(env: &Env, missed: &[Resumption], last_commit: Commit) -> Result<()
 
 /// The file holds its list twice, and a damaged half is mended from the other. No peer could stand in for it: a node
 /// that forgot a resumption would set aside every write since, and it may hold their last copy.
-fn read(disk: &Disk) -> Result<Vec<Resumption>> {
+pub(crate) fn read(disk: &Disk) -> Result<Vec<Resumption>> {
     let Some(bytes) = disk.read(FILE)? else { return Ok(Vec::new()) };
     let (first, second) = bytes.split_at(bytes.len() / 2);
     let intact = [first, second].into_iter().find_map(|half| {

@@ -70,8 +70,21 @@ impl Plan {
     /// Fails if the reports contradict each other, or if there is no commit that every shard can reach.
     pub fn new(reports: &[Report]) -> Result<Self> {
         let epoch = Identity::epoch_after_recovery(reports.iter().map(|it| (&it.identity, it.nonce)))?;
+        let old_epoch = reports[0].identity.epoch;
         let founding = Layout::new(FOUNDING_VERSION, reports[0].identity.founding.placement()?);
-        let reports = by_node(reports)?;
+        let as_written = by_node(reports)?;
+        let (mut reports, mut doubts) = (as_written.clone(), Vec::new());
+        let resumptions = as_written.values().flat_map(|report| report.resumptions.iter().flatten());
+        for resumption in resumptions.filter(|it| it.is_in_force && it.epoch == old_epoch) {
+            for (node, report) in &mut reports {
+                if report.leave_out_dropped(resumption) {
+                    doubts.push(format!(
+                        "node {node}: the cluster was resumed without it from commit {}, so its later commits are not used",
+                        resumption.last_commit
+                    ));
+                }
+            }
+        }
         let histories = committed_histories(reports.values())?;
         let logs = reports.iter().filter_map(|(&node, report)| {
             let entries = report.log.entries.as_ref()?;
@@ -82,7 +95,6 @@ impl Plan {
         let survivors = Survivors { reports: &reports, logs: logs.collect(), founding };
 
         let cuts = survivors.cuts();
-        let mut doubts = Vec::new();
         for (node, report) in &reports {
             let damage = report.log.damage.iter().chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
@@ -123,7 +135,7 @@ impl Plan {
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().collect(),
         };
         let (commit, newest_seen) = (cut.commit, committed.fold(cut.commit, Commit::max));
-        Ok(Self { commit, newest_seen, doubts, epoch, reports, holders, restart })
+        Ok(Self { commit, newest_seen, doubts, epoch, reports: as_written, holders, restart })
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.

@@ -538,3 +538,76 @@ fn absent_replicas_keep_the_staged_files_of_a_load_that_they_have_yet_to_adopt()
         assert_everywhere(&cluster, [5, 0, 0]).await;
     });
 }
+
+/// The two histories have different commits under the same numbers, and may have the same Raft term too.
+#[test]
+fn a_recovery_does_not_use_the_commits_that_a_resumption_dropped() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        sleep(3 * SECOND).await;
+        (1..=3).for_each(|node| world.crash(node));
+        let images = [1, 2].map(|node| (node, world.disk(node).image()));
+        for node in 1..=3 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        insert(&cluster, 1, "lost", 20).await;
+        sleep(3 * SECOND).await;
+        (1..=3).for_each(|node| world.crash(node));
+        for (node, image) in &images {
+            world.disk(*node).restore(image);
+            cluster.restart(*node).await.unwrap();
+        }
+        resume(&cluster, 2, &[3]).await.unwrap();
+        insert(&cluster, 2, "new", 3).await;
+        sleep(3 * SECOND).await;
+        (1..=2).for_each(|node| world.crash(node));
+
+        let envs = [2, 3].map(|node| world.start(node));
+        let reports = envs.each_ref().map(|env| recovery::inspect(env).unwrap().unwrap());
+        let plan = recovery::Plan::new(&reports).unwrap();
+        assert!(
+            plan.doubts.concat().contains("node 3: the cluster was resumed without it"),
+            "{:?}",
+            plan.doubts
+        );
+        for (env, report) in envs.iter().zip(&reports) {
+            plan.apply(env, report).unwrap();
+            world.crash(env.node);
+        }
+        let (second, third) = tokio::join!(cluster.restart(2), cluster.restart(3));
+        second.and(third).unwrap();
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 3]).await;
+    });
+}
+
+#[test]
+fn it_is_refused_while_most_voters_have_empty_folders_and_their_disks_can_come_back() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        insert(&cluster, 1, "kept", 5).await;
+        world.crash(5);
+        sleep(3 * SECOND).await;
+        insert(&cluster, 1, "new", 3).await;
+        (1..=6).for_each(|node| world.crash(node));
+        let images = [1, 2, 3, 4].map(|node| (node, world.disk(node).image()));
+        cluster.restart(5).await.unwrap();
+        for node in 1..=4 {
+            world.disk(node).restore(&Default::default());
+            cluster.restart(node).await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        assert!(refusal(resume(&cluster, 5, &[6]).await).contains("empty folders"));
+
+        (1..=4).for_each(|node| world.crash(node));
+        for (node, image) in &images {
+            world.disk(*node).restore(image);
+            cluster.restart(*node).await.unwrap();
+        }
+        cluster.restart(6).await.unwrap();
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 3]).await;
+    });
+}
