@@ -93,6 +93,15 @@ Second, the commit of the last write is often known only to the half that had th
 aside, even if they were a shard's only ones. A resumption now records where the newest log ends, and a replica that ends in that entry's term, and no later, stays.
 So do the staged files of a load that was opened before the resumption, which may be committed and not yet adopted.
 
+Two more mistakes lost acknowledged writes, again on real processes.
+
+- **A command that could not work still took effect.** With four of six disks unmounted and a fifth voter down, the checks passed and the resumption was put in force. The log
+  then refused to go on, as it does whenever most voters are empty, and the command timed out. When the disks came back they had missed a resumption, and set aside the only logs with
+  the newest writes. The command now makes the survey's checks first. Undoing a resumption that has failed was the alternative, but a timeout does not show that it has.
+- **`hexad recover` knew nothing of resumptions.** It told histories apart by Raft terms, and voters on old disks begin the same term again. Given the absent node's folder, it preferred
+  that longer log, brought the dropped writes back, lost the later ones, and exited with 0. A report now carries its folder's resumptions, and the plan leaves out what the node would have set aside.
+  Refusing such a folder would be simpler, but its other replicas may be a shard's last.
+
 ## Can the tests fail?
 
 Each of these was planted by hand.
