@@ -76,6 +76,14 @@ fn a_graph_is_replaced_in_one_commit_under_faults() {
 }
 
 #[test]
+fn a_recovery_in_the_middle_of_loads_leaves_each_graph_one_whole_release() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| releases::run_with_disaster(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
 fn a_recovery_from_one_zone_gives_whole_writes_or_refuses() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| disaster::run(world, seed).await))

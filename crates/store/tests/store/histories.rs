@@ -27,6 +27,8 @@ struct History {
     terms: BTreeMap<Term, (Id, Commit)>,
     next_counter: u64,
     held: Vec<(Snapshot, Quads)>,
+    /// Whether each bulk load replaces a graph.
+    replaces_graphs: bool,
 }
 
 fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
@@ -45,7 +47,19 @@ impl History {
         let batch_max = spread(&[4, 60, 1500]) as usize;
         let states = BTreeMap::from([(0, Quads::default())]);
         let (store, terms, held) = (store.unwrap(), BTreeMap::new(), Vec::new());
-        Self { world, env, store, random, spreads, batch_max, states, terms, next_counter: 0, held }
+        Self {
+            world,
+            env,
+            store,
+            random,
+            spreads,
+            batch_max,
+            states,
+            terms,
+            next_counter: 0,
+            held,
+            replaces_graphs: false,
+        }
     }
 
     fn state(&self, at: Commit) -> Quads {
@@ -105,8 +119,10 @@ impl History {
     fn commit(&mut self, is_bulk: bool) -> hexad_model::Result<()> {
         let commit = self.store.applied() + self.random.random_range(1..3);
         let (mut changes, mut terms) = (self.changes(), self.draw_terms());
+        let cleared_graph = (is_bulk && self.replaces_graphs).then(|| self.quad().1.graph);
         if is_bulk {
-            changes = ShardChanges { inserts: changes.inserts, ..ShardChanges::default() };
+            let clears = Vec::from_iter(cleared_graph.map(GraphTarget::One));
+            changes = ShardChanges { clears, inserts: changes.inserts, ..ShardChanges::default() };
         } else {
             terms.retain(|(_, term)| !self.terms.contains_key(term));
             changes.term_ids = terms.iter().map(|(id, _)| *id).collect();
@@ -126,11 +142,11 @@ impl History {
         let files = stage(&self.env, &quads, &terms);
         if self.random.random_bool(0.3) {
             self.world.disk(1).stop_process_after(self.random.random_range(0..40));
-            self.store.adopt(commit, &files, None).ok();
+            self.store.adopt(commit, &files, cleared_graph).ok();
             self.restart();
             return Ok(());
         }
-        self.store.adopt(commit, &files, None)?;
+        self.store.adopt(commit, &files, cleared_graph)?;
         assert_eq!(self.store.durable(), commit);
         files.iter().try_for_each(|file| self.env.disk.remove(file))
     }
@@ -245,6 +261,22 @@ fn every_snapshot_of_every_history_is_exact() {
         sim::run(seed, async |world| {
             let mut history = History::new(world, seed);
             (0..STEPS).for_each(|_| history.step());
+        });
+    }
+}
+
+#[test]
+fn a_load_that_replaces_a_graph_is_one_commit_through_crashes_merges_and_splits() {
+    for seed in 1000..1012 {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let mut history = History { replaces_graphs: true, ..History::new(world, seed) };
+            for step in 0..STEPS / 2 {
+                history.step();
+                if step % 5 == 0 {
+                    history.commit(true).unwrap();
+                }
+            }
         });
     }
 }

@@ -1,111 +1,34 @@
-//! Pipelines that replace graphs by bulk loads, in the same storm as the usual clients, who write to those graphs too.
-//!
-//! The real loader is a program with threads and HTTP, so a small one stands in for it here. It takes the same steps,
-//! as a client without the admin role. Each load that commits goes into the history as the update that means the same.
+//! The real loader is a program with threads and HTTP, so this small one stands in for it. It takes the same steps, as
+//! a client without the admin role.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
 use hexad_model::{Commit, Error, Id, Layout, Order, Quad, Result, ShardId, Side, Term};
 use hexad_node::Node;
 use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
 use hexad_node::load::{Call, GetLayout, IdsOf};
-use hexad_runtime::sim::World;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::faults::Faults;
-use crate::history::{Exchange, History, Moment, Write};
-use crate::requests::{BASE, WHOLE_STORE};
-use crate::{clients, scenario};
+use crate::history::{Exchange, Moment, Write};
+use crate::requests::BASE;
 
-const STORM: Duration = Duration::from_secs(30);
-const PIPELINES: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const TRIES: usize = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// These read the named graphs from the side of their objects, which a load builds apart from the subjects' side.
-const BY_OBJECT: [&str; 2] = [
-    "SELECT ?g ?s { GRAPH ?g { ?s <kind> <Common> } }",
-    "SELECT ?g ?s ?p ?o { VALUES ?o { <e0> <e1> <e2> <e3> <e4> <e5> <e6> <e7> } GRAPH ?g { ?s ?p ?o } }",
-];
 
-pub async fn run(world: World, seed: u64) -> History {
-    scenario::start_clock();
-    let cluster = Cluster::found(world, seed);
-    let failure = storm_and_recover(&cluster).await.err();
-    let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
-    History { failure: panic.or(failure), ..cluster.history.take() }
-}
-
-async fn storm_and_recover(cluster: &Cluster) -> Result<(), String> {
-    scenario::eventually(cluster, "come up", async || cluster.is_whole()).await?;
-    let (faults, until) = (Faults::new(cluster), Instant::now() + STORM);
-    let loads = RefCell::new(Vec::new());
-    let (_, _, _, _, pipelines) = futures::join!(
-        join_all((0..=cluster.random.below(2)).map(|_| faults.keep_striking(until))),
-        join_all((0..2).map(|_| clients::keep_writing(cluster, until))),
-        clients::keep_reading(cluster, until),
-        keep_reading_graphs(cluster, until),
-        join_all((0..PIPELINES).map(|_| keep_loading(cluster, until, &loads))),
-    );
-    pipelines.into_iter().collect::<Result<(), _>>()?;
-
-    cluster.ids().into_iter().for_each(|id| cluster.start(id));
-    let mut writes = Vec::new();
-    for load in loads.take() {
-        scenario::eventually(cluster, "end a load", async || load.end().await).await?;
-        writes.extend(load.into_write());
-    }
-    cluster.count("graphs replaced", writes.len());
-    scenario::recover(cluster).await?;
-    for text in BY_OBJECT {
-        let read = async || clients::read(cluster, text, cluster.any_id()).await;
-        scenario::eventually(cluster, "answer", read).await?;
-    }
-    // Only now, since clients send the history's writes again.
-    cluster.history.borrow_mut().writes.extend(writes);
-    Ok(())
-}
-
-async fn keep_reading_graphs(cluster: &Cluster, until: Instant) {
-    while Instant::now() < until {
-        let text = [WHOLE_STORE[1], BY_OBJECT[0], BY_OBJECT[1]][cluster.random.below(3) as usize];
-        clients::read(cluster, text, cluster.any_id()).await;
-        sleep(cluster.random.duration(Duration::ZERO, RETRY_PAUSE)).await;
-    }
-}
-
-async fn keep_loading<'a>(
-    cluster: &'a Cluster,
-    until: Instant,
-    loads: &RefCell<Vec<Load<'a>>>,
-) -> Result<(), String> {
-    while Instant::now() < until {
-        if let Some(load) = Load::open(cluster).await {
-            // An honest loader is delayed or turned away, but never found at fault.
-            if let Err(error @ (Error::Invalid(_) | Error::Internal(_))) = load.carry_out().await {
-                return Err(format!("load {} failed with: {error}", load.id));
-            }
-            load.end().await;
-            loads.borrow_mut().push(load);
-        }
-        // Shards split only while no load is open.
-        sleep(cluster.random.duration(RETRY_PAUSE, Duration::from_secs(4))).await;
-    }
-    Ok(())
-}
-
-struct Load<'a> {
+/// One load, which replaces a graph by a few random triples.
+pub struct Load<'a> {
     cluster: &'a Cluster,
     client: ConfinedClient,
-    id: LoadId,
-    graph: Term,
-    triples: Vec<[Term; 3]>,
+    pub id: LoadId,
+    pub graph: Term,
+    pub triples: Vec<[Term; 3]>,
     began: Moment,
     /// When the client learned how the load ended, and its commit if it has one.
     ended: RefCell<Option<(Moment, Option<Commit>)>>,
@@ -146,7 +69,7 @@ fn unexpected(outcome: &LoadOutcome) -> Error {
 }
 
 impl<'a> Load<'a> {
-    async fn open(cluster: &'a Cluster) -> Option<Self> {
+    pub async fn open(cluster: &'a Cluster) -> Option<Self> {
         let (random, graph_name) = (&cluster.random, format!("{BASE}g{}", cluster.random.below(2)));
         // Writers are numbering the same new terms just now, and so are the other pipelines.
         let recent = cluster.history.borrow().writes.len() as u64 / 4;
@@ -186,7 +109,7 @@ impl<'a> Load<'a> {
         ask(self.cluster, |node| async move { GetLayout { at_least }.answer(&node).await }).await
     }
 
-    async fn carry_out(&self) -> Result<()> {
+    pub async fn carry_out(&self) -> Result<()> {
         let shards: Vec<_> = self.layout(self.id).await?.placement.shards().iter().map(|it| it.id).collect();
         let ids = try_join_all(shards.iter().map(|&shard| self.number_terms(shard))).await?;
         let ids: BTreeMap<Term, Id> = ids.into_iter().flatten().collect();
@@ -308,7 +231,7 @@ impl<'a> Load<'a> {
     }
 
     /// Aborts the load unless it has committed. False if no node could say which.
-    async fn end(&self) -> bool {
+    pub async fn end(&self) -> bool {
         if self.ended.borrow().is_none() {
             let commit = match self.step(LoadStep::Abort).await {
                 Ok(LoadOutcome::Committed(commit)) => Some(commit),
@@ -320,8 +243,18 @@ impl<'a> Load<'a> {
         true
     }
 
-    fn into_write(self) -> Option<Write> {
-        let (ended, Some(commit)) = self.ended.take()? else { return None };
+    pub fn has_ended(&self) -> bool {
+        self.ended.borrow().is_some()
+    }
+
+    /// Its commit, if the client has learned of one.
+    pub fn commit(&self) -> Option<Commit> {
+        self.ended.borrow().and_then(|(_, commit)| commit)
+    }
+
+    /// The update that means the same, if the load committed.
+    pub fn as_write(&self) -> Option<Write> {
+        let (ended, Some(commit)) = (*self.ended.borrow())? else { return None };
         let text = |term: &Term| format!("{} ", term.as_ref().to_rdf());
         let triples: String =
             self.triples.iter().map(|it| it.iter().map(text).collect::<String>() + ". ").collect();
