@@ -8,7 +8,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Seeking](seeking.md): the merge join of keys with a run
 - [Deltas, versions and compaction](compaction.md), and [half an hour of writes](ageing.md)
 - [A shard that is larger than memory](larger-than-memory.md)
-- [Bulk loads](bulk-load.md): the client builds the files
+- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); and [replacing a graph with a write token](replacing-graphs.md)
 
 **Commits**
 - [The commit path](commit-path.md), and [which Raft](consensus-library.md)
@@ -40,7 +40,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Placement, health and hubs](placement-and-hubs.md), and [when a voter may call itself ready](voter-leases.md)
 - [Catch-up and repair](catch-up-and-repair.md), and [moving and splitting shards](moving-shards.md)
 - [The transport](transport.md) and what its queues may hold, [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
-- [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; and [whole backups](backups.md)
+- [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)
 - [The workbench, and who may do what](workbench-and-access.md)
 
 **How we know**

@@ -19,7 +19,7 @@ The starting design had each replica stage and sort its own quads. On paper:
 
 Only the last was built. It also made the node's part small enough to trust: a node stores bytes, checks their
 checksums, and hard-links them when the log says so. The price is that the client must be the same version as
-the nodes, must reach every node, and is trusted with what is in the files, so loading needs the admin role.
+the nodes, must reach every node, and is trusted with what is in the files, so loading needs the admin role. [Confined loads](replacing-graphs.md) later lifted that for one graph.
 
 ```sh
 hexad generate --triples 30M | zstd -1 > g.nt.zst
@@ -45,7 +45,7 @@ meet the same new terms.
   the lock, the reservation and the adoption say exactly which ids went to writers in between, so the loader
   fetches only those, and corrects itself before it sorts a quad.
 
-Loaders do exclude each other, a shard at a time and in random order. Otherwise 40 loaders of one graph would
+Loaders at first did exclude each other ([no longer](loads-without-turns.md)), a shard at a time and in random order. Otherwise 40 loaders of one graph would
 each reserve ids for the same popular terms, and the gaps would widen every column of every index. The lock is
 for each shard because one lock for the store would put 40 machines' term steps end to end. For the same reason
 an adoption voids writers' lookups only in its own buckets.

@@ -32,6 +32,8 @@ XML literals are now exclusive canonical XML, as the specification says. The lib
 
 ## Turtle: keep the library, and bound it from outside
 
+This was later [replaced by a reader of our own](published-data.md).
+
 `oxttl` loses nothing, and its state is simple: prefixes, a stack, and one token. A scanner bounds these for each piece of text
 before the parser sees it. The old estimate could not be used for a bulk load, because it only grew: a thousand concatenated files
 that each declare a base counted as one base a thousand times as long. Now the bounds are replaced by the parser's true sizes after each piece.

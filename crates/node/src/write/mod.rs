@@ -11,6 +11,9 @@ mod cache;
 mod dictionary;
 mod request;
 
+use std::collections::BTreeMap;
+
+use futures::future::{BoxFuture, try_join_all};
 use hexad_log::{Outcome, Record, Write};
 use hexad_model::{Commit, Error, Id, Quad, Result, TermList};
 use tokio::time::{Instant, sleep};
@@ -19,6 +22,10 @@ pub(crate) use self::dictionary::Dictionary;
 use self::dictionary::Found;
 pub use self::request::{Placeholders, WriteRequest};
 use crate::Node;
+
+/// A write whose look-up has gone stale this often has its new terms numbered in parts, and into this many.
+const STALE_LOOK_UPS_MAX: usize = 2;
+const PARTS: usize = 8;
 
 impl Node {
     /// Commits `request`. Only after [`Error::Timeout`] may a failed write have taken effect.
@@ -40,10 +47,13 @@ impl Node {
     /// The commit, and the ids of the request's terms unless it had been committed before.
     async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
         let terms = request.terms.terms();
-        let mut at_least = 0;
+        let (mut at_least, mut stale_look_ups) = (0, 0);
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
-            let found = self.dictionary.look_up(request, at_least).await?;
+            let mut found = self.dictionary.look_up(request, at_least).await?;
+            if stale_look_ups >= STALE_LOOK_UPS_MAX {
+                self.number_in_parts(request, &mut found).await?;
+            }
             // Only once: the pause itself may be what makes the look-up stale.
             if at_least == 0 && !found.pause.is_zero() {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(Instant::now()) / 2)).await;
@@ -54,12 +64,49 @@ impl Node {
                 }
                 Outcome::Repeated { commit } => return Ok((commit, Vec::new())),
                 Outcome::KeyReused { commit } => return Err(Error::KeyReused { commit }),
-                Outcome::StaleLookup { at_least: commit } => at_least = commit,
+                Outcome::StaleLookup { at_least: commit } => {
+                    (at_least, stale_look_ups) = (commit, stale_look_ups + 1)
+                }
                 Outcome::Conflict => return Err(Error::Conflict("what the update read has changed".into())),
                 Outcome::Refused(reason) => return Err(Error::Unavailable(reason)),
                 other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),
             }
         }
+    }
+
+    /// Numbers the terms that were not found, in separate commits for separate ranges of shards.
+    ///
+    /// A look-up goes stale when any of its shards adopts a bulk load's dictionary. Among hundreds of loaders some
+    /// shard nearly always does, so a write with new terms everywhere would never commit. A part has fewer shards,
+    /// and keeps its ids whatever becomes of the other parts.
+    fn number_in_parts<'a>(
+        &'a self,
+        request: &'a WriteRequest,
+        found: &'a mut Found,
+    ) -> BoxFuture<'a, Result<()>> {
+        let (terms, layout) = (request.terms.terms(), self.log().layout());
+        let mut by_shard: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+        for position in (0..terms.len()).filter(|&position| found.ids[position].is_none()) {
+            by_shard
+                .entry(layout.placement.index_of(terms.get(position).bucket()))
+                .or_default()
+                .push(position);
+        }
+        let by_shard: Vec<Vec<usize>> = by_shard.into_values().collect();
+        Box::pin(async move {
+            if by_shard.len() < 2 {
+                return Ok(());
+            }
+            let parts: Vec<Vec<usize>> =
+                by_shard.chunks(by_shard.len().div_ceil(PARTS)).map(<[_]>::concat).collect();
+            let lists: Vec<TermList> =
+                parts.iter().map(|part| part.iter().map(|&it| terms.get(it)).collect()).collect();
+            let ids = try_join_all(lists.iter().map(|list| self.intern(list, request.deadline))).await?;
+            for (position, id) in parts.into_iter().flatten().zip(ids.into_iter().flatten()) {
+                found.ids[position] = Some(id);
+            }
+            Ok(())
+        })
     }
 }
 

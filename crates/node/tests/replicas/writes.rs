@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::{Outcome, Record};
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Outcome, Record, ShardCounters, Staged};
 use hexad_model::{Error, HubState, Term, TermList, TermRef};
-use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::load::{Call, Upload};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_store::DictionaryWriter;
 use tokio::time::{Instant, sleep};
 
 use crate::traffic::{Failures, Traffic};
@@ -213,5 +215,50 @@ fn old_versions_are_kept_for_as_long_as_a_query_may_run_and_no_longer() {
         assert_eq!(crate::audit::read_graph(&cluster.layout(), old, &[snapshot]).unwrap().len(), 1);
         sleep(kept / 2).await;
         assert!(node.replicas().snapshot(shard, old).await.is_err());
+    });
+}
+
+/// Each adoption voids the look-ups in its shard, and here some shard adopts between any two steps of a write.
+#[test]
+fn a_write_with_new_terms_on_every_shard_commits_while_loaders_adopt_without_pause() {
+    for_each_seed(async |world| {
+        let cluster =
+            TestCluster::start_with(world, TestConfig { shards: Some(96), ..TestConfig::new(3) }).await;
+        let (node, layout) = (cluster.node(1), cluster.layout());
+        let empty = DictionaryWriter::new(Vec::new()).finish().unwrap();
+        let adopt_for_ever = async |shard| loop {
+            let Ok(LoadOutcome::Done(load)) =
+                LoadRecord::Open { token: node.env().random.u64() }.answer(&node).await
+            else {
+                panic!("a load did not open");
+            };
+            for holder in cluster.running() {
+                let mut upload = Upload::begin(&holder, load, shard, "terms", 0).await.unwrap();
+                upload.append(empty.clone().into()).await.unwrap();
+                upload.finish().await.unwrap();
+            }
+            for step in [
+                LoadStep::StartTerms(shard),
+                LoadStep::ReserveIds(ShardCounters::new(shard, |_, _| 0)),
+                LoadStep::AdoptTerms(Staged { shard, files: vec!["terms".into()], holders: vec![1, 2, 3] }),
+                LoadStep::Abort,
+            ] {
+                LoadRecord::Step(load, step).answer(&node).await.unwrap();
+            }
+            sleep(node.env().random.duration(Duration::ZERO, Duration::from_millis(20))).await;
+        };
+        let loaders = join_all(layout.placement.shards().iter().map(|shard| adopt_for_ever(shard.id)));
+        let triples: Vec<_> =
+            (0..300).map(|it| [format!("<s{it}"), "<p".into(), format!("<s{}", it + 1)]).collect();
+        let write = async {
+            sleep(Duration::from_millis(500)).await;
+            cluster.insert(2, &triples).await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = write => {}
+            _ = loaders => unreachable!(),
+        }
+        assert_eq!(count_rows(&node, "?a ?p ?b . ?b ?p ?c").await, 299);
     });
 }
