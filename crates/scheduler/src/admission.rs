@@ -4,7 +4,10 @@
 //! the query's own [`Class`]. Costly classes get the smaller share of the cores, so they are the first to back
 //! up, and the first to be refused.
 //!
-//! That needs a query's cost before it runs. Clients send the same few queries with other constants, so each node
+//! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). So twice
+//! the delay is allowed until long queues have lasted for a while.
+//!
+//! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
 //! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
 //! outruns its class is moved down.
 
@@ -12,6 +15,7 @@ use std::time::Duration;
 
 use hexad_model::{Error, Result};
 use hexad_runtime::{Env, Random};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
@@ -28,6 +32,8 @@ pub struct Admission {
     /// The logarithm of the usual cost in seconds. Costs vary by orders of magnitude, and a plain mean would follow
     /// the largest. The key `None` is for queries whose shape was new.
     log_costs: Cache<Option<u64>, f64>,
+    /// When queries first and last met a long queue, in the latest unbroken spell of that.
+    long_queues: Mutex<Option<(Instant, Instant)>>,
     random: Random,
 }
 
@@ -44,7 +50,11 @@ pub struct Estimate {
 impl Admission {
     /// It starts by expecting every query to be short.
     pub fn new(env: &Env) -> Self {
-        Self { log_costs: Cache::new(SHAPES_REMEMBERED), random: env.random.clone() }
+        Self {
+            log_costs: Cache::new(SHAPES_REMEMBERED),
+            long_queues: Mutex::default(),
+            random: env.random.clone(),
+        }
     }
 
     /// The estimate for a query of this `shape`, in a cluster of so many `shards`.
@@ -73,10 +83,17 @@ impl Admission {
     }
 
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
-    pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<()> {
+    /// One that `was_held_up` by an outage is part of no ordinary burst.
+    pub fn admit(&self, estimate: &Estimate, backlog: Duration, was_held_up: bool) -> Result<()> {
+        let mut limit = estimate.delay_max;
+        if backlog <= limit {
+            return Ok(());
+        }
+        if !self.note_long_queue() && !was_held_up {
+            limit *= 2;
+        }
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
-        let limit = estimate.delay_max;
         if backlog > limit && backlog > self.random.duration(limit, 2 * limit) {
             let waited_ms = backlog.as_millis();
             return Err(Error::Overloaded(format!(
@@ -84,6 +101,15 @@ impl Admission {
             )));
         }
         Ok(())
+    }
+
+    /// Returns whether queues have been long for as long as a burst may make a query wait.
+    fn note_long_queue(&self) -> bool {
+        let (now, mut spell) = (Instant::now(), self.long_queues.lock());
+        let unbroken = spell.filter(|&(_, last)| now - last <= QUEUE_DELAY_MAX);
+        let first = unbroken.map_or(now, |(first, _)| first);
+        *spell = Some((first, now));
+        now - first >= 2 * QUEUE_DELAY_MAX
     }
 
     /// Learns from a query that took this much CPU time in the whole cluster.
@@ -96,4 +122,21 @@ impl Admission {
         self.log_costs.insert(Some(shape), sample);
         self.log_costs.insert(None, moved(self.log_costs.peek(&None).unwrap_or(MORSEL.as_secs_f64().ln())));
     }
+}
+
+#[test]
+fn a_burst_is_let_in_and_a_standing_queue_is_not() {
+    hexad_runtime::sim::run(0, async |world| {
+        let admission = Admission::new(&world.start(1));
+        let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
+        let is_admitted = |was_held_up| admission.admit(&estimate, 2 * QUEUE_DELAY_MAX, was_held_up).is_ok();
+        let mut admitted = Vec::new();
+        for _ in 0..4 {
+            admitted.push(is_admitted(false));
+            tokio::time::sleep(QUEUE_DELAY_MAX * 3 / 4).await;
+        }
+        assert_eq!(admitted, [true, true, true, false]);
+        tokio::time::sleep(QUEUE_DELAY_MAX).await;
+        assert_eq!([is_admitted(false), is_admitted(true)], [true, false]);
+    });
 }

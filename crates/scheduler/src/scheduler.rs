@@ -189,7 +189,7 @@ impl Scheduler {
             self.0.cpu.simulate(permit.cost).await;
             if let Poll::Ready(output) = poll {
                 if !job.is_long() {
-                    self.0.recent_waits.record(job.class(), job.waited());
+                    self.0.recent_waits.record(job.class(), job.waited(), job.arrived.elapsed());
                 }
                 return Some(output);
             }

@@ -49,12 +49,12 @@ impl RecentWaits {
         }
     }
 
-    /// Notes a job that has ended, whose query had `waited` this long by then.
-    pub fn record(&self, class: Class, waited: Duration) {
+    /// Notes a job that has ended, whose query was of this `age` and had `waited` this long by then.
+    pub fn record(&self, class: Class, waited: Duration, age: Duration) {
         let (elapsed, cpu_time) = *self.morsels.lock();
         let crowding = elapsed.div_duration_f64(cpu_time.max(MORSEL)).max(1.0);
-        // No sample may keep a class out for long.
-        let sample = waited.mul_f64(crowding).min(2 * QUEUE_DELAY_MAX);
+        // A query cannot have waited for longer than it has existed, and no sample may keep a class out for long.
+        let sample = waited.mul_f64(crowding).min(age).min(4 * QUEUE_DELAY_MAX);
         let mut averages = self.averages.lock();
         let position = averages.iter().position(|average| average.class == class);
         let before = position.map_or(Duration::ZERO, |position| averages.swap_remove(position).now());
@@ -67,7 +67,7 @@ impl RecentWaits {
         }
     }
 
-    /// The waits of the client's lighter classes count too, once more for each level that they are lighter. So
+    /// The waits of the client's lighter classes count too, and double. So
     /// heavier queries are the first to be refused.
     pub fn get(&self, class: Class) -> Duration {
         if class == Class::background(class.client) {
@@ -77,6 +77,6 @@ impl RecentWaits {
         let averages = self.averages.lock();
         let relevant =
             averages.iter().filter(|it| it.class.client == class.client && it.class.level <= class.level);
-        relevant.map(|it| it.now() * (u32::from(class.level - it.class.level) + 1)).max().unwrap_or_default()
+        relevant.map(|it| if it.class == class { it.now() } else { 2 * it.now() }).max().unwrap_or_default()
     }
 }
