@@ -111,10 +111,16 @@ fn cycles_and_cliques_are_exact() {
 #[test]
 fn the_size_of_a_cycle_is_estimated_from_a_sample() {
     let cluster = start(Cluster::builder().nodes(1), &skewed_graph(3_000));
-    let stages = stages(&cluster, "SELECT * { ?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d }");
+    let query = "SELECT * { ?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d }";
+    let stages = stages(&cluster, query);
     let join = stages.iter().find(|stage| stage["steps"].to_string().contains("multiway join")).unwrap();
     let error = join["estimated_rows"].as_f64().unwrap() / join["actual_rows"].as_f64().unwrap();
     assert!((0.2..5.0).contains(&error), "{join}");
+
+    let plan = cluster.query_request(1, query).parameter("explain", "plan").send().ok().json();
+    let error =
+        plan["joins"][0][0]["estimated_rows"].as_f64().unwrap() / join["actual_rows"].as_f64().unwrap();
+    assert!((0.2..5.0).contains(&error), "{plan}");
 }
 
 #[test]

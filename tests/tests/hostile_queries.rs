@@ -62,10 +62,11 @@ fn insert_numbers(cluster: &Cluster, count: usize) {
     cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
 }
 
-/// One batch of 500 rows, each of which occurs 250,000 times, makes 500 strings of about 1 MB.
+/// One batch of 500 rows, each of which occurs 250,000 times, makes 500 strings of about 1 MB. They spill, until
+/// the quota is used up.
 #[test]
 fn groups_that_grow_within_one_batch_are_counted() {
-    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("spill_bytes_max", "200000000").start();
     insert_numbers(&cluster, 500);
     let query = "SELECT ?s (GROUP_CONCAT(?v) AS ?all) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
     assert_eq!(cluster.query(1, query).status, 422);
@@ -188,7 +189,7 @@ fn a_row_of_many_long_texts_is_counted() {
 fn a_separator_in_every_group_is_counted() {
     let concat = format!("GROUP_CONCAT(?v; SEPARATOR='{}')", "x".repeat(500_000));
     let query = format!("SELECT ({concat} AS ?all) {{ ?s <v> ?v }} GROUP BY ?s");
-    assert_copies_are_counted(Cluster::builder(), &query, 422);
+    assert_copies_are_counted(Cluster::builder(), &query, 200);
 }
 
 #[test]

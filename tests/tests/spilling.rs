@@ -53,3 +53,12 @@ fn the_answer_of_a_service_spills() {
     );
     assert_answer(&cluster, &query, &[400 * 399 * 200, 400 * 400 * 200]);
 }
+
+/// Each row occurs 90,000 times, so one small batch makes 300 strings of 450 kB.
+#[test]
+fn groups_that_grow_within_one_batch_spill() {
+    let cluster = start(Cluster::builder(), 300);
+    let groups = "SELECT (GROUP_CONCAT(STR(1000 + ?v)) AS ?all) (COUNT(*) AS ?rows) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
+    let query = format!("SELECT (SUM(?rows) AS ?n) (SUM(STRLEN(?all)) AS ?length) {{ {groups} }}");
+    assert_answer(&cluster, &query, &[300 * 90_000, 300 * (5 * 90_000 - 1)]);
+}

@@ -90,6 +90,8 @@ const FORMS: &[&str] = &[
     "SELECT ?b { @ }",
     "SELECT ?a ?c { @ }",
     "SELECT DISTINCT ?a { @ }",
+    "SELECT DISTINCT ?b { @ }",
+    "SELECT DISTINCT ?c { @ }",
     "SELECT DISTINCT ?b ?c { @ }",
     "SELECT * { @ } LIMIT 5",
     "ASK { @ }",

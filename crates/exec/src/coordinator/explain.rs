@@ -63,7 +63,7 @@ fn milliseconds(duration: Duration) -> f64 {
 
 impl Coordinator<'_> {
     /// The plan, and the order in which each group would be joined if every estimate came true.
-    pub(super) async fn explain(&self) -> Result<Value> {
+    pub(super) async fn explain(&mut self) -> Result<Value> {
         let (plan, groups) = self.program.describe();
         let mut joins = Vec::new();
         for group in groups {
@@ -74,12 +74,21 @@ impl Coordinator<'_> {
         )
     }
 
-    async fn expected_steps(&self, group: &Group) -> Result<Value> {
-        let atoms = self.atoms(group, &group.members.iter().collect::<Vec<_>>(), None, false).await?;
-        let text = |atom: usize| match group.triples.get(atom) {
-            Some(triple) => self.program.triple_text(triple),
-            None => format!("input {}", atom - group.triples.len()),
-        };
+    async fn expected_steps(&mut self, group: &Group) -> Result<Value> {
+        let mut atoms = self.atoms(group, &group.members.iter().collect::<Vec<_>>(), None, false).await?;
+        let inputs = (0..group.members.len()).map(|input| format!("input {input}"));
+        let mut texts: Vec<String> =
+            group.triples.iter().map(|triple| self.program.triple_text(triple)).chain(inputs).collect();
+        let mut steps = Vec::new();
+        if let Some((patterns, joined)) = self.expect_cycles(&group.triples, &atoms).await? {
+            let with = patterns.iter().map(|&pattern| &*texts[pattern]).collect::<Vec<_>>().join(" . ");
+            let others = (0..atoms.len()).filter(|atom| !patterns.contains(atom));
+            (atoms, texts) = others.map(|atom| (atoms[atom].clone(), texts[atom].clone())).unzip();
+            let (fragment, rows) = (atoms.len(), joined.rows.round());
+            steps.push(json!({ "step": "multiway join", "fragment": fragment, "with": with, "estimated_rows": rows }));
+            atoms.push(joined);
+        }
+        let text = |atom: usize| texts[atom].clone();
         let describe = |step: Step| {
             let (action, with) = match step.action {
                 Action::Start => ("start", text(step.fragment)),
@@ -88,15 +97,17 @@ impl Coordinator<'_> {
             };
             json!({ "step": action, "fragment": step.fragment, "with": with, "estimated_rows": step.rows.round() })
         };
-        Ok(order::steps(&atoms, self.shards()).into_iter().map(describe).collect())
+        steps.extend(order::steps(&atoms, self.shards()).into_iter().map(describe));
+        Ok(steps.into())
     }
 
     pub(super) async fn analyze(&mut self, sink: &mut impl AnswerSink) -> Result<Value> {
         let started_at = Instant::now();
         self.answer(sink).await?;
         self.absorb_own_usage()?;
-        let (took, mut explanation) = (started_at.elapsed(), self.explain().await?);
-        let (trace, me) = (&self.trace, self.context.engine.env.node);
+        // Explaining may take stages of its own, to sample a cycle.
+        let (took, trace) = (started_at.elapsed(), std::mem::take(&mut self.trace));
+        let (mut explanation, me) = (self.explain().await?, self.context.engine.env.node);
         explanation["stages"] = trace.stages.clone().into();
         explanation["time_ms"] = milliseconds(took).into();
         explanation["totals"] = json!({

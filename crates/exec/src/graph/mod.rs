@@ -11,9 +11,11 @@
 //! tries        the relations of a cyclic pattern, in both directions
 //! sampling     estimates their join, and orders its variables
 //! multiway     the worst-case optimal join
+//! candidates   the intersections that it is made of
 //! ```
 
 mod adjacency;
+mod candidates;
 mod components;
 mod multiway;
 mod reach;

@@ -11,11 +11,10 @@
 
 use hexad_model::{Id, Result};
 
+use super::candidates::Candidates;
 use super::{Adjacency, Node, Tries};
 use crate::rows::add;
 
-/// A step of a binary search costs about as much as testing this many bits.
-const PROBES_PER_SEARCH: usize = 16;
 /// The first variable alone shares out the work only if it has this many values for each part.
 const VALUES_PER_PART_MIN: usize = 64;
 const BINDING_STEPS: usize = 8;
@@ -68,70 +67,10 @@ struct Level<'a> {
 /// Makes the list `output` from the neighbours of a value that are also in the list `input`.
 struct Narrowing<'a> {
     adjacency: &'a Adjacency,
+    /// The same edges in the other direction.
+    reversed: &'a Adjacency,
     input: Option<usize>,
     output: usize,
-}
-
-/// A sorted list of nodes, which turns into a bitmap as well once it has been intersected often enough.
-#[derive(Default)]
-struct Candidates<'a> {
-    /// The list is either this, or the first `own_len` of `own`.
-    borrowed: &'a [Node],
-    own: Vec<Node>,
-    own_len: usize,
-    bitmap: Vec<u64>,
-    is_in_bitmap: bool,
-    searched_steps: usize,
-}
-
-impl Candidates<'_> {
-    #[inline]
-    fn nodes(&self) -> &[Node] {
-        if self.own.is_empty() { self.borrowed } else { &self.own[..self.own_len] }
-    }
-
-    /// Call it before the list changes.
-    #[inline]
-    fn forget_bitmap(&mut self) {
-        self.searched_steps = 0;
-        if std::mem::take(&mut self.is_in_bitmap) {
-            let mut bitmap = std::mem::take(&mut self.bitmap);
-            self.nodes().iter().for_each(|&node| bitmap[node as usize / 64] = 0);
-            self.bitmap = bitmap;
-        }
-    }
-
-    /// Writes the nodes that are also in `others` to `output`, which is longer than `others`. Gives their number, and
-    /// the steps that it took.
-    #[inline]
-    fn intersect(&mut self, others: &[Node], output: &mut [Node]) -> (usize, usize) {
-        let len = self.nodes().len();
-        let search_steps = PROBES_PER_SEARCH * len.min(others.len());
-        if others.len() <= search_steps && !self.is_in_bitmap {
-            self.searched_steps += search_steps;
-            if self.searched_steps >= len {
-                let mut bitmap = std::mem::take(&mut self.bitmap);
-                self.nodes().iter().for_each(|&node| bitmap[node as usize / 64] |= 1 << (node % 64));
-                (self.bitmap, self.is_in_bitmap) = (bitmap, true);
-            }
-        }
-        let mut found = 0;
-        if others.len() <= search_steps && self.is_in_bitmap {
-            // This has no branch, which could not be predicted.
-            for &node in others {
-                output[found] = node;
-                found += (self.bitmap[node as usize / 64] >> (node % 64) & 1) as usize;
-            }
-            return (found, others.len());
-        }
-        let (shorter, longer) =
-            if len < others.len() { (self.nodes(), others) } else { (others, self.nodes()) };
-        for node in shorter {
-            output[found] = *node;
-            found += usize::from(longer.binary_search(node).is_ok());
-        }
-        (found, search_steps)
-    }
 }
 
 impl<'a> Multiway<'a> {
@@ -140,7 +79,13 @@ impl<'a> Multiway<'a> {
         let (shape, nodes) = (&tries.shape, tries.ids.len());
         let list_bytes = nodes.div_ceil(8) + size_of::<Node>() * tries.degree_max;
         let remembering = (0..order.len()).filter(|&depth| shape.repeats_counts(order, depth)).count();
-        ((shape.edges.len() + shape.vars()) * list_bytes, remembering * nodes * size_of::<(u64, u64)>())
+        let tallies = |depth: usize| {
+            let tallied = (depth + 1..order.len()).filter(|&later| shape.tallies(order, depth, later));
+            tallied.map(|later| tries.between(order[depth], order[later]).count()).sum::<usize>()
+        };
+        let node_bytes = remembering * size_of::<(u64, u64)>()
+            + (0..order.len()).map(tallies).sum::<usize>() * size_of::<u64>();
+        ((shape.edges.len() + shape.vars()) * list_bytes, nodes * node_bytes)
     }
 
     /// Each variable of `order` after the first has an edge to an earlier one.
@@ -153,19 +98,22 @@ impl<'a> Multiway<'a> {
             order.iter().enumerate().filter(|&(depth, &var)| depth == 0 || shape.is_restricted(var))
         {
             latest[depth] = Some(lists.len());
-            lists.push(Candidates { borrowed: &tries.domains[var], ..Candidates::default() });
+            lists.push(Candidates::of(&tries.domains[var]));
         }
         for (depth, level) in levels.iter_mut().enumerate() {
             level.list = latest[depth].expect("the order is connected");
             for later in depth + 1..order.len() {
-                for adjacency in tries.between(order[depth], order[later]) {
-                    let (input, mut own) = (latest[later].replace(lists.len()), Vec::new());
+                let reversed = tries.between(order[later], order[depth]);
+                for (adjacency, reversed) in tries.between(order[depth], order[later]).zip(reversed) {
+                    let input = latest[later].replace(lists.len());
                     if let Some(input) = input {
-                        lists[input].bitmap = vec![0; nodes.div_ceil(64)];
-                        own = vec![0; tries.degree_max + 1];
+                        lists[input]
+                            .prepare_to_intersect(nodes, may_remember && shape.tallies(order, depth, later));
                     }
-                    level.narrowings.push(Narrowing { adjacency, input, output: lists.len() });
-                    lists.push(Candidates { own, ..Candidates::default() });
+                    level.narrowings.push(Narrowing { adjacency, reversed, input, output: lists.len() });
+                    lists.push(
+                        input.map_or(Candidates::of(&[]), |_| Candidates::with_room_for(tries.degree_max)),
+                    );
                 }
             }
             if may_remember && shape.repeats_counts(order, depth) {
@@ -197,7 +145,7 @@ impl<'a> Multiway<'a> {
         let (last, mut steps) = (self.levels.len() - 1, 0);
         while steps < steps_max && output.columns[0].len() < rows_max {
             steps += BINDING_STEPS;
-            let (depth, level) = (self.depth, &mut self.levels[self.depth]);
+            let (depth, level) = (self.depth, &self.levels[self.depth]);
             let has_enough = !self.tries.shape.counted && level.count > 0;
             let values = &self.lists[level.list].nodes()[level.next..];
             if values.is_empty() || has_enough {
@@ -205,13 +153,22 @@ impl<'a> Multiway<'a> {
                 let Some(depth) = depth.checked_sub(1) else { return Ok(None) };
                 self.depth = depth;
                 self.finish_value(count, output)?;
+            } else if let Some(tallied) = self.only_tallies() {
+                // This is the innermost loop of a long cycle, so it binds nothing.
+                let level = &self.levels[depth];
+                let values = &self.lists[level.list].nodes()[level.next..];
+                let count = values.iter().filter_map(|&value| tallied.tally(value)).sum();
+                let (left, level) = (values.len(), &mut self.levels[depth]);
+                (level.count, level.next) = (add(level.count, count)?, level.next + left);
+                steps += left;
             } else if depth == last {
                 let values = &values[..values.len().min(rows_max - output.columns[0].len())];
-                level.next += values.len();
+                self.levels[depth].next += values.len();
                 output.columns[last].extend(values.iter().map(|&node| self.tries.ids[node as usize]));
                 self.fill_columns(last, output.columns[last].len(), output);
             } else {
                 self.clock += 1;
+                let level = &mut self.levels[depth];
                 (level.value, level.bound_at) = (values[0], self.clock);
                 level.next += 1;
                 if depth != self.split_depth || self.is_own() {
@@ -220,6 +177,17 @@ impl<'a> Multiway<'a> {
             }
         }
         Ok(Some(steps))
+    }
+
+    /// The list whose tallies are the counts for the values at the current depth, if nothing else is needed of those.
+    #[inline]
+    fn only_tallies(&self) -> Option<&Candidates<'a>> {
+        let is_innermost =
+            self.depth + 2 == self.levels.len() && self.depth >= self.listed.max(self.split_depth + 1);
+        let [Narrowing { input: Some(input), .. }] = self.levels[self.depth].narrowings[..] else {
+            return None;
+        };
+        Some(&self.lists[input]).filter(|list| is_innermost && list.is_tallied())
     }
 
     /// Counts the solutions for the value that has just been bound, or goes down to search for them.
@@ -235,13 +203,10 @@ impl<'a> Multiway<'a> {
             let neighbours = narrowing.adjacency.of(level.value);
             let (earlier, later) = self.lists.split_at_mut(narrowing.output);
             let list = &mut later[0];
-            list.forget_bitmap();
             match narrowing.input {
-                None => list.borrowed = neighbours,
-                Some(input) => {
-                    let (found, taken_steps) = earlier[input].intersect(neighbours, &mut list.own);
-                    (list.own_len, steps) = (found, steps + taken_steps);
-                }
+                None => list.replace_with(neighbours),
+                Some(input) if earlier[input].tally(level.value) == Some(0) => list.replace_with(&[]),
+                Some(input) => steps += earlier[input].intersect(neighbours, narrowing.reversed, list),
             }
             if list.nodes().is_empty() {
                 return self.finish_value(0, output).map(|()| steps);

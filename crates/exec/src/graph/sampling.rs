@@ -18,8 +18,9 @@ const SAMPLES: usize = 256;
 const PROBES: usize = 8;
 /// So many variables are tried as the first.
 const STARTS_MAX: usize = 3;
-/// What a partial solution costs the join, besides its intersections.
+/// What a partial solution costs the join, besides its intersections, and what it costs if it is only tallied.
 const ROW_STEPS: f64 = 16.0;
+const TALLY_STEPS: f64 = 4.0;
 /// If later variables are only counted, following a path lets those counts be remembered, which saves about this factor.
 const PATH_ADVANTAGE: f64 = 4.0;
 
@@ -92,7 +93,13 @@ async fn greedy_order(
     // Where counts are remembered, only one partial solution for each node goes on, and the later levels shrink alike.
     let (listed, mut steps, mut going_on) = (shape.listed(&order), 0.0, 1.0_f64);
     for (depth, &(rows, intersection_steps)) in levels.iter().enumerate() {
-        let is_bound = depth + 1 < order.len() || listed == order.len();
+        let last = order.len() - 1;
+        // If the last variable is counted from tallies, the one before it is neither bound nor intersected.
+        if depth + 1 == last && depth >= listed && shape.tallies(&order, depth, last) {
+            steps += going_on * (intersection_steps + TALLY_STEPS * rows);
+            break;
+        }
+        let is_bound = depth < last || listed == order.len();
         steps += going_on * (intersection_steps + if is_bound { ROW_STEPS * rows } else { 0.0 });
         if shape.repeats_counts(&order, depth) {
             let contexts = shape.last_dependency(&order, depth).map_or(1.0, |last| levels[last].0);

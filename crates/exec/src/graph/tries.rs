@@ -54,6 +54,12 @@ impl Shape {
         order[..depth].iter().rposition(|&var| later.iter().any(|&other| self.are_adjacent(var, other)))
     }
 
+    /// Whether the values for the depth `later` stay the same while the variable before `depth` takes all its own.
+    /// They then meet the neighbours of so many nodes at `depth` that it may pay to tally those in advance.
+    pub fn tallies(&self, order: &[usize], depth: usize, later: usize) -> bool {
+        depth > 0 && !self.are_adjacent(order[depth - 1], order[later])
+    }
+
     /// Whether the count for a value at `depth` may be needed again, because it does not depend on the value before.
     pub fn repeats_counts(&self, order: &[usize], depth: usize) -> bool {
         let is_counted = (self.listed(order)..order.len()).contains(&(depth + 1));

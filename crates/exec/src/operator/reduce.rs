@@ -31,7 +31,7 @@ const PASS_ROWS_MAX: usize = 128 << 10;
 const SAMPLE_ROWS: f64 = 1_024.0;
 /// A batch is not cut into pieces smaller than this, however short memory is.
 const PIECE_ROWS_MIN: usize = 256;
-/// Groups can spill only between pieces, so a piece should add about this much text to them at most.
+/// Groups spill best between pieces, so a piece should add about this much text to them at most.
 const PIECE_TEXT_BYTES: usize = 1 << 20;
 /// Accumulators may outgrow their reservation by this much before it is raised.
 const UNRESERVED_BYTES_MAX: usize = 64 << 10;
@@ -109,7 +109,8 @@ pub(super) fn reduce<'a>(
         let (mut rows_to_pass, sample_rows) = (None, context.engine.tuned(SAMPLE_ROWS).ceil() as usize);
         // How much text a row adds is not known until some rows have gone in.
         let keeps_text = !spec.keys.is_empty() && spec.fold.functions().iter().any(Function::keeps_text);
-        let mut piece_rows_max = if keeps_text { PIECE_ROWS_MIN } else { usize::MAX };
+        let first_piece_rows = PIECE_TEXT_BYTES.div_ceil(groups.first_heap_bytes.max(1)).min(PIECE_ROWS_MIN);
+        let mut piece_rows_max = if keeps_text { first_piece_rows } else { usize::MAX };
         while let Some(batch) = input.try_next().await? {
             if batch.len >= 2 * sample_rows && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
                 let left = rows_to_pass.get_or_insert_with(|| if seldom_repeats(&batch.slice(0..sample_rows), &spec.keys) { PASS_ROWS_MAX } else { 0 });
@@ -129,29 +130,36 @@ pub(super) fn reduce<'a>(
                 let rows = done_rows..done_rows + piece_rows.min(piece_rows_max).min(batch.len - done_rows);
                 done_rows = rows.end;
                 let batch = if rows.len() == batch.len { Cow::Borrowed(&batch) } else { Cow::Owned(batch.slice(rows)) };
-                let is_full = !grant.try_reserve_spillable(groups.bytes_with(&batch))
-                    || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
-                if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
-                    let full = std::mem::replace(&mut groups, Groups::new(spec));
-                    for range in full.ranges(context) {
-                        if spec.complete {
-                            parts.get_or_insert_with(|| Parts::new(context, &spec.keys, depth)).push(full.partial(range))?;
-                        } else {
-                            yield full.partial(range);
+                // A piece that adds far more text than was expected is interrupted, so that the groups can spill.
+                let (mut resume_at, mut is_resumed, mut added_bytes) = (Some(Position::default()), false, 0);
+                while let Some(position) = resume_at {
+                    let is_full = is_resumed
+                        || !grant.try_reserve_spillable(groups.bytes_with(&batch))
+                        || (!spec.complete && groups.table.len() > PARTIAL_KEYS_MAX);
+                    if is_full && groups.table.len() > 1 && depth < SPLITS_MAX {
+                        let full = std::mem::replace(&mut groups, Groups::new(spec));
+                        for range in full.ranges(context) {
+                            if spec.complete {
+                                parts.get_or_insert_with(|| Parts::new(context, &spec.keys, depth)).push(full.partial(range))?;
+                                context.checkpoint().await?;
+                            } else {
+                                yield full.partial(range);
+                            }
                         }
                     }
+                    if is_full {
+                        grant.reserve_required(groups.bytes_with(&batch), "grouping")?;
+                    }
+                    context.pace(batch.work_rows()).await?;
+                    let (known, known_bytes) = (groups.table.len(), groups.heap_bytes);
+                    resume_at = groups.add(context, &batch, position, &mut grant, depth < SPLITS_MAX).await?;
+                    (is_resumed, added_bytes) = (true, added_bytes + groups.heap_bytes.saturating_sub(known_bytes));
+                    if groups.table.len() - known < batch.len {
+                        context.note_uneven();
+                    }
                 }
-                if is_full {
-                    grant.reserve_required(groups.bytes_with(&batch), "grouping")?;
-                }
-                context.pace(batch.work_rows()).await?;
-                let (known, known_bytes) = (groups.table.len(), groups.heap_bytes);
-                groups.add(context, &batch, &mut grant).await?;
                 if keeps_text {
-                    piece_rows_max = (batch.len * PIECE_TEXT_BYTES).div_ceil(groups.heap_bytes.saturating_sub(known_bytes).max(1));
-                }
-                if groups.table.len() - known < batch.len {
-                    context.note_uneven();
+                    piece_rows_max = (batch.len * PIECE_TEXT_BYTES).div_ceil(added_bytes.max(1));
                 }
             }
         }
@@ -175,6 +183,13 @@ fn seldom_repeats(sample: &Batch, keys: &[Var]) -> bool {
     let mut table = Table::new(keys);
     table.insert(sample);
     table.len() >= sample.len - sample.len / 32
+}
+
+/// How far a batch has been fed to the aggregates. Each function takes all its rows before the next takes any.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    function: usize,
+    row: usize,
 }
 
 struct Groups<'a> {
@@ -217,10 +232,26 @@ impl<'a> Groups<'a> {
         self.table.bytes_with(rows) + (self.table.len() + rows) * group_bytes + heap_bytes
     }
 
-    fn ranges(&self, context: &Context) -> impl Iterator<Item = Range<usize>> + use<> {
-        let len = self.table.len();
-        let step = context.batch_rows(len).min(len * NOTES_BYTES_MAX / self.heap_bytes.max(1)).max(1);
-        (0..len).step_by(step).map(move |start| start..len.min(start + step))
+    /// Cuts the groups into batches. A few of them may have nearly all the text.
+    fn ranges(&self, context: &Context) -> Vec<Range<usize>> {
+        let (len, width) = (self.table.len(), self.functions().len());
+        let rows_max = context.batch_rows(len);
+        if self.heap_bytes <= NOTES_BYTES_MAX {
+            return (0..len).step_by(rows_max).map(|start| start..len.min(start + rows_max)).collect();
+        }
+        let (mut ranges, mut start, mut bytes) = (Vec::new(), 0, 0);
+        for group in 0..len {
+            bytes += self.notes.get(group).map_or(0, |note| note.len());
+            bytes += self.accumulators[group * width..][..width]
+                .iter()
+                .map(Accumulator::heap_bytes)
+                .sum::<usize>();
+            if bytes >= NOTES_BYTES_MAX || group + 1 == len.min(start + rows_max) {
+                ranges.push(start..group + 1);
+                (start, bytes) = (group + 1, 0);
+            }
+        }
+        ranges
     }
 
     fn number(&mut self, batch: &Batch) -> Vec<u32> {
@@ -240,7 +271,15 @@ impl<'a> Groups<'a> {
         numbers
     }
 
-    async fn add(&mut self, context: &Context, batch: &Batch, grant: &mut Grant) -> Result<()> {
+    /// Takes the batch in, from `start` on. If it `may_stop` and memory runs short, it gives the position to go on from.
+    async fn add(
+        &mut self,
+        context: &Context,
+        batch: &Batch,
+        start: Position,
+        grant: &mut Grant,
+        may_stop: bool,
+    ) -> Result<Option<Position>> {
         let numbers = self.number(batch);
         let rows = numbers.iter().map(|&number| number as usize).enumerate();
         match &self.spec.fold {
@@ -276,28 +315,37 @@ impl<'a> Groups<'a> {
                 }
             }
             Fold::Aggregates(functions) => {
-                for position in (0..functions.len()).filter(|&position| functions[position].fed) {
-                    self.feed(context, batch, &numbers, position, grant).await?;
+                let may_stop = may_stop && self.table.len() > 1;
+                for function in (start.function..functions.len()).filter(|&function| functions[function].fed)
+                {
+                    let first =
+                        Position { function, row: if function == start.function { start.row } else { 0 } };
+                    if let Some(row) = self.feed(context, batch, &numbers, first, grant, may_stop).await? {
+                        return Ok(Some(Position { function, row }));
+                    }
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 
+    /// Feeds one function. If it stops early, it gives the row to go on from.
     async fn feed(
         &mut self,
         context: &Context,
         batch: &Batch,
         groups: &[u32],
-        position: usize,
+        Position { function: position, row: mut start }: Position,
         grant: &mut Grant,
-    ) -> Result<()> {
+        may_stop: bool,
+    ) -> Result<Option<usize>> {
         let (function, width) = (&self.functions()[position], self.functions().len());
         let slot = |row: usize| groups[row] as usize * width + position;
         let Some(argument) = &function.argument else {
             let anything = truth(true);
-            return (0..batch.len)
-                .try_for_each(|row| self.accumulators[slot(row)].add(anything, None, batch.weight(row)));
+            (0..batch.len)
+                .try_for_each(|row| self.accumulators[slot(row)].add(anything, None, batch.weight(row)))?;
+            return Ok(None);
         };
         // Numbers and dates are held in their ids, and need neither text nor an evaluator.
         if let Expr::Column(var) = *argument
@@ -308,14 +356,14 @@ impl<'a> Groups<'a> {
             for (row, &id) in ids.iter().enumerate() {
                 self.change(slot(row), |accumulator| accumulator.add(id, None, batch.weight(row)))?;
             }
-            return Ok(());
+            return Ok(None);
         }
         let vars = match argument {
             _ if function.kind.needs_terms() => argument.columns(),
             Expr::Column(_) => Vec::new(),
             _ => argument.columns_needing_terms(),
         };
-        let (mut metered, mut start) = (Metered::new(context, argument)?, 0);
+        let mut metered = Metered::new(context, argument)?;
         let mut reserved_bytes = self.heap_bytes;
         while start < batch.len {
             let terms = context.terms(batch, &vars, start).await?;
@@ -331,7 +379,12 @@ impl<'a> Groups<'a> {
                 self.change(slot(row), |accumulator| accumulator.add(id, term, batch.weight(row)))?;
                 // A batch's size says nothing of how long its texts are, or how often each occurs.
                 if self.heap_bytes > reserved_bytes + UNRESERVED_BYTES_MAX {
-                    grant.reserve_required(self.bytes_with(&Batch::default()), "grouping")?;
+                    let bytes = self.bytes_with(&Batch::default());
+                    let has_room = grant.try_reserve_spillable(bytes);
+                    grant.reserve_required(bytes, "grouping")?;
+                    if may_stop && !has_room {
+                        return Ok(Some(row + 1));
+                    }
                     reserved_bytes = self.heap_bytes;
                 }
                 metered.pay(context).await?;
@@ -339,7 +392,7 @@ impl<'a> Groups<'a> {
             start = terms.rows.end;
             context.pace(work(&terms)).await?;
         }
-        Ok(())
+        Ok(None)
     }
 
     #[inline]

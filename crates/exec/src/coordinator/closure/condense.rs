@@ -25,7 +25,7 @@ const REACHED_PER_ORIGIN: f64 = 10.0;
 impl Coordinator<'_> {
     /// What [`Coordinator::condense`] would cost, in rows of a search. `None` if it is not worth a try.
     pub(super) async fn cost_to_condense(&self, path: &Path<'_>) -> Result<Option<f64>> {
-        if !path.closure.many_steps || !path.has_fixed_edges() {
+        if !path.many_steps || !path.has_fixed_edges() {
             return Ok(None);
         }
         let edges = self.estimate_edges(path).await?;

@@ -21,6 +21,10 @@ use super::{Coordinator, Fragment, RequiredProperties};
 use crate::operator::Operand;
 use crate::rows::Batch;
 
+/// A walk takes whole rows if they are as few as this, and otherwise their different origins if those are.
+const WALK_ROWS_MAX: f64 = 256.0;
+const WALK_KEYS_MAX: f64 = 2_048.0;
+
 /// A closure, turned so that it is followed from `start`.
 struct Path<'a> {
     closure: &'a Closure,
@@ -29,6 +33,10 @@ struct Path<'a> {
     /// The step's variables: it leads from `from` to `to`.
     from: Var,
     to: Var,
+    /// The start, if it is a variable and it matters which of its values a node was reached from.
+    origin: Option<Var>,
+    /// False for `?`, and also if all that matters is whether the start leads anywhere.
+    many_steps: bool,
     /// See [`RequiredProperties::cap`].
     cap: Option<u64>,
     /// Whether an origin reaches itself in no steps only if it turns out to be a node of the graph.
@@ -40,7 +48,7 @@ impl Path<'_> {
     fn pair(&self, node: Var) -> RequiredProperties {
         RequiredProperties {
             cap: self.cap,
-            ..RequiredProperties::set_of(self.start.var().into_iter().chain([node]).collect())
+            ..RequiredProperties::set_of(self.origin.into_iter().chain([node]).collect())
         }
     }
 
@@ -67,11 +75,22 @@ impl Coordinator<'_> {
         let ends: VarSet = path.start.var().into_iter().chain(path.end.var()).collect();
         let keys: VarSet = path.start.var().filter(|&var| input.certain.contains(var)).into_iter().collect();
         let has_origins = path.start.var().is_none() || !keys.is_empty();
-        if has_origins && let Some(joined) = Box::pin(self.walk(&input, &path, required)).await? {
+        if has_origins
+            && let Some(joined) = Box::pin(self.walk(&input, &path, required, WALK_ROWS_MAX)).await?
+        {
             return Ok(joined);
         }
 
         let (input, seed) = self.with_keys(input, &keys, &required.and(&ends)).await?;
+        // Unless something tells its origins apart, the input has done its part by naming them.
+        let input = if path.origin.is_none() && !keys.is_empty() { Fragment::unit() } else { input };
+        if !keys.is_empty()
+            && let Some(paths) =
+                Box::pin(self.walk(&seed, &path, &RequiredProperties::set_of(ends.clone()), WALK_KEYS_MAX))
+                    .await?
+        {
+            return self.join_fragments(input, paths, required).await;
+        }
         let origins = match path.start {
             Slot::Const(constant) => {
                 Some(Fragment::of(Batch::blank(1).bind([(path.from, vec![self.constants[constant]])])))
@@ -121,7 +140,7 @@ impl Coordinator<'_> {
 
     /// Turns rows that have a node in [`Path::from`] into solutions of the closure.
     fn bind_end(&self, pairs: Fragment, path: &Path<'_>) -> Fragment {
-        let ends = path.start.var().into_iter().chain(path.end.var()).collect();
+        let ends = path.origin.into_iter().chain(path.end.var()).collect();
         let solutions = match self.operand(path.end) {
             Operand::Var(var) => pairs.rename(path.from, var),
             end => pairs.assign(path.from, end),
@@ -190,5 +209,11 @@ fn orient<'a>(input: &Fragment, closure: &'a Closure, required: &RequiredPropert
     };
     let may_stay = closure.zero_steps || !closure.step.zero_step_ends().is_empty();
     let checks_origins = may_stay && !closure.ends_are_nodes && !start.var().is_none_or(is_constant);
-    Path { closure, start, end, from, to, cap: required.cap, checks_origins }
+    let is_unread = |var: Var| !required.counted && !required.vars.contains(var) && start != end;
+    let is_end_new = end.var().is_some_and(|var| !input.vars.contains(var));
+    let many_steps = closure.many_steps && !(is_end_new && end.var().is_some_and(is_unread));
+    let only_names_origins = is_end_new && !input.vars.overlaps(&required.vars.union(&required.outer));
+    let origin =
+        start.var().filter(|&var| !(only_names_origins && input.certain.contains(var) && is_unread(var)));
+    Path { closure, start, end, from, to, origin, many_steps, cap: required.cap, checks_origins }
 }

@@ -18,7 +18,7 @@ use crate::protocol::{Route, Source};
 const ROUND_ROWS: f64 = 2_000.0;
 
 impl Coordinator<'_> {
-    /// The nodes that `origins` reach, in [`Path::from`], each with its origin if that is a variable. Without origins
+    /// The nodes that `origins` reach, in [`Path::from`], each with its [`Path::origin`]. Without origins
     /// it starts from every edge. It gives up once it has cost more than `rows_max` rows.
     pub(super) async fn search(
         &mut self,
@@ -50,7 +50,7 @@ impl Coordinator<'_> {
             frontier = Fragment { may_repeat: false, ..frontier }.then(unseen);
             let has_enough = path.cap.is_some_and(|cap| rows > cap as f64);
             self.truncated |= has_enough;
-            frontier = if (path.closure.many_steps || round == 0) && !has_enough {
+            frontier = if (path.many_steps || round == 0 && path.closure.zero_steps) && !has_enough {
                 self.advance(frontier, path).await?
             } else {
                 self.run(frontier, Route::To(Vec::new())).await?

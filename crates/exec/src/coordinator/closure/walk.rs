@@ -22,8 +22,6 @@ use crate::operator::Op;
 use crate::protocol::Route;
 use crate::rows::{Batch, Buffer};
 
-/// The most rows whose nodes a walk starts from.
-const INPUT_ROWS_MAX: f64 = 256.0;
 /// The most edges that it reads, and the most ids in the rows that it gives.
 const EDGES_MAX: f64 = 32_768.0;
 const ROUNDS_MAX: usize = 32;
@@ -89,12 +87,14 @@ impl Explored {
 }
 
 impl Coordinator<'_> {
-    /// The join of `input`, which binds the path's start, with the path. `None` if that is too much for a walk.
+    /// The join of `input`, which binds the path's start, with the path. `None` if that is too much for a walk, or
+    /// the input has more than `rows_max` rows.
     pub(super) async fn walk(
         &mut self,
         input: &Fragment,
         path: &Path<'_>,
         required: &RequiredProperties,
+        rows_max: f64,
     ) -> Result<Option<Fragment>> {
         if !path.has_fixed_edges() {
             return Ok(None);
@@ -107,7 +107,7 @@ impl Coordinator<'_> {
             };
             return self.join_fragments(input.clone(), paths, required).await.map(Some);
         };
-        let rows_max = self.tuned(INPUT_ROWS_MAX).min(EDGES_MAX);
+        let rows_max = self.tuned(rows_max).min(EDGES_MAX);
         let needed = required.and(&path.end.var().into_iter().chain([start]).collect());
         if input.rows > rows_max || !input.can_run_twice() {
             return Ok(None);
@@ -120,10 +120,10 @@ impl Coordinator<'_> {
             rows.append(batch?);
         }
         let origins = rows.column(start).into_owned();
-        self.walk_from(rows, &origins, path).await
+        self.walk_from(if path.origin.is_some() { rows } else { Batch::blank(1) }, &origins, path).await
     }
 
-    /// Joins each of `rows` with the paths from its own one of `origins`.
+    /// Joins each of `rows` with the paths from its own one of `origins`, or the only row with those from all of them.
     async fn walk_from(&mut self, rows: Batch, origins: &[Id], path: &Path<'_>) -> Result<Option<Fragment>> {
         let Some(mut explored) = self.explore(origins, path).await? else { return Ok(None) };
         let mut outsiders = FxHashSet::default();
@@ -134,13 +134,17 @@ impl Coordinator<'_> {
 
         let (mut owners, mut ends, mut meter) = (Vec::new(), Vec::new(), Meter::new(&self.context));
         let (width, explored_edges) = (rows.columns.len() + 1, explored.targets.len());
-        for (row, &origin) in origins.iter().enumerate() {
-            let mut reached = explored.reached_from(&[origin], path.closure.many_steps);
+        let origins_per_row = if path.origin.is_some() { 1 } else { origins.len().max(1) };
+        for (row, origins) in origins.chunks(origins_per_row).enumerate() {
+            let mut reached = explored.reached_from(origins, path.many_steps);
             meter
                 .charge(8 * reached.iter().map(|&node| 1 + explored.neighbours(node).len()).sum::<usize>())
                 .await?;
-            if path.closure.zero_steps && !outsiders.contains(&origin) && !reached.contains(&origin) {
-                reached.push(origin);
+            if path.closure.zero_steps {
+                let mut unreached: FxHashSet<Id> =
+                    origins.iter().copied().filter(|origin| !outsiders.contains(origin)).collect();
+                reached.iter().for_each(|node| _ = unreached.remove(node));
+                reached.extend(unreached);
             }
             if let Slot::Const(constant) = path.end {
                 reached.retain(|&node| node == self.constants[constant]);
@@ -174,8 +178,7 @@ impl Coordinator<'_> {
             if frontier.is_empty() {
                 return Ok(Some(explored));
             }
-            let hierarchy =
-                if path.closure.many_steps { self.hierarchy(path, round > 0).await? } else { None };
+            let hierarchy = if path.many_steps { self.hierarchy(path, round > 0).await? } else { None };
             let Some(nodes) = explored.guess(frontier, hierarchy) else { break };
             self.context.pace(nodes.len()).await?;
 
@@ -203,8 +206,7 @@ impl Coordinator<'_> {
             self.context.pace(edges.len()).await?;
 
             // A node that was guessed wrongly is not reached, so its neighbours are not followed.
-            frontier =
-                if path.closure.many_steps { explored.reached_from(origins, true) } else { Vec::new() };
+            frontier = if path.many_steps { explored.reached_from(origins, true) } else { Vec::new() };
             frontier.retain(|node| !explored.nodes.contains_key(node));
         }
         Ok(None)

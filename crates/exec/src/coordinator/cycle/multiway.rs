@@ -4,7 +4,7 @@
 //! If that is much more than making a copy, other nodes get one too. Every core of those nodes then takes a part.
 
 use hexad_model::{Result, Side};
-use hexad_plan::order::{self, Action, Atom, Step};
+use hexad_plan::order::{self, Access, Action, Atom, Step};
 use hexad_plan::{Slot, Triple, Var, VarSet, cyclic_core};
 use hexad_sparql::Expr;
 
@@ -134,6 +134,20 @@ impl Coordinator<'_> {
             .then(Op::Graph(GraphOp::Intersect(join)));
         let (rows, may_repeat) = (plan.rows.max(1.0), !vars.is_subset(&required.vars));
         Ok(Some(Fragment { rows, may_repeat, ..joined.narrowed(&vars.intersection(&required.vars)) }))
+    }
+
+    /// For `explain`: the patterns that a multiway join would take, and its result as a sample of it suggests.
+    pub(in crate::coordinator) async fn expect_cycles(
+        &mut self,
+        triples: &[Triple],
+        atoms: &[Atom],
+    ) -> Result<Option<(Vec<usize>, Atom)>> {
+        let Some(cycles) = self.choose_cycles(triples, atoms, None).await? else { return Ok(None) };
+        let all = RequiredProperties::set_of(cycles.vars.iter().copied().collect());
+        let Some(joined) = self.join_cycles(&cycles, triples, &[], &all).await? else { return Ok(None) };
+        let mut atom = Atom { access: Access::Fragment(joined.site()), ..Atom::given(joined.rows, &[]) };
+        cycles.patterns().for_each(|pattern| atom.absorb(&atoms[pattern]));
+        Ok(Some((cycles.patterns().collect(), atom)))
     }
 
     /// All the relations' rows, each with the number of its relation. A node is given as an edge to itself.
