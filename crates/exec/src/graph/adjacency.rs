@@ -16,6 +16,7 @@ const PIECE_EDGES: usize = 8 << 10;
 pub(crate) struct Numbering {
     numbers: FxHashMap<Id, Node>,
     pub ids: Vec<Id>,
+    last_source: Node,
 }
 
 impl Numbering {
@@ -27,11 +28,20 @@ impl Numbering {
     }
 
     #[inline]
-    pub fn insert(&mut self, id: Id) -> Node {
+    fn insert(&mut self, id: Id) -> Node {
         *self.numbers.entry(id).or_insert_with(|| {
             self.ids.push(id);
             self.ids.len() as Node - 1
         })
+    }
+
+    /// Numbers both ends of an edge. Edges mostly come sorted by where they leave from, which saves a look-up.
+    #[inline]
+    pub fn insert_edge(&mut self, from: Id, to: Id) -> (Node, Node) {
+        if self.ids.get(self.last_source as usize) != Some(&from) {
+            self.last_source = self.insert(from);
+        }
+        (self.last_source, self.insert(to))
     }
 
     #[inline]
@@ -54,7 +64,7 @@ pub(crate) struct EdgeLists {
 
 impl EdgeLists {
     #[inline]
-    pub fn push(&mut self, from: Node, to: Node) {
+    pub fn push(&mut self, (from, to): (Node, Node)) {
         match self.pieces.last_mut() {
             Some(piece) if piece.len() < PIECE_EDGES => piece.push((from, to)),
             _ => self.pieces.push(vec![(from, to)]),

@@ -42,7 +42,7 @@ impl Condensation {
                     if target == source {
                         is_cyclic[source as usize] = true;
                     } else if std::mem::replace(&mut last_source[target as usize], source) != source {
-                        edges.push(source, target);
+                        edges.push((source, target));
                     }
                 }
                 meter.charge(1 + graph.of(node).len()).await?;
@@ -91,7 +91,7 @@ async fn components(graph: &Adjacency, meter: &mut Meter<'_>) -> Result<(Vec<Nod
                     while component_of[node as usize] == NONE {
                         let member = unassigned.pop().expect("the node itself is among them");
                         component_of[member as usize] = count;
-                        members.push(count, member);
+                        members.push((count, member));
                     }
                     count += 1;
                 } else if let Some(caller) = path.last_mut() {

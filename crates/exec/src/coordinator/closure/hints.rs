@@ -144,7 +144,7 @@ impl Coordinator<'_> {
         for batch in rows.read() {
             let batch = batch?;
             for (&from, &to) in batch.column(path.from).iter().zip(&*batch.column(path.to)) {
-                edges.push(numbering.insert(from), numbering.insert(to));
+                edges.push(numbering.insert_edge(from, to));
             }
             meter.charge(8 * batch.len).await?;
         }

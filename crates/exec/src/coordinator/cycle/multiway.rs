@@ -10,17 +10,18 @@ use hexad_sparql::Expr;
 
 use crate::coordinator::fragment::Start;
 use crate::coordinator::{Coordinator, Fragment, Location, RequiredProperties};
-use crate::graph::{Edge, Shape, Tries, VARS_MAX};
+use crate::graph::{Edge, Numbering, Shape, Tries, VARS_MAX};
 use crate::operator::{GraphOp, Intersect, Load, Loaded, Op, Operand, Purpose, id_of};
 use crate::protocol::Source;
 use crate::rows::Batch;
 
 /// Binary joins that are expected to make fewer rows than this in all are left alone.
 const BINARY_ROWS_MIN: f64 = 4_000.0;
-/// Loading an edge costs about as much as this many rows of a binary join.
+/// Loading an edge, and numbering a node, cost about as much as this many rows of a binary join.
 const EDGE_ROWS: f64 = 2.0;
+const NODE_ROWS: f64 = 4.0;
 /// If the rest of the group cuts the rows of the binary joins by more than this factor, it should go first.
-const NARROWING_MAX: f64 = 4.0;
+const NARROWING_MAX: f64 = 2.0;
 /// Under a `LIMIT`, binary joins make about this many rows for each that a task may pass on.
 const ROWS_PER_CAPPED_ROW: f64 = 32.0;
 /// In steps of the join: what shipping and loading an edge costs, and the least that is worth a task.
@@ -34,8 +35,9 @@ pub(in crate::coordinator) struct Cycles {
     /// Those whose only variable is on the cycles.
     restrictions: Vec<usize>,
     vars: Vec<Var>,
-    /// About how many rows must be loaded.
+    /// About how many rows must be loaded, and how many different nodes they have at least.
     rows: f64,
+    nodes: f64,
 }
 
 impl Cycles {
@@ -62,30 +64,40 @@ impl Coordinator<'_> {
         cap: Option<u64>,
     ) -> Result<Option<Cycles>> {
         let Some(cycles) = find_cycles(triples, atoms) else { return Ok(None) };
-        if !self.may_fit_on_a_node(cycles.rows * Tries::EDGE_BYTES_MAX as f64) {
+        if !self.may_fit_on_a_node(
+            cycles.rows * Tries::EDGE_BYTES_MAX as f64 + cycles.nodes * Numbering::NODE_BYTES_MAX as f64,
+        ) {
             return Ok(None);
         }
-        let positions: Vec<usize> = cycles.patterns().collect();
-        let own_atoms: Vec<Atom> = positions.iter().map(|&position| atoms[position].clone()).collect();
-        let steps = order::steps(&own_atoms, self.shards());
-        let (binary_rows, load_rows) = (rows_made(&steps), self.tuned(EDGE_ROWS) * cycles.rows);
+        let steps = order::steps(atoms, self.shards());
+        let (binary_rows, load_rows) =
+            (rows_made(&steps), self.tuned(EDGE_ROWS * cycles.rows + NODE_ROWS * cycles.nodes));
         if binary_rows < self.tuned(BINARY_ROWS_MIN)
-            || cap.is_some_and(|cap| cap as f64 * ROWS_PER_CAPPED_ROW < load_rows / EDGE_ROWS)
-            || rows_made(&order::steps(atoms, self.shards())) * self.tuned(NARROWING_MAX) < binary_rows
+            || cap.is_some_and(|cap| cap as f64 * ROWS_PER_CAPPED_ROW < self.tuned(cycles.rows))
         {
+            return Ok(None);
+        }
+        let own_atoms: Vec<Atom> = cycles.patterns().map(|position| atoms[position].clone()).collect();
+        if binary_rows * self.tuned(NARROWING_MAX) < rows_made(&order::steps(&own_atoms, self.shards())) {
             return Ok(None);
         }
         if binary_rows >= load_rows {
             return Ok(Some(cycles));
         }
         // The planner takes all nodes to have equally many edges. With hubs, the first join alone can be far larger.
-        let [Step { fragment, rows, .. }, Step { action: Action::Extend { atom }, .. }, ..] = steps[..]
+        let [
+            first @ Step { action: Action::Start, .. },
+            second @ Step { action: Action::Extend { atom }, .. },
+            ..,
+        ] = steps[..]
         else {
             return Ok(None);
         };
-        let [first, second] = [fragment, atom].map(|atom| &triples[positions[atom]]);
-        let joined_rows = self.sample_join(first, rows, second).await?;
-        Ok((binary_rows + joined_rows >= load_rows).then_some(cycles))
+        if !cycles.edges.contains(&first.fragment) || !cycles.edges.contains(&atom) {
+            return Ok(None);
+        }
+        let joined_rows = self.sample_join(&triples[first.fragment], first.rows, &triples[atom]).await?;
+        Ok((binary_rows - second.rows + joined_rows >= load_rows).then_some(cycles))
     }
 
     /// The join of the patterns of `cycles`, or `None` if no shard has room for their edges. It may leave out rows that
@@ -100,7 +112,7 @@ impl Coordinator<'_> {
         let [from, to, relation, part] = [(); 4].map(|()| self.fresh_var());
         let (shape, relations) = describe(cycles, triples, filters, [from, to], required);
         let load = Load { graph: self.fresh_number(), from, to, purpose: Purpose::Join { relation, shape } };
-        let edges = self.read_relations(&relations, [from, to, relation]).await?;
+        let edges = self.read_relations(&relations, cycles.rows, [from, to, relation]).await?;
         let mut loaded = self.load_graph(edges, load.clone(), 1.0, &[]).await?;
         let Some(Loaded { order: Some(plan), cores, shard }) = loaded.first() else { return Ok(None) };
         let (plan, cores, first_shard) = (plan.clone(), (*cores).clamp(1, TASKS_PER_SHARD_MAX), *shard);
@@ -108,7 +120,7 @@ impl Coordinator<'_> {
         // Making more copies takes as long as the first did, so the join must be several times longer than that.
         let copies = self.tuned(plan.steps / cores as f64 / (EDGE_STEPS * cycles.rows));
         if copies >= 2.0 {
-            let edges = self.read_relations(&relations, [from, to, relation]).await?;
+            let edges = self.read_relations(&relations, cycles.rows, [from, to, relation]).await?;
             loaded.extend(self.load_graph(edges, load.clone(), copies - 1.0, &[first_shard]).await?);
         }
         let tasks = (self.tuned(plan.steps / TASK_STEPS) as usize / loaded.len()).clamp(1, cores);
@@ -150,10 +162,11 @@ impl Coordinator<'_> {
         Ok(Some((cycles.patterns().collect(), atom)))
     }
 
-    /// All the relations' rows, each with the number of its relation. A node is given as an edge to itself.
+    /// All the relations' `rows`, each with the number of its relation. A node is given as an edge to itself.
     async fn read_relations(
         &mut self,
         relations: &[Relation<'_>],
+        rows: f64,
         [from, to, tag]: [Var; 3],
     ) -> Result<Fragment> {
         let mut fragments = Vec::new();
@@ -176,7 +189,7 @@ impl Coordinator<'_> {
             };
             fragments.push(fragment.assign(tag, Operand::Const(id_of(number as u64))));
         }
-        Ok(Fragment::union(fragments))
+        Ok(Fragment { rows, ..Fragment::union(fragments) })
     }
 }
 
@@ -203,7 +216,9 @@ fn find_cycles(triples: &[Triple], atoms: &[Atom]) -> Option<Cycles> {
     };
     let restrictions: Vec<usize> = (0..triples.len()).filter(restricts).collect();
     let rows = edge_rows + restrictions.iter().map(|&position| atoms[position].rows).sum::<f64>();
-    Some(Cycles { edges, restrictions, vars: vars.to_vec(), rows })
+    let columns = edges.iter().flat_map(|&position| &atoms[position].columns);
+    let nodes = columns.map(|column| column.distinct).fold(0.0, f64::max);
+    Some(Cycles { edges, restrictions, vars: vars.to_vec(), rows, nodes })
 }
 
 /// Patterns with the same predicate share one relation, whose edges lead from `from` to `to`.

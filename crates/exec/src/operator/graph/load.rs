@@ -118,7 +118,7 @@ async fn read_edges(
             meter.charge(8 * rows.len()).await?;
             for row in rows {
                 let relation = tags.as_ref().map_or(0, |tags| number_of(tags[row]) as usize);
-                relations[relation].push(numbering.insert(sources[row]), numbering.insert(targets[row]));
+                relations[relation].push(numbering.insert_edge(sources[row], targets[row]));
             }
         }
     }
