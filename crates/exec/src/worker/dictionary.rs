@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Commit, Error, Id, Result, TermList};
+use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 
 use super::Engine;
@@ -13,6 +14,7 @@ use crate::protocol::{FindTerms, Intern, Interned, TermsOf, WithEpoch};
 
 /// Computed terms stay in memory up to this size, however short it is.
 const SPILL_BYTES_MIN: f64 = 262_144.0;
+const TERMS_PER_CHECKPOINT: usize = 128;
 
 pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithEpoch<Interned>> {
     let read = |snapshot: &Snapshot| Ok((snapshot.ids_of(&request.terms)?, snapshot.applied()));
@@ -20,11 +22,16 @@ pub(super) async fn intern(engine: Arc<Engine>, request: Intern) -> Result<WithE
     state.make_lasting();
     let _alone = state.interning.lock().await;
     let (stored, known_by) = engine.read(request.target, read).await?;
-    let (mut temporary, spill_bytes_min) =
-        (state.temporary_terms.lock(), engine.tuned(SPILL_BYTES_MIN) as usize);
-    let ids =
-        request.terms.iter().zip(stored).map(|(term, stored)| temporary.id(term, stored, spill_bytes_min));
-    Ok((Interned { ids: ids.collect::<Result<_>>()?, known_by }, Some(state.epoch)))
+    let (spill_bytes_min, mut ids) =
+        (engine.tuned(SPILL_BYTES_MIN) as usize, Vec::with_capacity(stored.len()));
+    for (term, stored) in request.terms.iter().zip(stored) {
+        ids.push(state.temporary_terms.lock().id(term, stored, spill_bytes_min)?);
+        // Once the terms have spilled, each takes a read of the disk.
+        if ids.len() % TERMS_PER_CHECKPOINT == 0 {
+            engine.scheduler.checkpoint(&Job::for_call(request.target.priority), 0).await?;
+        }
+    }
+    Ok((Interned { ids, known_by }, Some(state.epoch)))
 }
 
 pub(super) async fn find_terms(engine: Arc<Engine>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {
