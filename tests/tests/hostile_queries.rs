@@ -218,8 +218,9 @@ fn long_keys_are_counted_while_runs_are_merged() {
 #[test]
 fn a_long_text_in_every_row_for_a_service_is_counted() {
     let builder = Cluster::builder().set("http.services", "['http://127.0.0.1:{port}/sparql']");
-    // It is sent in requests of a few rows each.
-    assert_copies_are_counted(builder, "ASK { <a> <text> ?t . ?s <v> ?v SERVICE <self> { ?s ?v ?t } }", 200);
+    // With `RAND()`, all the rows must go in one request.
+    let query = "ASK { <a> <text> ?t . ?s <v> ?v SERVICE <self> { ?s ?v ?t FILTER(RAND() < 2) } }";
+    assert_copies_are_counted(builder, query, 422);
 }
 
 /// The first twentieth of the scan gives a quarter of what may be spilled, and the rest gives nothing.

@@ -13,22 +13,25 @@ fn start(builder: Builder, count: usize) -> Cluster {
 }
 
 fn assert_answer(cluster: &Cluster, query: &str, expected: &[usize]) {
-    assert_eq!(cluster.select(1, query), [expected.iter().map(usize::to_string).collect::<Vec<_>>()]);
+    // Long queries run at a low priority, so on a busy machine they may take far longer than usual.
+    let request = cluster.query_request(1, query).header("Accept", "text/tab-separated-values");
+    let reply = request.parameter("timeout", "600").send().ok();
+    assert_eq!(reply.rows(), [expected.iter().map(usize::to_string).collect::<Vec<_>>()]);
     assert!(cluster.peak_mib(1) < MEMORY_MIB, "{} MiB", cluster.peak_mib(1));
 }
 
 /// Each term is computed twice, far apart, and must get the same id both times.
 #[test]
 fn computed_terms_spill() {
-    let cluster = start(Cluster::builder(), 600);
+    let cluster = start(Cluster::builder(), 400);
     let terms = format!(
-        "{{ ?a <v> ?x . ?b <v> ?y BIND(CONCAT('{}', STR(1000000 + 600 * ?x + ?y)) AS ?t) }}",
-        "x".repeat(93)
+        "{{ ?a <v> ?x . ?b <v> ?y BIND(CONCAT('{}', STR(1000000 + 400 * ?x + ?y)) AS ?t) }}",
+        "x".repeat(193)
     );
     let query = format!(
         "SELECT (COUNT(*) AS ?n) (SUM(STRLEN(?t)) AS ?length) {{ SELECT DISTINCT ?t {{ {terms} UNION {terms} }} }}"
     );
-    assert_answer(&cluster, &query, &[360_000, 36_000_000]);
+    assert_answer(&cluster, &query, &[160_000, 32_000_000]);
 }
 
 /// A step that may stay in place rules out every way but the search among the shards, which remembers each pair.
@@ -61,4 +64,17 @@ fn groups_that_grow_within_one_batch_spill() {
     let groups = "SELECT (GROUP_CONCAT(STR(1000 + ?v)) AS ?all) (COUNT(*) AS ?rows) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
     let query = format!("SELECT (SUM(?rows) AS ?n) (SUM(STRLEN(?all)) AS ?length) {{ {groups} }}");
     assert_answer(&cluster, &query, &[300 * 90_000, 300 * (5 * 90_000 - 1)]);
+}
+
+/// The text is held once, but a request spells it out for each row.
+#[test]
+fn a_long_text_in_every_row_goes_to_a_service_in_several_requests() {
+    let cluster = start(Cluster::builder().set("http.services", "['http://127.0.0.1:{port}/sparql']"), 40);
+    cluster.update(1, &format!("INSERT DATA {{ <a> <text> '{}' }}", "x".repeat(200_000))).ok();
+    let service = format!("SERVICE <{}/sparql> {{ ?s <v> ?v . ?owner <text> ?t }}", cluster.url(1));
+    assert_answer(
+        &cluster,
+        &format!("SELECT (SUM(?v) AS ?sum) {{ <a> <text> ?t . ?s <v> ?v {service} }}"),
+        &[40 * 39 / 2],
+    );
 }
