@@ -46,7 +46,8 @@ CLOSURE_TABLE
 
 ## What went wrong
 
-- The copies first reserved their memory one by one. The simulation checks that queries leave nothing reserved, and failed on a third of its seeds. The cache now has a fixed 32nd of the query pool from the start.
+- The copies were first charged to the query pool. The simulation checks that queries leave nothing reserved there, and failed on a third of its seeds. Setting a fixed part of that pool aside
+  turned some 429s into 422s on a small node. They are now charged to the pool for caches, of which they may take a sixteenth.
 - A long chain is the worst case, since no two nodes share a component and each group of origins visits half of it. Its cost grows with the square of its length.
 
 ## Left as it is

@@ -21,8 +21,8 @@ use crate::coordinator::{Coordinator, Fragment};
 use crate::graph::{Adjacency, EdgeLists, Meter, Numbering};
 use crate::operator::Graphs;
 
-/// The copies may take one part in so many of the query memory.
-const HINTS_SHARE: usize = 32;
+/// The copies may take one part in so many of the memory for caches.
+const HINTS_SHARE: usize = 16;
 /// About what an edge of a hierarchy takes in a copy, with its share of the nodes.
 const EDGE_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 256;
@@ -35,13 +35,10 @@ const COPY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Hierarchy {
     numbering: Numbering,
     adjacency: Adjacency,
+    reservation: Reservation,
 }
 
 impl Hierarchy {
-    fn size_bytes(&self) -> usize {
-        self.numbering.size_bytes() + self.adjacency.size_bytes()
-    }
-
     pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
         let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
         nodes.iter().map(|&node| self.numbering.ids[node as usize])
@@ -66,21 +63,18 @@ struct EntryWeight;
 
 impl Weighter<u64, Entry> for EntryWeight {
     fn weight(&self, _: &u64, entry: &Entry) -> u64 {
-        (ENTRY_BYTES + entry.hierarchy.as_ref().map_or(0, |hierarchy| hierarchy.size_bytes())) as u64
+        (ENTRY_BYTES + entry.hierarchy.as_ref().map_or(0, |hierarchy| hierarchy.reservation.bytes())) as u64
     }
 }
 
 /// One node's copies, by a hash of their step.
 pub(crate) struct Hints {
     cache: Cache<u64, Entry, EntryWeight, FxBuildHasher>,
-    _reservation: Reservation,
 }
 
 impl Hints {
     pub fn new(env: &Env) -> Self {
-        let (bytes, mut reservation) =
-            (env.memory.limit(Pool::Query) / HINTS_SHARE, env.memory.empty(Pool::Query));
-        reservation.force_grow(bytes);
+        let bytes = env.memory.limit(Pool::Cache) / HINTS_SHARE;
         // With one shard, a single copy may take most of the room.
         let options = OptionsBuilder::new()
             .shards(1)
@@ -89,13 +83,12 @@ impl Hints {
             .build()
             .expect("both capacities are set");
         let cache = Cache::with_options(options, EntryWeight, FxBuildHasher, DefaultLifecycle::default());
-        Self { cache, _reservation: reservation }
+        Self { cache }
     }
 }
 
 impl Coordinator<'_> {
     /// The best copy of the path's edges that is worth having. `was_wrong` says that the last one has cost a round.
-    /// Only the cache accounts for its memory, so it must be dropped before the caller next waits.
     pub(super) async fn hierarchy(
         &mut self,
         path: &Path<'_>,
@@ -125,7 +118,7 @@ impl Coordinator<'_> {
         let Some(hierarchy) = self.copy_hierarchy(path, edges_max).await?.map(Arc::new) else {
             return Ok(entry.hierarchy);
         };
-        if hierarchy.size_bytes() + ENTRY_BYTES < cache.capacity() as usize {
+        if hierarchy.reservation.bytes() + ENTRY_BYTES < cache.capacity() as usize {
             cache.insert(key, Entry { hierarchy: Some(hierarchy.clone()), ..entry });
         }
         Ok(Some(hierarchy))
@@ -149,7 +142,10 @@ impl Coordinator<'_> {
             meter.charge(8 * batch.len).await?;
         }
         let adjacency = Adjacency::new(numbering.len(), edges, &mut meter).await?;
-        Ok(Some(Hierarchy { numbering, adjacency }))
+        // The block cache evicts to make up for it.
+        let mut reservation = self.context.engine.env.memory.empty(Pool::Cache);
+        reservation.force_grow(numbering.size_bytes() + adjacency.size_bytes());
+        Ok(Some(Hierarchy { numbering, adjacency, reservation }))
     }
 
     /// Is the same for the same step in any query. If two steps share a key, they only guess badly.
