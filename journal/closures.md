@@ -42,7 +42,20 @@ deep paths: a chain of 100,000 edges no longer takes 100,000 stages.
 
 ## Measured
 
-CLOSURE_TABLE
+Milliseconds of wall time and, in brackets, of CPU for all nodes; the least of several runs. The nodes had three cores between them, on a machine that was loaded several times over,
+and the builds had no link-time optimisation. Eight shards are on eight nodes. The counts on wiki-Vote agree with a plain search in Python.
+
+| graph | query | answer | 1 shard | 8 shards |
+| --- | --- | --- | --- | --- |
+| wiki-Vote, 103,689 edges | `?x :p+ ?x` | 1,300 | 8 (8) | 15 (20) |
+| | count `?x :p+ ?y` | 11,947,132 | 11 (10) | 31 (37) |
+| | the same with `?x != ?y`, which lists the pairs | 11,945,832 | 207 (133) | 211 (203) |
+| Gnutella24, 65,369 edges | count `?x :p+ ?y` | 170,076,196 | 15 (14) | 35 (40) |
+| power law, 100,000 edges | count `?x :p+ ?y` | 339,241,111 | 15 (12) | 32 (39) |
+| one chain of 100,000 edges | count `?x :p+ ?y` | 5,000,050,000 | 1,082 (736) | 1,098 (1,001) |
+
+A walk up eight levels takes one stage and the one that returns its rows. It costs about as much CPU as before, since as many shards are asked, only now together. The main mix's
+disease subtree has two stages fewer on 5 million triples and 4 shards, and took 3.9 and 4.2 ms of CPU where it had taken 5.4 and 4.5.
 
 ## What went wrong
 

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::Path;
 use crate::coordinator::{Coordinator, Fragment};
-use crate::graph::{Adjacency, EdgeLists, Meter, Numbering};
+use crate::graph::{Adjacency, EdgeLists, Meter, Node, Numbering};
 use crate::operator::Graphs;
 
 /// The copies may take one part in so many of the memory for caches.
@@ -39,9 +39,25 @@ pub(super) struct Hierarchy {
 }
 
 impl Hierarchy {
-    pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
-        let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
-        nodes.iter().map(|&node| self.numbering.ids[node as usize])
+    /// The nodes that `origins` lead to, other than those themselves. `None` if that takes more than `edges_max` edges.
+    pub fn reached_from(&self, origins: &[Id], edges_max: usize) -> Option<impl Iterator<Item = Id>> {
+        let mut is_queued = vec![0u64; self.numbering.len().div_ceil(64)];
+        let mut is_new = |&node: &Node| {
+            let (word, bit) = (&mut is_queued[node as usize / 64], 1 << (node % 64));
+            std::mem::replace(word, *word | bit) & bit == 0
+        };
+        let mut queue: Vec<Node> =
+            origins.iter().filter_map(|&id| self.numbering.get(id)).filter(&mut is_new).collect();
+        let (origins, mut next, mut edges) = (queue.len(), 0, 0);
+        while let Some(&node) = queue.get(next) {
+            let neighbours = self.adjacency.of(node);
+            (next, edges) = (next + 1, edges + neighbours.len());
+            if edges > edges_max {
+                return None;
+            }
+            queue.extend(neighbours.iter().copied().filter(&mut is_new));
+        }
+        Some(queue.into_iter().skip(origins).map(|node| self.numbering.ids[node as usize]))
     }
 }
 

@@ -55,18 +55,10 @@ impl Explored {
 
     /// `frontier`, and the unexplored nodes that `hierarchy` says it leads to. `None` if they are too many.
     fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<Arc<Hierarchy>>) -> Option<Vec<Id>> {
-        let (mut guessed, mut next, mut edges) = (FxHashSet::from_iter(frontier.iter().copied()), 0, 0);
-        while let (Some(hierarchy), Some(&node)) = (&hierarchy, frontier.get(next)) {
-            for neighbour in hierarchy.neighbours(node) {
-                edges += 1;
-                if edges % 256 == 0 && !self.make_room(edges) {
-                    return None;
-                }
-                if !self.nodes.contains_key(&neighbour) && guessed.insert(neighbour) {
-                    frontier.push(neighbour);
-                }
-            }
-            next += 1;
+        if let Some(hierarchy) = hierarchy {
+            let reached = hierarchy.reached_from(&frontier, self.limit)?;
+            let unexplored: Vec<Id> = reached.filter(|node| !self.nodes.contains_key(node)).collect();
+            frontier.extend(unexplored);
         }
         self.make_room(frontier.len()).then_some(frontier)
     }
