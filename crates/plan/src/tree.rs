@@ -457,7 +457,9 @@ impl Plan {
             }
             // A variable that a subquery hides has a number of its own, which nothing outside can bind.
             Kind::Aggregate { input, .. } | Kind::EachGraph { inner: input, .. } => input.open_endpoints(),
-            Kind::Select(select) => select.input.open_endpoints(),
+            Kind::Select(select) => select.order.iter().fold(select.input.open_endpoints(), |open, key| {
+                open.union(&key.formula.open_endpoints().difference(&select.input.vars))
+            }),
             Kind::Values { .. } | Kind::Closure(_) | Kind::Construct { .. } => VarSet::default(),
         }
     }

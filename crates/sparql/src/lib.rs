@@ -19,7 +19,7 @@ pub use expr::{Comparison, Expr, Function, Scope, operands};
 pub use ordinal::{compare_ids, ordinal};
 pub use parse::{
     DEPTH_MAX, Reserve, leaves_a_choice, parse_query, parse_query_within, parse_update, parse_update_within,
-    service_text, variables,
+    service_text, unbound_endpoint, variables,
 };
 pub use sort_key::sort_key;
 pub use update::{Operation, Transfer, Update};

@@ -110,6 +110,17 @@ fn a_service_keeps_its_own_text() {
     );
 }
 
+#[test]
+fn a_prefixed_name_after_less_than_is_kept_apart_from_it_in_a_service() {
+    let text = "PREFIX : <p#> SELECT * { SERVICE <a> { FILTER(?a<:f(?b)) } }";
+    let Query::Select { pattern: GraphPattern::Project { inner, .. }, .. } = parse_query(text, BASE).unwrap()
+    else {
+        panic!("not a SELECT");
+    };
+    let GraphPattern::Service { inner, .. } = *inner else { panic!("not a SERVICE") };
+    assert_eq!(service_text(&inner), " FILTER(?a< <http://e/p#f>(?b))");
+}
+
 /// Each is a start, a piece to repeat, a middle, another piece to repeat, and an end.
 const HOSTILE: &[[&str; 5]] = &[
     ["ASK { FILTER(", "(", "1", ")", ") }"],

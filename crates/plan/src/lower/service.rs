@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use hexad_model::Result;
+use hexad_model::{Error, Result};
 use hexad_sparql::operands;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern};
@@ -69,6 +69,12 @@ impl Lowering {
         };
         let columns = in_scope(inner).into_iter().map(column).collect();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
+        // Its value from outside is not sent, so a nested `SERVICE SILENT` would skip its call without a word.
+        if let Some(name) = hexad_sparql::unbound_endpoint(&remote.pattern)? {
+            return Err(Error::Invalid(format!(
+                "SERVICE ?{name} is inside another SERVICE, so ?{name} must be bound in there too"
+            )));
+        }
         let endpoint = self.name_slot(name);
         let may_vary = hexad_sparql::leaves_a_choice(&remote.pattern)?;
         let service = Service { endpoint, remote, leads: false, may_vary, substituted_only };

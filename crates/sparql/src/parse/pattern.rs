@@ -39,6 +39,23 @@ pub fn leaves_a_choice(text: &str) -> Result<bool> {
     }
 }
 
+/// The name of a variable that a [`service_text`] has only as the endpoint of a nested `SERVICE`, so that nothing
+/// there can bind it.
+pub fn unbound_endpoint(text: &str) -> Result<Option<&str>> {
+    let (mut tokens, mut follows_service) = (Tokens::new(text), false);
+    let (mut endpoints, mut others) = (Vec::new(), HashSet::new());
+    loop {
+        let token = tokens.next()?;
+        match token.kind {
+            Kind::End => return Ok(endpoints.into_iter().find(|name| !others.contains(name))),
+            Kind::Variable if follows_service => endpoints.push(&token.text[1..]),
+            Kind::Variable => others.extend([&token.text[1..]]),
+            _ => {}
+        }
+        follows_service = token.is_any(&["SERVICE", "SILENT"]);
+    }
+}
+
 /// The variables that are [in scope](https://www.w3.org/TR/sparql11-query/#variableScope) after a pattern.
 pub(super) fn in_scope(pattern: &GraphPattern) -> HashSet<Variable> {
     let mut variables = HashSet::new();
@@ -254,7 +271,8 @@ impl<'a> Parser<'a, '_> {
         while tokens.peek()?.at < end {
             let token = tokens.next()?;
             // Tokens that touched stay together, because some endpoints allow no space in `"a"@en` or `COUNT(`.
-            if token.at > replace(&mut previous_end, token.at + token.text.len()) {
+            // But `?a<xsd:int(?b)` must not come to have `<<`, which is one token to an endpoint that knows RDF-star.
+            if token.at > replace(&mut previous_end, token.at + token.text.len()) || text.ends_with('<') {
                 text.push(' ');
             }
             if token.is_iri() {
