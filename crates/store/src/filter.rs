@@ -1,19 +1,19 @@
-//! Bloom filters over the keys of a young run or a memtable, so that a scan of a few keys can skip it.
+//! Bloom filters over the keys of a young run or a memtable, so that a scan can skip it, or search it for fewer keys.
 //!
 //! All bits of a key are in one word (a *register-blocked* filter; Lang and others, 2019), so a test is one read.
 //! Filters are kept in memory only. A run that was written before the node started has none, until it is merged.
 
-use hexad_model::Order;
+use hexad_model::{Id, Order};
 use hexad_runtime::prefetch;
 
-use crate::entry::{Entry, Key};
+use crate::entry::{Entry, Key, gallop, key_of};
 
 /// At least; sizes are powers of two. With four bits set for each key, 3% of the absent keys pass at most.
 const BITS_PER_KEY: usize = 8;
 
 /// The prefix lengths that an ordering's filter holds. A scan uses the longest that its keys cover.
 ///
-/// A predicate alone would rule out little. In POS a class has new members in every layer, so whole triples are
+/// In POS a class has new members in every layer, so whole triples are
 /// held too, for patterns such as `?x a :Class` that only test. SOP and OSP are seldom read, and have no filter.
 fn prefix_lens(order: Order) -> &'static [usize] {
     match order {
@@ -22,6 +22,11 @@ fn prefix_lens(order: Order) -> &'static [usize] {
         Order::Spo | Order::Ops => &[1],
         Order::Sop | Order::Osp => &[],
     }
+}
+
+/// Whether an ordering's filter also holds its predicates, which are too few to count towards its size.
+fn has_predicates(order: Order) -> bool {
+    matches!(order, Order::Pso | Order::Pos)
 }
 
 #[derive(Clone)]
@@ -42,7 +47,7 @@ impl Filter {
         Self { words: vec![0; bytes / size_of::<u64>()].into() }
     }
 
-    /// A filter of `entries`, with the room that so many could need at most.
+    /// A filter of sorted `entries`, with the room that so many could need at most.
     pub fn of(order: Order, entries: &[Entry]) -> Self {
         let mut filter = Self::new(Self::bytes_for(order, [entries.len(); 3]));
         filter.add(order, entries);
@@ -53,13 +58,33 @@ impl Filter {
         size_of_val(&*self.words)
     }
 
-    /// Adds the keys of `entries`. Setting a repeated key's bits again is cheaper than a branch.
+    /// Adds the keys of sorted `entries`. Setting a repeated key's bits again is cheaper than a branch.
     pub fn add(&mut self, order: Order, entries: &[Entry]) {
-        for &len in prefix_lens(order) {
-            for hash in entries.iter().map(|entry| hash_prefix(&entry.key(), len)) {
-                self.words[self.word_of(hash)] |= bits_of(hash);
+        if has_predicates(order) {
+            let mut rest = entries;
+            while let Some(first) = rest.first() {
+                self.insert(hash_prefix(&first.key(), 1));
+                rest = &rest[gallop(rest, |entry| entry.columns[0] == first.columns[0])..];
             }
         }
+        for &len in prefix_lens(order) {
+            for hash in entries.iter().map(|entry| hash_prefix(&entry.key(), len)) {
+                self.insert(hash);
+            }
+        }
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: u64) {
+        self.words[self.word_of(hash)] |= bits_of(hash);
+    }
+
+    /// What to ask a filter to learn whether it may have any of the sorted `keys`, if they share their predicate.
+    #[inline]
+    pub fn hash_of_all(order: Order, prefix_len: usize, keys: &[[Id; 3]]) -> Option<u64> {
+        let (first, last) = keys.first().zip(keys.last())?;
+        (has_predicates(order) && prefix_len > 0 && first[0] == last[0])
+            .then(|| hash_prefix(&key_of(first), 1))
     }
 
     /// What to ask a filter for a scan's key. `None` if the key is too short for this ordering's filters.

@@ -165,12 +165,19 @@ impl IndexBlock {
         [first, second, self.third(entry), self.graphs.get(bytes, entry)]
     }
 
-    /// How many entries do not come after `quad`.
-    pub fn count_through(&self, &[first, second, third, graph]: &[u64; 4]) -> usize {
-        let (_, entries, is_there) = self.locate(&[first, second, third]);
+    /// Where those of `entries` end that do not come after `quad`, with which they share a prefix.
+    pub fn end_through(&self, prefix_len: usize, entries: Range<usize>, quad: &[u64; 4]) -> usize {
+        let &[first, second, third, graph] = quad;
+        let rest = match prefix_len {
+            0 | 1 => self.locate(&[first, second, third]).1,
+            // Layers mostly lie one after the other, so the ends decide without a search.
+            _ if self.third(entries.start) > third => return entries.start,
+            _ if self.third(entries.end - 1) < third => return entries.end,
+            _ => self.thirds.lower_bound(&self.bytes, entries.clone(), third).0..entries.end,
+        };
         let is_through =
             |entry: &usize| self.third(*entry) == third && self.graphs.get(&self.bytes, *entry) <= graph;
-        entries.start + if is_there { entries.take_while(is_through).count() } else { 0 }
+        (rest.start + rest.take_while(is_through).count()).clamp(entries.start, entries.end)
     }
 
     fn seconds_of(&self, first: usize) -> Range<usize> {
@@ -338,13 +345,13 @@ impl IndexBlock {
 
     /// How many distinct pairs of first and second column, and how many entries, sort before `key`.
     pub fn rank(&self, key: &Key) -> (usize, usize) {
-        let (pairs, entries, _) = self.locate(key);
+        let (pairs, entries) = self.locate(key);
         (pairs, entries.start)
     }
 
-    /// How many pairs sort before `key`; the entries from `key` to the end of its pair; and whether it is there.
-    fn locate(&self, key: &Key) -> (usize, Range<usize>, bool) {
-        let absent = |second: usize| (second, self.second_start(second)..self.second_start(second), false);
+    /// How many pairs sort before `key`, and the entries of its own pair from `key` on.
+    fn locate(&self, key: &Key) -> (usize, Range<usize>) {
+        let absent = |second: usize| (second, self.second_start(second)..self.second_start(second));
         let (first, is_there) = self.firsts.lower_bound(&self.bytes, 0..self.first_count.into(), key[0]);
         if !is_there {
             return absent(self.first_start(first));
@@ -354,8 +361,7 @@ impl IndexBlock {
             return absent(second);
         }
         let entries = self.entries_of(second);
-        let (entry, is_there) = self.thirds.lower_bound(&self.bytes, entries.clone(), key[2]);
-        (second, entry..entries.end, is_there)
+        (second, self.thirds.lower_bound(&self.bytes, entries.clone(), key[2]).0..entries.end)
     }
 }
 

@@ -90,7 +90,9 @@ pub fn exercise_decoders(bytes: &[u8]) {
     if let Ok(block) = IndexBlock::decode(bytes.to_vec()) {
         let (mut entries, mut columns) = (Vec::new(), Default::default());
         block.read_all(None, &mut columns, &mut entries);
-        (0..block.len()).step_by(97).for_each(|index| _ = block.count_through(&block.quad(index)));
+        (0..block.len())
+            .step_by(97)
+            .for_each(|index| _ = block.end_through(index % 4, 0..block.len(), &block.quad(index)));
         let sample = entries.iter().step_by(entries.len() / 8 + 1);
         let mut keys: Vec<_> = sample.map(|entry| entry.key().map(Id)).chain([[Id(1); 3]]).collect();
         keys.sort_unstable();

@@ -22,7 +22,6 @@ use std::path::Path;
 use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result};
 use hexad_runtime::{Disk, File};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use dictionary_writer::DictionaryWriter;
 pub use run_writer::RunWriter;
@@ -39,6 +38,12 @@ const OLDEST_FORMAT: u32 = 1;
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
 const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
+
+/// XXH3. This library chooses the processor's widest instructions at run time, and every cache miss pays for a checksum.
+#[inline]
+fn checksum_of(bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytes)
+}
 
 /// Where a page is, and what it must hash to.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -61,7 +66,7 @@ impl Extent {
     }
 
     fn check(self, file: &File, bytes: Vec<u8>) -> Result<Vec<u8>> {
-        if xxh3_64(&bytes) != self.checksum {
+        if checksum_of(&bytes) != self.checksum {
             return Err(corrupt(
                 file.path(),
                 &format!("the page at byte {} fails its checksum", self.offset),
@@ -106,11 +111,11 @@ fn corrupt(path: &Path, what: &str) -> Error {
 /// Serialises `body` and adds a footer. Both a run's root and the manifest are kept like this.
 pub(crate) fn seal(body: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(body).expect("plain data serialises");
-    let (len, checksum) = (bytes.len(), xxh3_64(&bytes));
+    let (len, checksum) = (bytes.len(), checksum_of(&bytes));
     bytes.extend((len as u32).to_le_bytes());
     bytes.extend(checksum.to_le_bytes());
     bytes.extend(FORMAT.to_le_bytes());
-    bytes.extend((xxh3_64(&bytes[len..]) as u32).to_le_bytes());
+    bytes.extend((checksum_of(&bytes[len..]) as u32).to_le_bytes());
     bytes.extend(MAGIC);
     bytes
 }
@@ -122,7 +127,7 @@ pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)
     let mut footer = [0; FOOTER_BYTES];
     file.read_at(footer_offset, &mut footer)?;
     let field = |at: usize| u32::from_le_bytes([footer[at], footer[at + 1], footer[at + 2], footer[at + 3]]);
-    if footer[20..] != MAGIC || field(16) != xxh3_64(&footer[..16]) as u32 {
+    if footer[20..] != MAGIC || field(16) != checksum_of(&footer[..16]) as u32 {
         return Err(damaged());
     }
     // Not `Corrupt`, which would have the node throw the folder away and copy a peer's.

@@ -8,7 +8,6 @@ use hexad_runtime::{File, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Extent, GROUP_BLOCKS, corrupt};
 use crate::cache::{Cache, CacheSlots, Page};
@@ -121,13 +120,15 @@ impl<B: Block> IndexPage<B> {
     }
 }
 
+type Decoded<T> = (Vec<u8>, Arc<T>);
+
 pub(crate) struct Table<B: Block> {
     file: Arc<File>,
     index_pages: Directory,
     slots: CacheSlots<IndexPage<B>>,
-    /// The shared bytes that were decoded last, by their checksum. Most index pages of a table have the same, and
+    /// The shared bytes that were decoded last, and the result. Most index pages of a table have the same, and
     /// one copy of them stays in the processor's caches.
-    last_shared: Mutex<Option<(u128, Arc<B::Shared>)>>,
+    last_shared: Mutex<Option<Decoded<B::Shared>>>,
     cache: Cache,
     _charge: Reservation,
 }
@@ -173,10 +174,13 @@ impl<B: Block> Table<B> {
 
     fn read_index_page(&self, index: usize) -> Result<IndexPage<B>> {
         let (blocks, bytes) = self.index_pages.read_index_page(&self.file, index)?;
-        let (checksum, mut last_shared) = (xxh3_128(&bytes), self.last_shared.lock());
+        let mut last_shared = self.last_shared.lock();
         let shared = match &*last_shared {
-            Some((last, shared)) if *last == checksum => shared.clone(),
-            _ => last_shared.insert((checksum, Arc::new(B::decode_shared(&bytes)?))).1.clone(),
+            Some((last, shared)) if *last == bytes => shared.clone(),
+            _ => {
+                let shared = Arc::new(B::decode_shared(&bytes)?);
+                last_shared.insert((bytes, shared)).1.clone()
+            }
         };
         let has_long_block = blocks.longest_page_bytes() > LONG_BYTES;
         Ok(IndexPage { slots: CacheSlots::new(blocks.len()), blocks, has_long_block, shared })

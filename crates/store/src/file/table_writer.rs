@@ -3,10 +3,9 @@
 use std::io::Write;
 
 use hexad_model::{Error, Order, Result};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::table::Rank;
-use super::{Directory, Extent, Root, seal};
+use super::{Directory, Extent, Root, checksum_of, seal};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexEncoder};
 use crate::entry::{Entry, Key};
 
@@ -27,7 +26,7 @@ impl<W: Write> Output<W> {
         let len = u32::try_from(bytes.len()).map_err(|_| Error::Invalid("a term is too long".into()))?;
         self.sink.write_all(bytes)?;
         self.offset += u64::from(len);
-        Ok(Extent { offset: self.offset - u64::from(len), len, checksum: xxh3_64(bytes) })
+        Ok(Extent { offset: self.offset - u64::from(len), len, checksum: checksum_of(bytes) })
     }
 
     pub fn finish(mut self, root: &Root) -> Result<W> {

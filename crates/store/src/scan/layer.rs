@@ -1,20 +1,17 @@
-//! One run or memtable of a scan: which keys it may have, and turning its hits into rows.
+//! One run or memtable of a scan: turning its hits into rows.
 
 use std::ops::Range;
 
 use hexad_model::{Commit, Id, Result};
-use smallvec::SmallVec;
 
 use super::Request;
+use super::candidates::{Candidates, Probe};
 use super::matches::{Matches, TOMBSTONE};
 use super::search::{Hit, MemtableSearch, RunSearch, Visibility};
 use crate::clears::LastGraph;
 use crate::codec::{IndexBlock, repeat};
-use crate::entry::{Entry, key_of};
+use crate::entry::Entry;
 use crate::filter::Filter;
-
-/// With more keys than this, filters are not asked. A search then passes over many keys at a time, and is cheaper.
-const FILTERED_KEYS_MAX: usize = 256;
 
 /// A quad in the scan's ordering.
 type Columns = [u64; 4];
@@ -24,56 +21,26 @@ enum Search {
     Memtable(MemtableSearch),
 }
 
-/// The keys that passed a layer's filter, and their positions among the scan's.
-struct Candidates {
-    keys: Vec<[Id; 3]>,
-    positions: Vec<u32>,
-}
-
 pub(super) struct Layer {
     /// The key of the current hit, or `u32::MAX` once there is none.
     key: u32,
     hits: Vec<Hit>,
     current: usize,
     search: Search,
-    /// `None` stands for all keys.
-    candidates: Option<Candidates>,
+    candidates: Candidates,
     last_graph: LastGraph,
 }
 
 impl Layer {
     /// The layers that have a hit, oldest first.
     pub fn open_all(request: &Request) -> Result<Vec<Self>> {
-        let Request { view, order, keys, .. } = request;
+        let Request { view, order, .. } = request;
         let runs = view.runs().index(*order);
-        let mut hashes = SmallVec::<[u64; 8]>::new();
-        if keys.len() <= FILTERED_KEYS_MAX {
-            hashes
-                .extend(keys.iter().filter_map(|key| Filter::hash(*order, request.prefix_len, &key_of(key))));
-        }
-        // All filters are asked for before the first is read, so that their cache misses overlap.
         let run_filters = runs.iter().filter_map(|run| run.filter());
-        for filter in run_filters.chain(view.memtables().map(|memtable| &memtable.filters[*order as usize])) {
-            hashes.iter().take(hashes.inline_size()).for_each(|hash| filter.prefetch(*hash));
-        }
-
-        let mut layers = Vec::new();
+        let filters = run_filters.chain(view.memtables().map(|memtable| &memtable.filters[*order as usize]));
+        let (probe, mut layers) = (Probe::new(request, filters), Vec::new());
         let mut open = |filter: Option<&Filter>, search: &dyn Fn() -> Search| -> Result<()> {
-            let mut candidates = None;
-            if let Some(filter) = filter.filter(|_| !hashes.is_empty()) {
-                let (mut passed, mut count) = ([0u8; FILTERED_KEYS_MAX], 0);
-                for (position, hash) in hashes.iter().enumerate() {
-                    passed[count] = position as u8;
-                    count += usize::from(filter.may_contain(*hash));
-                }
-                if count == 0 {
-                    return Ok(());
-                }
-                candidates = (count < keys.len()).then(|| Candidates {
-                    keys: passed[..count].iter().map(|position| keys[usize::from(*position)]).collect(),
-                    positions: passed[..count].iter().map(|position| u32::from(*position)).collect(),
-                });
-            }
+            let Some(candidates) = probe.candidates(filter) else { return Ok(()) };
             let mut layer =
                 Self { key: 0, hits: Vec::new(), current: 0, search: search(), candidates, last_graph: None };
             layer.find_hits(request)?;
@@ -112,14 +79,14 @@ impl Layer {
     }
 
     fn find_hits(&mut self, request: &Request) -> Result<()> {
-        let keys = self.candidates.as_ref().map_or(&request.keys[..], |candidates| &candidates.keys);
+        let keys = if let Candidates::Some { keys, .. } = &self.candidates { keys } else { &*request.keys };
         self.hits.clear();
         match &mut self.search {
             Search::Run(search) => search.find(request, keys, &mut self.hits)?,
             Search::Memtable(search) => search.find(request, keys, &mut self.hits),
         }
-        if let Some(candidates) = &self.candidates {
-            self.hits.iter_mut().for_each(|hit| hit.key = candidates.positions[hit.key as usize]);
+        if let Candidates::Some { positions, .. } = &self.candidates {
+            self.hits.iter_mut().for_each(|hit| hit.key = positions[hit.key as usize]);
         }
         (self.current, self.key) = (0, self.hits.first().map_or(u32::MAX, |hit| hit.key));
         Ok(())
@@ -204,7 +171,7 @@ impl Layer {
         let entries = self.hits[self.current].entries();
         let Some(bound) = bound else { return entries };
         let end = match self.source(request) {
-            Source::Block(block, ..) => block.count_through(&bound).clamp(entries.start, entries.end),
+            Source::Block(block, ..) => block.end_through(request.prefix_len, entries.clone(), &bound),
             Source::Memtable(all, _) => {
                 entries.start + all[entries.clone()].partition_point(|entry| entry.columns <= bound)
             }

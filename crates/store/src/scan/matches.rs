@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use hexad_model::Id;
 
-/// Stands in a row's `key` while layers are merged, if the row is a tombstone. No caller ever sees it.
+use crate::entry::gallop;
+
+/// Stands in a row's `key` while layers are merged, if the row is a tombstone or one hides it. No caller ever sees it.
 pub(super) const TOMBSTONE: u32 = u32::MAX;
 
 /// Visible quads in index order, as columns.
@@ -109,16 +111,9 @@ impl Matches {
         self.columns[prefix_len..].iter_mut().for_each(|column| column[to] = column[from]);
     }
 
-    /// Merges the sorted rows `older` with the sorted rows after them, which are of the same key and from newer
-    /// layers. A quad that is in both is taken from the newer. With `is_last`, the newer tombstones have then
-    /// done their work and are left out.
-    pub(super) fn merge(
-        &mut self,
-        older: Range<usize>,
-        prefix_len: usize,
-        is_last: bool,
-        buffers: &mut MergeBuffers,
-    ) {
+    /// Merges the sorted rows `older` with the sorted rows after them, which are of the same key and from a newer
+    /// layer. A quad that is in both is taken from the newer.
+    pub(super) fn merge(&mut self, older: Range<usize>, prefix_len: usize, buffers: &mut MergeBuffers) {
         let leading = &self.columns[prefix_len][..older.end];
         let first_newer = self.columns[prefix_len][older.end];
         let start = older.start + leading[older.start..].partition_point(|id| *id < first_newer);
@@ -140,9 +135,7 @@ impl Matches {
             }
             rows.extend(from as u32..next as u32);
             next += usize::from(is_replaced);
-            if !is_last || self.key[newer] != TOMBSTONE {
-                rows.push(newer as u32);
-            }
+            rows.push(newer as u32);
         }
         rows.extend(next as u32..older.end as u32);
         gather(&mut self.key, start, rows, &mut buffers.keys);
@@ -151,21 +144,47 @@ impl Matches {
         }
     }
 
-    /// Removes the tombstones among the rows from `start` on.
-    pub(super) fn drop_tombstones(&mut self, start: usize, prefix_len: usize) {
-        let Some(offset) = self.key[start..].iter().position(|key| *key == TOMBSTONE) else { return };
-        let (start, mut kept) = (start + offset, 0);
-        for column in &mut self.columns[prefix_len..] {
-            let (column, keys) = (&mut column[start..], &self.key[start..]);
-            kept = 0;
-            for (row, key) in keys.iter().enumerate() {
-                column[kept] = column[row];
-                kept += usize::from(*key != TOMBSTONE);
+    /// Removes the tombstones after `older`, and marks the rows of `older` that they hide. Returns whether there
+    /// were any such rows. They stay where they are, so that all layers' tombstones move the rest only once.
+    pub(super) fn apply_tombstones(&mut self, older: Range<usize>, prefix_len: usize) -> bool {
+        let (mut next, mut is_any_hidden) = (older.start, false);
+        self.drop_tombstones(older.end, prefix_len, |matches, tombstone| {
+            let leading = &matches.columns[prefix_len];
+            next += gallop(&leading[next..older.end], |id| *id < leading[tombstone]);
+            while next < older.end && matches.compare(next, tombstone, prefix_len).is_lt() {
+                next += 1;
             }
+            if next < older.end && matches.compare(next, tombstone, prefix_len).is_eq() {
+                (matches.key[next], is_any_hidden) = (TOMBSTONE, true);
+            }
+        });
+        is_any_hidden
+    }
+
+    /// Removes the tombstones among the rows from `start` on, and calls `visit` with each before it goes.
+    pub(super) fn drop_tombstones(
+        &mut self,
+        start: usize,
+        prefix_len: usize,
+        mut visit: impl FnMut(&mut Self, usize),
+    ) {
+        let next_tombstone = |keys: &[u32], from: usize| {
+            from + keys[from..].iter().position(|key| *key == TOMBSTONE).unwrap_or(keys.len() - from)
+        };
+        let mut tombstone = next_tombstone(&self.key, start);
+        let mut kept = tombstone;
+        while tombstone < self.len() {
+            visit(self, tombstone);
+            let rows = tombstone + 1..next_tombstone(&self.key, tombstone + 1);
+            if !rows.is_empty() {
+                self.key.copy_within(rows.clone(), kept);
+                self.columns[prefix_len..]
+                    .iter_mut()
+                    .for_each(|column| column.copy_within(rows.clone(), kept));
+            }
+            (kept, tombstone) = (kept + rows.len(), rows.end);
         }
-        let key = self.key[start..].iter().copied().find(|key| *key != TOMBSTONE);
-        self.truncate(start + kept);
-        self.key[start..].fill(key.unwrap_or_default());
+        self.truncate(kept);
     }
 }
 

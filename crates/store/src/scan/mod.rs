@@ -2,8 +2,8 @@
 //!
 //! A snapshot is a stack of layers: runs, memtables and overlays. A scan has two steps.
 //!
-//! 1. Each layer is searched on its own for *hits*: the ranges of its entries that match a key (`search`). A
-//!    layer whose Bloom filter rules out every key is never opened.
+//! 1. Each layer is searched on its own for *hits*: the ranges of its entries that match a key (`search`). Keys
+//!    that a layer's Bloom filter rules out are left out first (`candidates`).
 //! 2. The hits are decoded in key order, straight into the caller's columns (`layer`). Where several layers have
 //!    the same key, their rows are appended oldest first. New terms have higher ids, so that is mostly their
 //!    order already, and only otherwise are the rows merged (`matches`).
@@ -11,6 +11,7 @@
 //! A caller that reads only the first columns, as a count does, can ask for [sums](Scan::sum_after). A block that no
 //! other layer overlaps then gives one row for each branch of its trie, and its entries are never decoded.
 
+mod candidates;
 mod layer;
 mod matches;
 mod search;
@@ -20,7 +21,6 @@ use std::sync::Arc;
 
 use hexad_model::{Id, Order, Result};
 use hexad_runtime::{Pool, Reservation};
-use smallvec::SmallVec;
 
 use crate::entry::Key;
 use crate::snapshot::View;
@@ -157,22 +157,20 @@ impl Scan {
         }
 
         let (start, mut has_tombstones) = (matches.len(), false);
-        let mut starts = SmallVec::<[usize; 16]>::new();
         for layer in layers.iter_mut().filter(|layer| layer.key() == key) {
-            let layer_start = matches.len();
-            has_tombstones |= layer.take_through(request, bound, matches)?;
-            if matches.len() > layer_start {
-                starts.push(layer_start);
+            let older = start..matches.len();
+            if layer.take_through(request, bound, matches)? {
+                has_tombstones |= matches.apply_tombstones(older.clone(), prefix_len);
             }
-        }
-        // From the youngest up, so that the many rows of the oldest are moved only once.
-        for pair in starts.windows(2).rev() {
-            if matches.compare(pair[1] - 1, pair[1], prefix_len).is_ge() {
-                matches.merge(pair[0]..pair[1], prefix_len, pair[0] == start, &mut self.buffers);
+            let is_interleaved = !older.is_empty()
+                && matches.len() > older.end
+                && matches.compare(older.end - 1, older.end, prefix_len).is_ge();
+            if is_interleaved {
+                matches.merge(older, prefix_len, &mut self.buffers);
             }
         }
         if has_tombstones {
-            matches.drop_tombstones(start, prefix_len);
+            matches.drop_tombstones(start, prefix_len, |_, _| {});
         }
         Ok(summed_entries)
     }
