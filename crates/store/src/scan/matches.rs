@@ -5,8 +5,6 @@ use std::ops::Range;
 
 use hexad_model::Id;
 
-use crate::entry::gallop;
-
 /// Stands in a row's `key` while layers are merged, if the row is a tombstone or one hides it. No caller ever sees it.
 pub(super) const TOMBSTONE: u32 = u32::MAX;
 
@@ -122,7 +120,7 @@ impl Matches {
         for newer in older.end..self.len() {
             let (from, id) = (next, self.columns[prefix_len][newer]);
             // The leading column nearly always decides, so the others are compared only on a tie.
-            next += leading[next..].iter().take_while(|older| **older < id).count();
+            next += count_below(&leading[next..], id);
             let mut is_replaced = false;
             while leading.get(next) == Some(&id) {
                 match self.compare(next, newer, prefix_len) {
@@ -148,48 +146,75 @@ impl Matches {
     /// were any such rows. They stay where they are, so that all layers' tombstones move the rest only once.
     pub(super) fn apply_tombstones(&mut self, older: Range<usize>, prefix_len: usize) -> bool {
         let (mut next, mut is_any_hidden) = (older.start, false);
-        self.drop_tombstones(older.end, prefix_len, |matches, tombstone| {
-            let leading = &matches.columns[prefix_len];
-            next += gallop(&leading[next..older.end], |id| *id < leading[tombstone]);
-            while next < older.end && matches.compare(next, tombstone, prefix_len).is_lt() {
+        let leading = &self.columns[prefix_len];
+        for tombstone in older.end..self.len() {
+            if self.key[tombstone] != TOMBSTONE {
+                continue;
+            }
+            let id = leading[tombstone];
+            next += count_below(&leading[next..older.end], id);
+            // The leading column nearly always decides, so the others are compared only on a tie.
+            while next < older.end && leading[next] == id {
+                let order = self.compare(next, tombstone, prefix_len);
+                if order.is_eq() {
+                    (self.key[next], is_any_hidden) = (TOMBSTONE, true);
+                }
+                if order.is_ge() {
+                    break;
+                }
                 next += 1;
             }
-            if next < older.end && matches.compare(next, tombstone, prefix_len).is_eq() {
-                (matches.key[next], is_any_hidden) = (TOMBSTONE, true);
-            }
-        });
+        }
+        self.drop_tombstones(older.end, prefix_len);
         is_any_hidden
     }
 
-    /// Removes the tombstones among the rows from `start` on, and calls `visit` with each before it goes.
-    pub(super) fn drop_tombstones(
-        &mut self,
-        start: usize,
-        prefix_len: usize,
-        mut visit: impl FnMut(&mut Self, usize),
-    ) {
-        let next_tombstone = |keys: &[u32], from: usize| {
-            from + keys[from..].iter().position(|key| *key == TOMBSTONE).unwrap_or(keys.len() - from)
+    /// Removes the tombstones among the rows from `start` on.
+    pub(super) fn drop_tombstones(&mut self, start: usize, prefix_len: usize) {
+        let keys = &mut self.key[start..];
+        let [a, b, c, d] = self.columns.each_mut().map(|column| column.get_mut(start..).unwrap_or_default());
+        let kept = match prefix_len {
+            0 => keep_live(keys, [a, b, c, d]),
+            1 => keep_live(keys, [b, c, d]),
+            2 => keep_live(keys, [c, d]),
+            _ => keep_live(keys, [d]),
         };
-        let mut tombstone = next_tombstone(&self.key, start);
-        let mut kept = tombstone;
-        while tombstone < self.len() {
-            visit(self, tombstone);
-            let rows = tombstone + 1..next_tombstone(&self.key, tombstone + 1);
-            if !rows.is_empty() {
-                self.key.copy_within(rows.clone(), kept);
-                self.columns[prefix_len..]
-                    .iter_mut()
-                    .for_each(|column| column.copy_within(rows.clone(), kept));
-            }
-            (kept, tombstone) = (kept + rows.len(), rows.end);
-        }
-        self.truncate(kept);
+        self.truncate(start + kept);
     }
 }
 
+/// How many of the sorted `ids` are below `limit`. It counts eight at a time without a branch, since the answer
+/// is mostly small and cannot be predicted.
+#[inline(always)]
+fn count_below(ids: &[Id], limit: Id) -> usize {
+    let whole = ids.as_chunks::<8>().0.iter().take_while(|eight| eight[7] < limit).count() * 8;
+    match ids[whole..].first_chunk::<8>() {
+        Some(eight) => whole + eight.iter().filter(|id| **id < limit).count(),
+        None => whole + ids[whole..].iter().filter(|id| **id < limit).count(),
+    }
+}
+
+/// Moves the rows that are not tombstones to the front, without a branch, and returns their number.
+#[inline(always)]
+fn keep_live<const N: usize>(keys: &mut [u32], columns: [&mut [Id]; N]) -> usize {
+    let (mut columns, mut kept) = (columns.map(|column| &mut column[..keys.len()]), 0);
+    for row in 0..keys.len() {
+        let (key, to) = (keys[row], kept.min(row));
+        keys[to] = key;
+        columns.iter_mut().for_each(|column| column[to] = column[row]);
+        kept += usize::from(key != TOMBSTONE);
+    }
+    kept
+}
+
 /// Replaces the values from `start` on with those at `rows`.
-fn gather<T: Copy>(column: &mut Vec<T>, start: usize, rows: &[u32], buffer: &mut Vec<T>) {
+fn gather<T: Copy + Eq>(column: &mut Vec<T>, start: usize, rows: &[u32], buffer: &mut Vec<T>) {
+    // Keys and graphs are mostly the same throughout, and comparing them is much faster than moving them.
+    let first = column[start];
+    if column[start..].chunks(32).all(|chunk| chunk.iter().fold(true, |same, value| same & (*value == first)))
+    {
+        return column.truncate(start + rows.len());
+    }
     buffer.clear();
     buffer.extend(rows.iter().map(|row| column[*row as usize]));
     column.truncate(start);

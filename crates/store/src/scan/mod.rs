@@ -170,7 +170,7 @@ impl Scan {
             }
         }
         if has_tombstones {
-            matches.drop_tombstones(start, prefix_len, |_, _| {});
+            matches.drop_tombstones(start, prefix_len);
         }
         Ok(summed_entries)
     }
