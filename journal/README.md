@@ -5,8 +5,8 @@ figures come from a machine that was busy with other work, or from single runs o
 
 **Storage**
 - [Term ids](ids.md), [the index format](index-format.md) and [the dictionary](dictionary.md)
-- [Seeking](seeking.md): the merge join of keys with a run
-- [Deltas, versions and compaction](compaction.md), and [half an hour of writes](ageing.md)
+- [Seeking](seeking.md): the merge join of keys with a run, and [scans that decode into columns and skip young layers](columnar-scans.md)
+- [Deltas, versions and compaction](compaction.md), [half an hour of writes](ageing.md), and [when writers wait for merges](backpressure.md)
 - [A shard that is larger than memory](larger-than-memory.md)
 - [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); and [replacing a graph with a write token](replacing-graphs.md)
 

@@ -52,3 +52,23 @@ Three loaders had left three full-sized runs in each ordering, and merges had ju
 What remains is still the kernel: nearly half of the busy time, for copying blocks out of the page cache and for requests of 4 kB to
 the device. A chain's sparse seeks take a block of 3 kB for ten entries. And a thread that waits for the disk runs no other query,
 which will matter on disks slower than these.
+
+## One cache: mapped files again
+
+A miss allocates, calls the kernel, copies and checksums 3 kB, so I built mapped files once more, in two ways (4f01634, removed in 553102d), and
+[replayed one node's calls](columnar-scans.md#how-i-measured) against each. The store had 480 MB and the node a budget of 200 MiB, so that 2.2 million
+block reads missed its cache. The operating system had all files in memory. I could not limit its page cache, so **nothing here waited for a disk**.
+
+| | reads, against the store before these changes | why not |
+| --- | --- | --- |
+| **reading into our cache** | 1.04 times as fast | kept |
+| mapped; copied and checked at every miss | 1.6 | A page fault cannot be started without waiting, so a group of 16 cold blocks is read one by one, on a thread that keeps its core. A bad sector needs a handler for SIGBUS. |
+| mapped; checked once, then read in place | 2.7 | The same, and bytes that change after their check are served: when a file is overwritten, or a page is evicted and comes back damaged. |
+
+The third breaks the promise that a node serves nothing from a corrupt file, so it only shows the most that could be gained. The second keeps that
+promise. But its gain is from the case that I could measure, and its losses are in the case that matters, where the kernel evicts and reads
+all the time. It should be tried again on a machine whose memory can be limited.
+
+A pool of reused buffers was not built, because the profile leaves it little. Of the reads' 40,000 samples, the kernel took over 21,000 to find and copy pages, checksums
+2,800, and clearing new buffers 950. Checksums now use the processor's widest instructions. With that, and with all runs in the new format,
+the first row is 1.17. **The target of twice the highest rate is not met by the store.**

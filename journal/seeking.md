@@ -59,7 +59,7 @@ writes (`measure live`: 7.8 million triples, 5% of them deletes), against the fr
 | exists, 100,000 keys | 29 | 38 |
 
 That is not "nearly free". There are no Bloom filters, because in POS they would seldom say no: new papers mention
-old compounds, so the young runs really do have matches. They might pay in PSO; I did not try.
+old compounds, so the young runs really do have matches. They might pay in PSO; I did not try [until later](columnar-scans.md).
 
 In the main job at 200 queries/s and 50,000 triples/s, six nodes on that one machine, the store was then 31% of
 the processor time, writing included. The search inside blocks was 9%, and finding blocks in directories 6%.
