@@ -49,16 +49,30 @@ impl Memtable {
                 let inserts = changes.inserts.iter().map(|change| (change, true));
                 deletes.chain(inserts).filter(|((of, _), _)| *of == side)
             };
-            let count = changed().count();
-            for order in side.orders() {
-                let entries = &mut indexes[order as usize];
-                entries.reserve_exact(count);
-                entries.extend(changed().map(|(&(_, quad), is_insert)| {
-                    Entry::new(order.key(quad).map(|id| id.0), commit, is_insert)
-                }));
-                entries.sort_unstable_by(Entry::order);
-                entries.dedup_by_key(|entry| entry.columns);
+            let (sorted_order, derived_orders) = match side {
+                Side::Subject => (Order::Spo, [Order::Sop, Order::Pso]),
+                Side::Object => (Order::Ops, [Order::Osp, Order::Pos]),
+            };
+            let mut sorted = Vec::with_capacity(changed().count());
+            sorted.extend(changed().map(|(&(_, quad), is_insert)| {
+                Entry::new(sorted_order.key(quad).map(|id| id.0), commit, is_insert)
+            }));
+            sorted.sort_unstable_by(Entry::order);
+            sorted.dedup_by_key(|entry| entry.columns);
+            // Each of the other two orderings swaps two neighbouring columns, which leaves far less to sort.
+            let swapped = |column: usize| {
+                let mut entries = sorted.clone();
+                entries.iter_mut().for_each(|entry| entry.columns.swap(column, column + 1));
+                entries
+            };
+            let (mut by_first, mut by_predicate) = (swapped(1), swapped(0));
+            for same_first in by_first.chunk_by_mut(|a, b| a.columns[0] == b.columns[0]) {
+                same_first.sort_by_key(|entry| entry.columns[1]);
             }
+            by_predicate.sort_by_key(|entry| entry.columns[0]);
+            indexes[sorted_order as usize] = sorted;
+            indexes[derived_orders[0] as usize] = by_first;
+            indexes[derived_orders[1] as usize] = by_predicate;
         }
         Self {
             first_commit: commit,
