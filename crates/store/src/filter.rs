@@ -10,6 +10,7 @@ use crate::entry::{Entry, Key, gallop, key_of};
 
 /// At least; sizes are powers of two. With four bits set for each key, 3% of the absent keys pass at most.
 const BITS_PER_KEY: usize = 8;
+const ADDED_AT_ONCE: usize = 64;
 
 /// The prefix lengths that an ordering's filter holds. A scan uses the longest that its keys cover.
 ///
@@ -58,7 +59,7 @@ impl Filter {
         size_of_val(&*self.words)
     }
 
-    /// Adds the keys of sorted `entries`. Setting a repeated key's bits again is cheaper than a branch.
+    /// Adds the keys of sorted `entries`.
     pub fn add(&mut self, order: Order, entries: &[Entry]) {
         if has_predicates(order) {
             let mut rest = entries;
@@ -67,11 +68,26 @@ impl Filter {
                 rest = &rest[gallop(rest, |entry| entry.columns[0] == first.columns[0])..];
             }
         }
-        for &len in prefix_lens(order) {
-            for hash in entries.iter().map(|entry| hash_prefix(&entry.key(), len)) {
-                self.insert(hash);
+        for entries in entries.chunks(ADDED_AT_ONCE) {
+            for len in prefix_lens(order) {
+                match len {
+                    1 => self.add_prefixes::<1>(entries),
+                    2 => self.add_prefixes::<2>(entries),
+                    _ => self.add_prefixes::<3>(entries),
+                }
             }
         }
+    }
+
+    /// Repeats are dropped first, without a branch. Setting the same word again at once would stall the processor.
+    fn add_prefixes<const LEN: usize>(&mut self, entries: &[Entry]) {
+        let (mut hashes, mut count, mut previous) = ([0; ADDED_AT_ONCE], 0, None);
+        for hash in entries.iter().map(|entry| hash_prefix(&entry.key(), LEN)) {
+            hashes[count] = hash;
+            count += usize::from(previous.replace(hash) != Some(hash));
+        }
+        hashes[..count].iter().for_each(|hash| self.prefetch(*hash));
+        hashes[..count].iter().for_each(|hash| self.insert(*hash));
     }
 
     #[inline]
