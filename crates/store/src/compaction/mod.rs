@@ -159,10 +159,13 @@ impl ShardStore {
         self.layers().runs.depth() > USUAL_RUNS_MAX
     }
 
-    /// How many more runs than usual flushes have left in the longest list. The runs of bulk loads are not counted:
-    /// however many there are, slowing the writers would not make them fewer.
+    /// How many more runs than usual flushes have left in the longest list. The runs of a bulk load are not counted,
+    /// nor is the flush that it forces: however many there are, slowing the writers would not make them fewer.
     pub fn flush_backlog(&self) -> usize {
-        let flushed = |files: Vec<&RunFile>| files.iter().filter(|file| file.name.adopted_at == 0).count();
+        let flushed = |files: Vec<&RunFile>| {
+            let is_loaded = |index: usize| files.get(index).is_some_and(|file| file.name.adopted_at != 0);
+            (0..files.len()).filter(|index| !is_loaded(*index) && !is_loaded(index + 1)).count()
+        };
         lists(&self.layers())
             .map(|(_, files)| flushed(files))
             .max()

@@ -71,7 +71,8 @@ fn the_runs_of_many_loads_are_no_backlog_of_flushes_and_are_merged_as_a_tree() {
     sim::run(0, async |world| {
         let env = world.start(1);
         let store = open(&env);
-        for commit in 1..=100 {
+        for commit in (2..=200).step_by(2) {
+            store.apply(commit - 1, &numbered_commit(commit, 1)).unwrap();
             let mut quads = Quads::default();
             quads.apply(&numbered_commit(commit, 200));
             store.adopt(commit, &stage(&env, &quads, &[]), None).unwrap();
@@ -79,14 +80,14 @@ fn the_runs_of_many_loads_are_no_backlog_of_flushes_and_are_merged_as_a_tree() {
         assert!(store.is_compaction_urgent() && store.flush_backlog() == 0);
 
         let (loaded_bytes, mut seen) = (store.disk_bytes(), BTreeMap::from_iter(store.checkpoint().files()));
-        store.set_horizon(100);
+        store.set_horizon(200);
         while store.compact_step().unwrap() {
             seen.extend(store.checkpoint().files());
         }
         let written_bytes = seen.values().sum::<u64>() - loaded_bytes;
         assert!(written_bytes < 3 * store.disk_bytes(), "{written_bytes} for {}", store.disk_bytes());
 
-        for commit in 101..=130 {
+        for commit in 201..=230 {
             store.apply(commit, &numbered_commit(commit, 10)).unwrap();
             store.flush().unwrap();
         }
