@@ -24,10 +24,10 @@ Trust the ratios: the times are about three times those of [a quiet machine](see
 | ids of one term | 6.0 | 6.4 | 0.9 |
 | **all reads** | 1,698 | 1,227 | **1.4** |
 | all reads, with 12% of the subjects deleted | 2,023 | 1,586 | 1.3 |
-| applying, in a later run | 507 | 511 | 1.0 |
-| flushing and merging | 1,308 | 1,560 | **0.84** |
+| applying, in a later run | 517 | 494 | 1.05 |
+| flushing and merging, in that run | 1,273 | 1,371 | **0.93** |
 
-So reads gained less than the twice that I aimed for, and the filters and the new encoding made writing dearer. That pays from about 50 queries/s on.
+So reads gained less than the twice that I aimed for, and the filters and the new encoding made flushing and merging a little dearer.
 
 ## What was kept
 
