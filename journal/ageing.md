@@ -55,3 +55,15 @@ about 1% of a core on each replica, and the extra merging costs about as much.
 
 "All paths" is exactly 1% of the mix. Of its 52 ms under `explain=analyze`, 18 were the joins and 34 were turning 63,000 rows into text.
 [Writing answers](result-writers.md#large-answers) has what was done about that.
+
+## Writes that keep the graph's size
+
+The target for these is a p99 of 1.15 times the first five minutes'. **It is not shown to be met.** I made one run, scaled down to 10 million triples, 37,500 written
+triples/s for four minutes, and 80 s of history. It was on a machine at a load of 140, where the six nodes got a core and a half. The p99 of its minutes was 280, 573 and 378 ms,
+and in the fourth 5% of the queries were refused and a write's p99 was 4.8 s. I could not tell how much of that was the other load, and how much was merges that
+[gave way](backpressure.md) for too long.
+
+The profile is more telling. Scans went from 1.8 to 2.5 times the time in `exec`, and from 10 to 15% of the whole. A deleted entry is still decoded, and so is its
+tombstone, until a merge with the oldest run after the history has passed them. Since that run, a tombstone marks the row that it hides instead of forcing a merge of the layers,
+which made no clear difference in a replay. What would help is less history: it is kept for as long as a query *may* run, and not as long as one does. That needs the oldest
+snapshot in use in the whole cluster, and recovery relies on the history too, so I did not build it.

@@ -18,8 +18,9 @@ for a tenth of the time that it had been so, and a writer obeyed any one replica
 | never pause, and let replicas lag | When all replicas are outrun, the log grows until they must be copied, and queries fail meanwhile. |
 | **ask a second replica** | No new message. With two of three behind, writers in the third zone do not pause. |
 
-**Merges run on threads of low priority,** which get about a ninth of a query's share of a busy core, so they cannot starve. With more than 24 runs in a
-list they run at the usual priority, because queries then gain more from the merge than they lose to it. I had
+**Merges run on threads of low priority,** which get about a ninth of a query's share of a busy core. With more than 8 runs in PSO or POS, or 16 in
+any list, they run at the usual priority, because queries then gain more from the merge than they lose to it. That limit was 24 at first, and I lowered it after
+[a run on an overloaded machine](ageing.md#writes-that-keep-the-graphs-size), without measuring again. I had
 [decided against this](ageing.md#merges-that-rest) for fear of the locks that a merge holds. It holds them only while it replaces the manifest.
 
 While reading the runs' sizes I also found that every flush was followed by one of a few kB. Commits that arrived during a flush saw the

@@ -34,6 +34,8 @@ const OVERDUE_PERCENT: u64 = 150;
 const DEAD_SHARE: u64 = 4;
 /// Merges that keep up leave fewer runs than this in a list.
 const USUAL_RUNS_MAX: usize = 24;
+/// In PSO and POS, which are merged more eagerly, they leave no more than this.
+const USUAL_JOINED_RUNS_MAX: usize = 8;
 const CLEARS_ALLOWED: u64 = 1000;
 /// A larger run is allowed more clears, so that each pays for rewriting no more than this.
 const ENTRIES_PER_CLEAR: u64 = 10_000;
@@ -154,9 +156,12 @@ impl ShardStore {
         })
     }
 
-    /// Whether a list has so many runs that scans suffer more from them than from a merge at full speed.
+    /// Whether a list has so many runs that scans suffer more from them than from a merge at full speed. That is
+    /// well before writers are slowed.
     pub fn is_compaction_urgent(&self) -> bool {
-        self.layers().runs.depth() > USUAL_RUNS_MAX
+        let runs = &self.layers().runs;
+        let joined_runs = runs.index(Order::Pso).len().max(runs.index(Order::Pos).len());
+        joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
     }
 
     /// How many more runs than usual flushes have left in the longest list. The runs of a bulk load are not counted,
