@@ -3,8 +3,8 @@
 **Problem.** After 99 loaders had filled a cluster, writes took 5 s for two minutes. A replica with more than 24 runs in a list asked writers to pause,
 for a tenth of the time that it had been so, and a writer obeyed any one replica. Three things were wrong with that.
 
-- **Each load adds a run, and no pause takes it away.** The backlog now counts only the runs that flushes made, and not the one
-  that each load forces, which my first version forgot. The pause is a millisecond times
+- **Each load adds a run, and no pause takes it away.** The backlog now counts only the runs since the last load. My first version counted all runs of flushes,
+  and forgot that each load forces one. The pause is a millisecond times
   the square of their number above 24. It follows the backlog rather than the clock, so it eases as soon as merging gains.
 - **One replica could slow everybody.** A writer that is asked to pause now asks another replica of the shard, and takes the shorter pause.
   That costs a round trip only while a replica is behind. Since nobody waits for a lone straggler, it must bound its own runs: 72 runs above the usual it stops

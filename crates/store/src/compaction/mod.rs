@@ -164,18 +164,15 @@ impl ShardStore {
         joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
     }
 
-    /// How many more runs than usual flushes have left in the longest list. The runs of a bulk load are not counted,
-    /// nor is the flush that it forces: however many there are, slowing the writers would not make them fewer.
+    /// How many more runs than usual the longest list has gained since the last bulk load that is not yet merged.
+    /// Each load adds a run and forces a flush, and slowing the writers would not make those fewer.
     pub fn flush_backlog(&self) -> usize {
-        let flushed = |files: Vec<&RunFile>| {
-            let is_loaded = |index: usize| files.get(index).is_some_and(|file| file.name.adopted_at != 0);
-            (0..files.len()).filter(|index| !is_loaded(*index) && !is_loaded(index + 1)).count()
-        };
-        lists(&self.layers())
-            .map(|(_, files)| flushed(files))
-            .max()
-            .unwrap_or(0)
-            .saturating_sub(USUAL_RUNS_MAX)
+        let layers = self.layers();
+        let names = layers.runs.iter().map(|run| run.file().name);
+        let last_loaded = names.filter(|name| name.adopted_at != 0).map(|name| name.number).max();
+        let later =
+            |files: Vec<&RunFile>| files.iter().filter(|file| Some(file.name.number) > last_loaded).count();
+        lists(&layers).map(|(_, files)| later(files)).max().unwrap_or(0).saturating_sub(USUAL_RUNS_MAX)
     }
 
     /// Does some milliseconds of the most urgent merge. False if there was nothing to do. An error abandons

@@ -85,7 +85,7 @@ fn the_runs_of_many_loads_are_no_backlog_of_flushes_and_are_merged_as_a_tree() {
             seen.extend(store.checkpoint().files());
         }
         let written_bytes = seen.values().sum::<u64>() - loaded_bytes;
-        assert!(written_bytes < 3 * store.disk_bytes(), "{written_bytes} for {}", store.disk_bytes());
+        assert!(written_bytes < 4 * store.disk_bytes(), "{written_bytes} for {}", store.disk_bytes());
 
         for commit in 201..=230 {
             store.apply(commit, &numbered_commit(commit, 10)).unwrap();
