@@ -308,3 +308,36 @@ async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> 
     let ids = ids.inspect_err(|error| replicas.report_corrupt(shard, error))?;
     Ok(Found { ids, absent_at, pause })
 }
+
+#[cfg(test)]
+mod tests {
+    use hexad_runtime::sim;
+
+    use super::*;
+    use crate::testing::TestCluster;
+
+    const PAUSE: Duration = Duration::from_secs(2);
+
+    #[test]
+    fn writers_pause_for_two_replicas_that_are_behind_but_not_for_one() {
+        sim::run(0, async |world| {
+            let cluster = TestCluster::start(&world, 3).await;
+            for behind in 1..=3 {
+                let node = cluster.node(behind);
+                let (env, replicas) = (node.env().clone(), node.replicas().clone());
+                node.env().net.handle(move |_, request: LookUp| {
+                    let found = answer(env.clone(), replicas.clone(), request);
+                    async move { Ok(Found { pause: PAUSE, ..found.await? }) }
+                });
+                let mut paused_writers = 0;
+                for writer in 1..=3 {
+                    let start = Instant::now();
+                    cluster.insert(writer, &[[&format!("<s{behind}{writer}"), "<p", "<o"]]).await.unwrap();
+                    paused_writers += u32::from(start.elapsed() >= PAUSE);
+                }
+                let expected = [0..=0, 1..=2, 3..=3][behind as usize - 1].clone();
+                assert!(expected.contains(&paused_writers), "{paused_writers} paused, with {behind} behind");
+            }
+        });
+    }
+}
