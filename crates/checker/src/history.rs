@@ -67,6 +67,7 @@ pub enum Promise {
     Timeout,
     Access,
     RefusesStrangers,
+    ReplacedCountsForNothing,
     /// Not the system's: the run did enough for its silence to mean something.
     Evidence,
 }
@@ -283,6 +284,8 @@ pub enum Due {
     OnlyErrors,
     /// As `Service`, while another cluster's nodes stand in for the struck ones. Those must answer nothing.
     Shunned,
+    /// The struck nodes would be a majority only if replaced processes counted. They must answer nothing.
+    Replaced,
     /// A 503 that names one of these shards, or else an answer that did not need them.
     Without(Vec<String>),
     /// A 503 that names one of these shards. The log has lost its quorum with them, so no other shard can serve.

@@ -19,6 +19,16 @@ pub enum Question {
     Triangles(Lane),
     /// The closure of the links from one place.
     Reach(Lane),
+    /// Three corners of each cycle of four links, duplicates kept.
+    Squares(Lane),
+    /// Every pair of places with a path of any length between them, including none.
+    Closure(Lane),
+    /// The closure of the links towards one place.
+    Ancestors(Lane),
+    /// Every cycle of three links, in all lanes.
+    AllTriangles,
+    /// How many places each place of any lane reaches.
+    AllReach,
     /// A large join: how many records are one link before each place.
     Fan(Lane),
     /// How many records of one kind each lane has.
@@ -65,7 +75,8 @@ impl Question {
         use Question::*;
         match self {
             Chains(lane) | Arrivals(lane) | Triangles(lane) | Reach(lane) | Fan(lane) => Scope::One(lane),
-            Kind(_) | Receipts | Everything => Scope::All,
+            Squares(lane) | Closure(lane) | Ancestors(lane) => Scope::One(lane),
+            Kind(_) | Receipts | Everything | AllTriangles | AllReach => Scope::All,
             Point(_) | Sorted | Concatenated | Explosion => Scope::Base,
             Tally | Tickets => Scope::Draws,
             Job | Export => Scope::MainJob,
@@ -108,6 +119,13 @@ impl Question {
                 format!("?a :on <{}>; :link ?b OPTIONAL {{ ?b :link ?c . ?c :link ?a }}", lane.iri())
             }
             Self::Reach(lane) => format!("<{}> :link+ ?a", lane.place_iri(0)),
+            Self::Squares(lane) => {
+                format!("?a :on <{}>; :link ?b . ?b :link ?c . ?c :link ?x . ?x :link ?a", lane.iri())
+            }
+            Self::Closure(lane) => format!("?a :on <{}>; :link* ?b", lane.iri()),
+            Self::Ancestors(lane) => format!("?a :link+ <{}>", lane.place_iri(0)),
+            Self::AllTriangles => "?a :link ?b . ?b :link ?c . ?c :link ?a".into(),
+            Self::AllReach => "SELECT ?a (COUNT(*) AS ?b) { ?a :link+ ?x } GROUP BY ?a".into(),
             Self::Fan(lane) => format!(
                 "SELECT ?a (COUNT(*) AS ?b) {{ ?r :in <{}>; :at ?x . ?x :link ?a }} GROUP BY ?a",
                 lane.iri()

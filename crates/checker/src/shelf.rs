@@ -17,12 +17,18 @@ use crate::lane::{NAMESPACE, iri};
 pub const TRIPLES_PER_ITEM: u64 = 3;
 /// Shelves of this many items or fewer are small.
 pub const SMALL_ITEMS: u64 = 400;
+/// The most items of a load that is sent as an ordinary write: 500 triples, with its receipt.
+const WRITTEN_LOAD_ITEMS: u64 = 166;
+const RELEASES_SUFFIX: &str = "-releases";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shelf {
     pub serial: u64,
     /// The most that one step adds. A large shelf takes turns at a bulk load of so many, and a `DROP`.
     pub items: u64,
+    /// It is filled mostly by `hexad load --replace`, with loads of all sizes.
+    #[serde(default)]
+    pub has_releases: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,9 +42,15 @@ pub enum Deed {
     /// `DROP` and `INSERT DATA` in one request.
     Refill,
     Load,
+    /// `hexad load --replace`.
+    Replace,
 }
 
 impl Deed {
+    pub fn is_load(self) -> bool {
+        matches!(self, Self::Load | Self::Replace)
+    }
+
     pub fn empties(self) -> bool {
         matches!(self, Self::Delete | Self::Clear | Self::Drop)
     }
@@ -46,16 +58,19 @@ impl Deed {
 
 impl Shelf {
     pub fn is_large(self) -> bool {
-        self.items > SMALL_ITEMS
+        self.items > SMALL_ITEMS && !self.has_releases
     }
 
     pub fn iri(self) -> String {
-        iri(format_args!("shelf-{}-{}", self.serial, self.items))
+        let suffix = if self.has_releases { RELEASES_SUFFIX } else { "" };
+        iri(format_args!("shelf-{}-{}{suffix}", self.serial, self.items))
     }
 
     pub fn from_iri(iri: &str) -> Option<Self> {
         let (serial, items) = iri.strip_prefix(NAMESPACE)?.strip_prefix("shelf-")?.split_once('-')?;
-        Some(Self { serial: serial.parse().ok()?, items: items.parse().ok()? })
+        let has_releases = items.ends_with(RELEASES_SUFFIX);
+        let items = items.trim_end_matches(RELEASES_SUFFIX).parse().ok()?;
+        Some(Self { serial: serial.parse().ok()?, items, has_releases })
     }
 
     fn hash(self, purpose: u64, version: u64) -> u64 {
@@ -66,6 +81,8 @@ impl Shelf {
     pub fn deed(self, version: u64) -> Deed {
         use Deed::*;
         let deeds: &[Deed] = match (self.is_large(), version.is_multiple_of(2)) {
+            (_, false) if self.has_releases => &[Replace, Replace, Load],
+            (_, true) if self.has_releases => &[Replace, Replace, Replace, Replace, Load, Post, Post, Drop],
             (true, false) => &[Load],
             (true, true) => &[Drop, Clear, Delete],
             (false, false) => &[Put, Post, Post, Refill],
@@ -76,8 +93,16 @@ impl Shelf {
 
     fn added(self, version: u64) -> Range<u64> {
         let first = self.hash(1, version) % (2 * self.items);
-        let count = if self.is_large() { self.items } else { 1 + self.hash(2, version) % self.items };
+        // Half of the releases are small loads, which take another path through the nodes.
+        let is_small = self.has_releases && self.hash(3, version).is_multiple_of(2);
+        let most = if is_small { WRITTEN_LOAD_ITEMS } else { self.items };
+        let count = if self.is_large() { self.items } else { 1 + self.hash(2, version) % most };
         first..first + count
+    }
+
+    /// Whether a load of this step is small enough to be sent as an ordinary write.
+    pub fn is_small_step(self, version: u64) -> bool {
+        self.added(version).count() as u64 <= WRITTEN_LOAD_ITEMS
     }
 
     /// The N-Triples that a step sends, unless it empties the shelf.
@@ -91,7 +116,7 @@ impl Shelf {
         let mut fillings = Vec::new();
         for version in (1..=version).rev().take_while(|&version| !self.deed(version).empties()) {
             fillings.push(self.added(version));
-            if matches!(self.deed(version), Deed::Put | Deed::Refill) {
+            if matches!(self.deed(version), Deed::Put | Deed::Refill | Deed::Replace) {
                 break;
             }
         }

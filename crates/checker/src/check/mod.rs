@@ -207,6 +207,14 @@ fn check_evidence(history: &History, verdict: &mut Verdict) {
             verdict.broken(Promise::Evidence, format!("{question:?} was not read after the last write"));
         }
     }
+    let is_of_cycles = |read: &Read| {
+        use Question::*;
+        matches!(read.question, Squares(_) | Closure(_) | Ancestors(_) | AllTriangles | AllReach)
+    };
+    if history.reads.iter().any(|read| is_of_cycles(read)) {
+        let count = history.served().filter(|(read, _)| is_of_cycles(read)).count();
+        verdict.require(format!("{count} cyclic joins and closures answered"), count > 0);
+    }
     let committed =
         || history.fates.iter().filter(|(_, fate)| fate.commit.is_some()).map(|(change, _)| change);
     let draws = committed().filter(|change| matches!(change, Change::Draw { .. })).count();

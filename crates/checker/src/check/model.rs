@@ -35,8 +35,21 @@ impl Model {
             }
             Question::Triangles(lane) => triangles(lane, &lane.links(version(lane))),
             Question::Reach(lane) => {
-                reach(&lane.links(version(lane))).into_iter().map(|to| lane.place_iri(to) + ",,").collect()
+                reach(&lane.links(version(lane)), 0).into_iter().map(|to| lane.place_iri(to) + ",,").collect()
             }
+            Question::Squares(lane) => cycle_rows(lane, version(lane), 4).collect(),
+            Question::Closure(lane) => closure(lane, version(lane)),
+            Question::Ancestors(lane) => {
+                let backwards = lane.links(version(lane)).into_iter().map(|(from, to)| (to, from)).collect();
+                reach(&backwards, 0).into_iter().map(|from| lane.place_iri(from) + ",,").collect()
+            }
+            Question::AllTriangles => {
+                versions.iter().flat_map(|(&lane, &at)| cycle_rows(lane, at, 3)).collect()
+            }
+            Question::AllReach => sums(versions.iter().flat_map(|(&lane, &at)| {
+                let links = lane.links(at);
+                (0..PLACES).map(move |from| (lane.place_iri(from), reach(&links, from).len() as u64))
+            })),
             Question::Fan(lane) => {
                 let at_place = self.totals(lane, version(lane)).at_place;
                 let links = lane.links(version(lane)).into_iter();
@@ -112,8 +125,38 @@ fn triangles(lane: Lane, links: &Links) -> Digest {
     rows
 }
 
-fn reach(links: &Links) -> BTreeSet<u64> {
-    let (mut reached, mut frontier) = (BTreeSet::new(), vec![0]);
+/// The corners of every closed walk of `length` links, in order.
+fn cycles(links: &Links, length: usize) -> Vec<Vec<u64>> {
+    let mut walks: Vec<Vec<u64>> = (0..PLACES).map(|place| vec![place]).collect();
+    for _ in 1..length {
+        let longer = |walk: &Vec<u64>| {
+            Vec::from_iter(onward(links, walk[walk.len() - 1]).map(|to| [walk, &[to][..]].concat()))
+        };
+        walks = walks.iter().flat_map(longer).collect();
+    }
+    walks.retain(|walk| links.contains(&(walk[length - 1], walk[0])));
+    walks
+}
+
+/// The first three corners of each, as rows.
+fn cycle_rows(lane: Lane, version: u64, length: usize) -> impl Iterator<Item = String> {
+    let row = move |walk: Vec<u64>| [0, 1, 2].map(|corner| lane.place_iri(walk[corner])).join(",");
+    cycles(&lane.links(version), length).into_iter().map(row)
+}
+
+fn closure(lane: Lane, version: u64) -> Digest {
+    let links = lane.links(version);
+    let rows = |from| {
+        let mut reached = reach(&links, from);
+        reached.insert(from);
+        reached.into_iter().map(move |to| format!("{},{},", lane.place_iri(from), lane.place_iri(to)))
+    };
+    // A lane has no places until its first step.
+    (0..if version == 0 { 0 } else { PLACES }).flat_map(rows).collect()
+}
+
+fn reach(links: &Links, start: u64) -> BTreeSet<u64> {
+    let (mut reached, mut frontier) = (BTreeSet::new(), vec![start]);
     while let Some(from) = frontier.pop() {
         frontier.extend(onward(links, from).filter(|&to| reached.insert(to)));
     }

@@ -49,6 +49,15 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
                         .broken(Promise::RefusesStrangers, format!("{call:?} succeeded in another cluster"));
                 }
             }
+            Due::Replaced => {
+                let answered = history.served().map(|(read, _)| &read.call).chain(&writes);
+                for call in
+                    answered.filter(|call| window.struck.contains(&call.node) && is_within(window, call))
+                {
+                    let evidence = format!("{call:?} succeeded with the vote of a replaced process");
+                    verdict.broken(Promise::ReplacedCountsForNothing, evidence);
+                }
+            }
             Due::Reads
                 if reads_us == window.end_us - window.start_us || timed && reads_us > OUTAGE_MAX_US =>
             {

@@ -45,6 +45,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         steps.check_doubt(shelf, verdict);
     }
     check_evidence(history, verdict);
+    check_release_evidence(history, verdict);
 }
 
 fn check_answer(
@@ -119,8 +120,7 @@ fn check_evidence(history: &History, verdict: &mut Verdict) {
         verdict.notes.push(format!("steps of shelves acknowledged: {deeds:?}"));
     }
 
-    let is_load =
-        |change| matches!(change, Change::Shelve { shelf, version } if shelf.deed(version) == Deed::Load);
+    let is_load = |change| matches!(change, Change::Shelve { shelf, version } if shelf.is_large() && shelf.deed(version) == Deed::Load);
     let loads: Vec<_> = history.writes.iter().filter(|write| is_load(write.change)).collect();
     if !loads.is_empty() {
         let struck: Vec<_> = loads.iter().filter(|load| history.meets_a_fault(load.call)).collect();
@@ -131,5 +131,25 @@ fn check_evidence(history: &History, verdict: &mut Verdict) {
             struck.len()
         );
         verdict.require(what, committed > 0);
+    }
+}
+
+/// If graphs were replaced at all, both a small and a larger release must have committed.
+fn check_release_evidence(history: &History, verdict: &mut Verdict) {
+    let (mut tried, mut small, mut larger, mut struck) = (0, 0, 0, 0);
+    for write in &history.writes {
+        let Change::Shelve { shelf, version } = write.change else { continue };
+        if shelf.deed(version) == Deed::Replace {
+            tried += 1;
+            struck += usize::from(history.meets_a_fault(write.call));
+            let committed = if shelf.is_small_step(version) { &mut small } else { &mut larger };
+            *committed += usize::from(write.reply.is_ok());
+        }
+    }
+    if tried > 0 {
+        let what = format!(
+            "{tried} releases, of which {struck} were in flight as a fault began; {small} small and {larger} larger ones committed"
+        );
+        verdict.require(what, small > 0 && larger > 0);
     }
 }

@@ -1,6 +1,7 @@
 //! A local cluster, driven by `hexad cluster` and by signals.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -26,6 +27,9 @@ pub const SETTINGS: [&str; 7] = [
     "--set=scrub_bytes_per_second=10000000",
 ];
 
+/// The history tells a replacement from the process that it replaces by adding a multiple of this to its number.
+const REPLACEMENT_STRIDE: NodeId = 1000;
+
 #[derive(Debug, Clone, Deserialize)]
 pub struct Node {
     pub id: NodeId,
@@ -43,6 +47,10 @@ impl Node {
     pub fn endpoint(&self) -> Endpoint {
         Endpoint { node: self.id, url: self.http.clone() }
     }
+
+    fn http_host(&self) -> &str {
+        self.http.trim_start_matches("http://").split(':').next().unwrap_or_default()
+    }
 }
 
 pub struct Cluster {
@@ -52,6 +60,7 @@ pub struct Cluster {
     recorder: Arc<Recorder>,
     /// Counting those that were retired.
     nodes_ever: usize,
+    replacements: NodeId,
     living: Arc<Mutex<BTreeMap<NodeId, Process>>>,
 }
 
@@ -63,7 +72,15 @@ struct Process {
 impl Cluster {
     pub fn new(binary: &Path, dir: PathBuf, budget_mib: u64, recorder: Arc<Recorder>) -> Self {
         let budget_bytes = budget_mib << 20;
-        Self { binary: binary.into(), dir, budget_bytes, recorder, nodes_ever: 0, living: Arc::default() }
+        Self {
+            binary: binary.into(),
+            dir,
+            budget_bytes,
+            recorder,
+            nodes_ever: 0,
+            replacements: 0,
+            living: Arc::default(),
+        }
     }
 
     pub fn grow(&mut self, more: usize, flags: &[&str]) -> Result<()> {
@@ -109,6 +126,52 @@ impl Cluster {
         let mut command = Command::new("setpriv");
         command.args(["--bounding-set", dropped, "--inh-caps", dropped]).arg(&self.binary);
         run(command.args(["cluster", "up", "--only", &ids.join(","), "--dir"]).arg(&self.dir)).map(drop)
+    }
+
+    /// Plans a second process for each of these nodes, as if on a new machine: at other addresses, and on the folder that
+    /// `folder_of` names. Each gets a number of its own, by which `kill` and the history know it.
+    pub fn replacements(
+        &mut self,
+        nodes: &[Node],
+        folder_of: impl Fn(&Node) -> PathBuf,
+    ) -> Result<Vec<Node>> {
+        self.replacements += 1;
+        let replace = |old: &Node| {
+            Ok(Node {
+                id: old.id + self.replacements * REPLACEMENT_STRIDE,
+                address: elsewhere(&old.address)?,
+                http: old.http.replace(old.http_host(), &elsewhere(old.http_host())?),
+                data_dir: folder_of(old),
+                ..old.clone()
+            })
+        };
+        nodes.iter().map(replace).collect()
+    }
+
+    /// Only the replacements are given a cluster file with their addresses.
+    pub fn start_replacements(&self, nodes: &[Node], replacements: &[Node]) -> Result<()> {
+        let mut settings = std::fs::read_to_string(self.dir.join("cluster.toml"))?;
+        for (old, new) in nodes.iter().zip(replacements) {
+            for (from, to) in [(&*old.address, &*new.address), (old.http_host(), new.http_host())] {
+                settings = settings.replace(&format!("{from:?}"), &format!("{to:?}"));
+            }
+        }
+        let file = self.dir.join("replacements.toml");
+        std::fs::write(&file, settings)?;
+        for (old, new) in nodes.iter().zip(replacements) {
+            let mut child = Command::new(&self.binary)
+                .args(["node", &format!("--id={}", old.id), "--config"])
+                .args([&file, Path::new("--dir"), &new.data_dir])
+                .stderr(std::fs::File::create(self.log_of(new))?)
+                .spawn()?;
+            self.watch_process(new.id, child.id(), false);
+            std::thread::spawn(move || child.wait());
+        }
+        Ok(())
+    }
+
+    pub fn log_of(&self, node: &Node) -> PathBuf {
+        self.dir.join(format!("logs/{}.log", node.id))
     }
 
     pub fn kill(&self, nodes: &[Node]) -> Result<()> {
@@ -176,19 +239,29 @@ impl Cluster {
             if self.living.lock().get(&node.id).is_some_and(|process| process.pid == pid) {
                 continue;
             }
-            self.living.lock().insert(node.id, Process { pid, may_end });
-            let (recorder, living, budget_bytes) =
-                (self.recorder.clone(), self.living.clone(), self.budget_bytes);
-            std::thread::spawn(move || {
-                memory::watch(&recorder, node.id, pid, budget_bytes);
-                if living.lock().get(&node.id).is_some_and(|process| process.pid == pid && !process.may_end) {
-                    let what = format!("node {} still runs at {} us", node.id, recorder.now_us());
-                    recorder.observe(Promise::Memory, what, false);
-                }
-            });
+            self.watch_process(node.id, pid, may_end);
         }
         Ok(())
     }
+
+    fn watch_process(&self, id: NodeId, pid: u32, may_end: bool) {
+        self.living.lock().insert(id, Process { pid, may_end });
+        let (recorder, living, budget_bytes) =
+            (self.recorder.clone(), self.living.clone(), self.budget_bytes);
+        std::thread::spawn(move || {
+            memory::watch(&recorder, id, pid, budget_bytes);
+            if living.lock().get(&id).is_some_and(|process| process.pid == pid && !process.may_end) {
+                let what = format!("node {id} still runs at {} us", recorder.now_us());
+                recorder.observe(Promise::Memory, what, false);
+            }
+        });
+    }
+}
+
+/// Another loopback address, which no local node has.
+fn elsewhere(address: &str) -> Result<String> {
+    let [a, b, c, d] = address.parse::<Ipv4Addr>()?.octets();
+    Ok(Ipv4Addr::new(a, b + 64, c, d).to_string())
 }
 
 /// A process that has ended by itself is reported by its watcher.

@@ -31,7 +31,7 @@ pub struct Options {
     /// A new folder, for the history and the nodes' logs
     #[arg(long)]
     pub dir: PathBuf,
-    /// Sets (short, outages, disks, changes, all, operations, large) or single faults (kill:leader, hard-case …), with commas
+    /// Sets (short, outages, disks, changes, all, operations, takeovers, large) or single faults (kill:leader, hard-case …), with commas
     #[arg(long, default_value = "all")]
     pub faults: String,
     #[arg(long, default_value_t = 6)]

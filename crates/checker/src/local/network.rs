@@ -8,6 +8,8 @@ use anyhow::Result;
 use super::cluster::Node;
 use super::run;
 
+const HEAL: &str = "add table ip checker; delete table ip checker";
+
 #[derive(Debug, Clone, Copy)]
 pub enum Cut {
     /// Every packet. TCP soon stalls in the other direction too, for want of acknowledgements.
@@ -20,7 +22,6 @@ pub enum Cut {
 
 pub fn cut(from: &[Node], to: &[Node], how: Cut) -> Result<()> {
     let (Some(node), Some(_)) = (from.first(), to.first()) else { return Ok(()) };
-    let addresses = |nodes: &[Node]| nodes.iter().map(|node| &*node.address).collect::<Vec<_>>().join(", ");
     let condition = match how {
         Cut::Packets => String::new(),
         Cut::Calls => format!("tcp dport {}", node.http.rsplit(':').next().unwrap_or_default()),
@@ -43,8 +44,21 @@ pub fn cut_machine(peer_ports: RangeInclusive<u32>, how: Cut) -> Result<()> {
     nft(&format!("table ip checker {{ chain cuts {{ type filter hook input priority 0; {rules}; }}; }}"))
 }
 
+/// Puts one partition in the place of all other cuts, in a single step.
+pub fn repartition(some: &[Node], rest: &[Node]) -> Result<()> {
+    let rule = |from, to| format!("ip saddr {{ {} }} ip daddr {{ {} }} drop", addresses(from), addresses(to));
+    let rules = format!("{}; {}", rule(some, rest), rule(rest, some));
+    nft(&format!(
+        "{HEAL}; table ip checker {{ chain cuts {{ type filter hook input priority 0; {rules}; }}; }}"
+    ))
+}
+
+fn addresses(nodes: &[Node]) -> String {
+    nodes.iter().map(|node| &*node.address).collect::<Vec<_>>().join(", ")
+}
+
 pub fn heal() -> Result<()> {
-    nft("add table ip checker; delete table ip checker")
+    nft(HEAL)
 }
 
 fn nft(script: &str) -> Result<()> {

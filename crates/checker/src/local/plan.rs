@@ -84,6 +84,14 @@ pub enum Kind {
     RecoverDamaged,
     /// Thousands of connections whose requests never end.
     Flood,
+    /// Frozen nodes are replaced at other addresses, and then wake on the far side of a partition.
+    Replace,
+    /// Exactly half of six voters stop, and the others go on by `hexad cluster resume --confirm-stopped`.
+    ResumeHalf,
+    /// Two zones are lost for good, and a node of the third had been cut off.
+    RecoverLagging,
+    /// Each zone gets a second copy and gives it up again, both during storms.
+    Copies,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -117,11 +125,14 @@ const CHANGES: &str =
 const OPERATIONS: &str = "cold-start:node,cold-start:leader,restart-in-outage:zone,restart-in-outage:leader-zone,\
     resume:zone,resume:leader-zone,found-again:zone,namesake:zone,unreadable:leader,unreadable:zone,unreadable:all,\
     unreadable:all,recover-damaged,flood:leader";
+/// Voters that are replaced or left behind. It needs six voters.
+const TAKEOVERS: &str = "replace:leader,replace:zone,replace:leader-zone,resume-half:zone,resume-half:leader-zone,\
+    recover-lagging:node,recover-lagging:leader";
 /// Some of each, for clusters so large that all of them would take too long.
 const LARGE: &str = "kill:leader-zone,pause:node,pause:zone,cut:leader,cut:leader-zone,no-calls-in:zone,mute:node,\
     kill:all,wipe:zone,corrupt:node,hard-case,lose-shard,stormy-split,stormy-move,disk-storm:zone,storm";
 
-/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all`, `operations` and `large`.
+/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all`, `operations`, `takeovers` and `large`.
 /// The seed shuffles them.
 pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
     let sets = names.split(',').flat_map(|name| match name {
@@ -130,6 +141,7 @@ pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
         "disks" => vec![DISKS],
         "changes" => vec![CHANGES],
         "operations" => vec![OPERATIONS],
+        "takeovers" => vec![TAKEOVERS],
         "large" => vec![LARGE],
         "all" => vec![OUTAGES, DISKS, CHANGES],
         _ => vec![name],

@@ -65,7 +65,7 @@ impl Request {
                 "DROP SILENT GRAPH <{graph}>; INSERT DATA {{ GRAPH <{graph}> {{\n{}}} }}",
                 shelf.filling(version)
             )),
-            Deed::Load => unreachable!("that is a command"),
+            Deed::Load | Deed::Replace => unreachable!("that is a command"),
         }
     }
 }

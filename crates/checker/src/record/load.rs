@@ -1,35 +1,41 @@
-//! Bulk loads, by `hexad load`. Each is the one step of a lane of its own, or fills a large shelf.
+//! Bulk loads, by `hexad load`. Each is the one step of a lane of its own, or fills a shelf.
 
 use std::io::Write as _;
-use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
+use super::Clients;
 use super::client::Endpoint;
-use crate::history::{Call, Change, Event, Failure, Recorder, Write};
+use crate::history::{Call, Change, Event, Failure, Write};
 use crate::lane::turtle;
+use crate::shelf::Deed;
 
-/// The command is killed if it has not ended after `allowed`.
+/// The command is killed if it has not ended after `allowed`. A `token` takes the place of the administrator's.
 pub fn load(
-    recorder: &Recorder,
-    binary: &Path,
+    clients: &Clients,
     to: &Endpoint,
     change: Change,
+    token: Option<&str>,
     allowed: Duration,
 ) -> Result<Result<u64, Failure>> {
-    let (text, graph) = match change {
-        Change::Step { lane, version } => (turtle(&lane.step(version).inserts), None),
+    let (text, flags) = match change {
+        Change::Step { lane, version } => (turtle(&lane.step(version).inserts), Vec::new()),
         Change::Shelve { shelf, version } => {
-            (shelf.filling(version), Some(format!("--graph={}", shelf.iri())))
+            let mut flags = vec![format!("--graph={}", shelf.iri())];
+            flags.extend((shelf.deed(version) == Deed::Replace).then(|| "--replace".into()));
+            (shelf.filling(version), flags)
         }
         _ => unreachable!("nothing else is loaded in bulk"),
     };
+    let _permit = clients.load_permits.read();
+    let recorder = clients.recorder;
     let start_us = recorder.now_us();
-    let mut child = Command::new(binary)
+    let mut child = Command::new(&clients.options.binary)
         .args(["load", "--format=ttl", "--threads=2", "--memory=128MiB", "--endpoint", &to.url])
-        .args(graph)
+        .args(flags)
+        .envs(token.map(|token| ("HEXAD_TOKEN", token)))
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())

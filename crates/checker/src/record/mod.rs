@@ -9,6 +9,7 @@
 pub mod client;
 mod clocks;
 pub mod copies;
+mod cycles;
 pub mod load;
 pub mod memory;
 mod rivals;
@@ -23,7 +24,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::prelude::*;
 use sha2::{Digest as _, Sha256};
 
@@ -91,6 +92,10 @@ pub enum Also {
     Tokens,
     /// Conditional writes to one graph, and different updates with one idempotency key
     Rivals,
+    /// Graphs that `hexad load --replace` replaces, with small and larger loads
+    Releases,
+    /// Cyclic joins and closures of links that keep changing
+    Cycles,
 }
 
 impl Also {
@@ -105,6 +110,12 @@ impl Also {
             Self::LateKeys => vec![|user| user.resend_late()],
             Self::Tokens => vec![|user| user.try_tokens()],
             Self::Rivals => vec![swap, swap, swap, |user| user.reuse_keys()],
+            Self::Releases => {
+                vec![|user| user.publish_releases(false), |user| user.publish_releases(true), |user| {
+                    user.read_releases()
+                }]
+            }
+            Self::Cycles => vec![|user| user.ask_about_cycles()],
         }
     }
 }
@@ -133,6 +144,8 @@ pub struct Clients<'a> {
     pub dir: &'a Path,
     pub endpoints: Mutex<Vec<Endpoint>>,
     pub is_job_loaded: AtomicBool,
+    /// Each bulk load holds it for reading, so a fault can keep loads out by holding it for writing.
+    pub load_permits: RwLock<()>,
     /// Roaming clients mostly keep away from a node that has just failed them, or the load would collapse.
     failed_at: Mutex<BTreeMap<NodeId, Instant>>,
     busy_lanes: Mutex<Vec<Lane>>,
@@ -157,6 +170,7 @@ impl<'a> Clients<'a> {
             dir,
             endpoints: Mutex::new(endpoints),
             is_job_loaded: AtomicBool::new(options.main_job.triples.is_none()),
+            load_permits: RwLock::default(),
             failed_at: Mutex::default(),
             busy_lanes: Mutex::new(vec![Lane::BASE]),
             shelves: Mutex::default(),
@@ -171,7 +185,7 @@ impl<'a> Clients<'a> {
     pub fn run(&self, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
         let first = self.endpoints.lock()[0].clone();
         let base = Change::Step { lane: Lane::BASE, version: 1 };
-        let loaded = load::load(self.recorder, &self.options.binary, &first, base, PATIENCE)?;
+        let loaded = load::load(self, &first, base, None, PATIENCE)?;
         ensure!(loaded.is_ok(), "the first bulk load failed");
         let (mut seeds, began) = (StdRng::seed_from_u64(self.options.seed), Instant::now());
         let outcome = thread::scope(|scope| {
@@ -353,7 +367,7 @@ impl User<'_> {
                 if is_cut { usual.mul_f64(self.random.random_range(0.3..1.0)) } else { 3 * PROBE_TIMEOUT };
             let (to, began) = (self.choose_node(), Instant::now());
             let change = Change::Step { lane, version: 1 };
-            let loaded = load::load(self.all.recorder, &self.all.options.binary, &to, change, allowed);
+            let loaded = load::load(self.all, &to, change, None, allowed);
             if loaded.expect("the binary ran before").is_ok() {
                 usual = began.elapsed();
                 eventually(Duration::from_secs(4), || self.all.stopped.load(Relaxed));
@@ -373,10 +387,13 @@ impl User<'_> {
         }
     }
 
-    fn small_question(&mut self) -> Question {
+    fn recent_lane(&mut self) -> Lane {
         let lanes = self.all.busy_lanes.lock();
-        let lane =
-            *lanes[lanes.len().saturating_sub(BUSY_LANES_READ)..].choose(&mut self.random).expect("the base");
+        *lanes[lanes.len().saturating_sub(BUSY_LANES_READ)..].choose(&mut self.random).expect("the base")
+    }
+
+    fn small_question(&mut self) -> Question {
+        let lane = self.recent_lane();
         let shapes = [Question::Chains, Question::Arrivals, Question::Triangles, Question::Reach];
         shapes[self.random.random_range(0..shapes.len())](lane)
     }

@@ -1,4 +1,4 @@
-//! The clients of [shelves](crate::shelf): the Graph Store Protocol, `CLEAR`, `DROP`, and large bulk loads.
+//! The clients of [shelves](crate::shelf): the Graph Store Protocol, `CLEAR`, `DROP`, bulk loads and releases.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -7,15 +7,17 @@ use rand::prelude::*;
 
 use super::client::Endpoint;
 use super::{Clients, PATIENCE, User, eventually, load};
-use crate::history::{Change, Failure, Promise};
+use crate::history::{Change, Failure, Promise, Role};
 use crate::question::Question;
 use crate::shelf::{Deed, SMALL_ITEMS, Shelf, TRIPLES_PER_ITEM};
 
 const SHELVES_READ: usize = 4;
+/// Enough for loads on both sides of 10,000 triples, beyond which a load waits for a split.
+const RELEASE_ITEMS: u64 = 5_000;
 
 impl Clients<'_> {
-    fn new_shelf(&self, items: u64) -> Shelf {
-        let shelf = Shelf { serial: self.serial.fetch_add(1, Relaxed), items };
+    fn new_shelf(&self, items: u64, has_releases: bool) -> Shelf {
+        let shelf = Shelf { serial: self.serial.fetch_add(1, Relaxed), items, has_releases };
         self.shelves.lock().push(shelf);
         shelf
     }
@@ -38,7 +40,7 @@ impl Clients<'_> {
 impl User<'_> {
     pub(super) fn keep_small_shelves(&mut self) {
         while self.goes_on() {
-            let shelf = self.all.new_shelf(SMALL_ITEMS);
+            let shelf = self.all.new_shelf(SMALL_ITEMS, false);
             let mut resendable = Vec::new();
             for version in 1.. {
                 let (change, sent_at) = (Change::Shelve { shelf, version }, Instant::now());
@@ -56,7 +58,7 @@ impl User<'_> {
     pub(super) fn keep_large_shelves(&mut self) {
         self.all.wait_for_the_main_jobs_graph();
         while self.goes_on() {
-            let shelf = self.all.new_shelf(self.all.options.load_triples / TRIPLES_PER_ITEM);
+            let shelf = self.all.new_shelf(self.all.options.load_triples / TRIPLES_PER_ITEM, false);
             for version in 1.. {
                 let change = Change::Shelve { shelf, version };
                 let is_done = match shelf.deed(version) {
@@ -74,7 +76,7 @@ impl User<'_> {
     fn load_and_read_back(&mut self, shelf: Shelf, change: Change) -> bool {
         loop {
             let to = self.choose_node();
-            let reply = load::load(self.all.recorder, &self.all.options.binary, &to, change, PATIENCE);
+            let reply = load::load(self.all, &to, change, None, PATIENCE);
             match reply.expect("the binary ran before") {
                 Ok(_) => break,
                 Err(failure) if failure.promises_no_change() && self.goes_on() => {}
@@ -85,13 +87,53 @@ impl User<'_> {
         true
     }
 
+    /// Replaces graphs with `hexad load`. One load in ten is killed on the way, which leaves its graph in doubt.
+    /// If the cluster has tokens, `is_confined` makes it use one of the `write` role.
+    pub(super) fn publish_releases(&mut self, is_confined: bool) {
+        let mut token = None;
+        while is_confined && self.all.options.token().is_some() && token.is_none() && self.goes_on() {
+            token = self.all.create_token(&self.choose_node(), Role::Write).ok().map(|(_, token)| token);
+        }
+        let mut usual = Duration::from_secs(1);
+        while self.goes_on() {
+            let (shelf, mut version) = (self.all.new_shelf(RELEASE_ITEMS, true), 1);
+            while self.goes_on() {
+                let change = Change::Shelve { shelf, version };
+                if shelf.deed(version).is_load() {
+                    let is_cut = self.random.random_bool(0.1);
+                    let allowed =
+                        if is_cut { usual.mul_f64(self.random.random_range(0.3..1.0)) } else { PATIENCE };
+                    let (to, began) = (self.choose_node(), Instant::now());
+                    match load::load(self.all, &to, change, token.as_deref(), allowed)
+                        .expect("the binary ran before")
+                    {
+                        Ok(_) => usual = began.elapsed(),
+                        Err(failure) if failure.promises_no_change() => continue,
+                        Err(_) => break,
+                    }
+                } else if !self.settle(change, true) {
+                    break;
+                }
+                version += 1;
+            }
+        }
+    }
+
     pub(super) fn read_shelves(&mut self, large: bool) {
+        self.read_latest(|shelf| shelf.is_large() == large && !shelf.has_releases);
+    }
+
+    pub(super) fn read_releases(&mut self) {
+        self.read_latest(|shelf| shelf.has_releases);
+    }
+
+    fn read_latest(&mut self, is_wanted: impl Fn(&Shelf) -> bool) {
         while self.goes_on() {
             let mut shelves = self.all.shelves.lock().clone();
-            shelves.retain(|shelf| shelf.is_large() == large);
+            shelves.retain(&is_wanted);
             let latest = &shelves[shelves.len().saturating_sub(SHELVES_READ)..];
             let Some(&shelf) = latest.choose(&mut self.random) else { continue };
-            let question = match large {
+            let question = match shelf.is_large() {
                 true => Question::Tagged(shelf, self.random.random_range(9..11)),
                 false if self.random.random() => Question::Tagged(shelf, self.random.random_range(0..2)),
                 false => Question::Shelf(shelf),

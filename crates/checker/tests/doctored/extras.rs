@@ -7,12 +7,12 @@ use hexad_checker::shelf::{self, Deed, SMALL_ITEMS};
 
 use super::*;
 
-const SHELF: Shelf = Shelf { serial: 1, items: SMALL_ITEMS };
-const LARGE: Shelf = Shelf { serial: 2, items: SMALL_ITEMS + 1 };
+const SHELF: Shelf = Shelf { serial: 1, items: SMALL_ITEMS, has_releases: false };
+const LARGE: Shelf = Shelf { serial: 2, items: SMALL_ITEMS + 1, has_releases: false };
 
 impl Store {
     /// Does to the graph's text what the request says, so the checker's model of shelves is tested too.
-    fn apply_to(&mut self, shelf: Shelf) -> Change {
+    pub(super) fn apply_to(&mut self, shelf: Shelf) -> Change {
         self.commit += 1;
         let (version, lines) = self.shelves.entry(shelf).or_default();
         *version += 1;
@@ -27,7 +27,7 @@ impl Store {
         Change::Shelve { shelf, version: *version }
     }
 
-    fn shelve(&mut self, shelf: Shelf) {
+    pub(super) fn shelve(&mut self, shelf: Shelf) {
         let change = self.apply_to(shelf);
         self.reply(change, Ok(self.commit));
     }
@@ -43,18 +43,18 @@ impl Store {
         }
     }
 
-    fn lines(&mut self, shelf: Shelf) -> &mut BTreeSet<String> {
+    pub(super) fn lines(&mut self, shelf: Shelf) -> &mut BTreeSet<String> {
         &mut self.shelves.entry(shelf).or_default().1
     }
 
-    fn fetch(&mut self, shelf: Shelf) {
+    pub(super) fn fetch(&mut self, shelf: Shelf) {
         let mut rows = Digest::default();
         self.lines(shelf).iter().for_each(|line| shelf::add_line(&mut rows, line));
         let answer = Answer { commit: self.commit, numbers: Vec::new(), rows };
         self.tell(Question::Shelf(shelf), if rows.count > 0 { Ok(answer) } else { Err(status(404, "")) });
     }
 
-    fn quads(&self) -> Vec<String> {
+    pub(super) fn quads(&self) -> Vec<String> {
         let mut triples = Vec::<Triple>::new();
         for (lane, &last) in &self.versions {
             for step in (1..=last).map(|version| lane.step(version)) {
@@ -86,7 +86,7 @@ impl Store {
         quads
     }
 
-    fn copy(&mut self, means: Means, quads: &[String], commit: u64) {
+    pub(super) fn copy(&mut self, means: Means, quads: &[String], commit: u64) {
         let (call, shelves): (_, Vec<_>) = (self.call(), self.shelves.keys().copied().collect());
         let parts =
             copies::sort(quads.join("\n").as_bytes()).map(|all| all.into_reads(call, commit, &shelves));

@@ -2,6 +2,7 @@
 //! that it breaks.
 
 mod extras;
+mod releases;
 mod rivals;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -450,4 +451,57 @@ fn a_node_that_finds_no_way_round_a_cut_link_is_caught() {
     };
     assert_eq!(detour(1), []);
     assert_eq!(detour(0), [Promise::Available]);
+}
+
+#[test]
+fn an_answer_that_needs_a_replaced_process_is_caught() {
+    let ask = |node, is_write: bool| {
+        broken(|store| {
+            store.during(Due::Replaced, |store| {
+                let call = Call { node, ..store.call() };
+                let event = if is_write {
+                    Event::Write(Write { call, change: store.apply(LANE), reply: Ok(store.commit) })
+                } else {
+                    Event::Read(Read {
+                        call,
+                        question: Question::Tally,
+                        reply: Ok(store.answer(Question::Tally)),
+                    })
+                };
+                store.events.push(event);
+            })
+        })
+    };
+    for is_write in [false, true] {
+        assert_eq!(ask(1, is_write), []);
+        assert_eq!(ask(2, is_write), [Promise::ReplacedCountsForNothing]);
+    }
+}
+
+#[test]
+fn two_sides_of_a_partition_that_both_commit_are_caught() {
+    let fork = |store: &mut Store| {
+        store.step(LANE);
+        store.reply(Change::Step { lane: OTHER, version: 5 }, Ok(store.commit));
+    };
+    assert_eq!(broken(fork), [Promise::Durable, Promise::Serializable]);
+}
+
+#[test]
+fn a_cyclic_join_or_a_closure_of_another_snapshot_is_caught() {
+    let shapes = [Question::Squares, Question::Closure, Question::Ancestors].map(|of| of(LANE));
+    for question in shapes.into_iter().chain([Question::AllTriangles, Question::AllReach]) {
+        let torn = |store: &mut Store| {
+            let old = store.answer(question).rows;
+            let has_changed = (0..100).any(|_| {
+                store.step(LANE);
+                store.answer(question).rows != old
+            });
+            assert!(has_changed, "{question:?}");
+            store.read_doctored(question, |answer| answer.rows = old);
+        };
+        assert_eq!(broken(|store| store.read(question)), [], "{question:?}");
+        assert_eq!(broken(torn), [Promise::Exact], "{question:?}");
+        assert_eq!(broken(|store| store.tell(question, Err(status(422, "")))), [Promise::Evidence]);
+    }
 }

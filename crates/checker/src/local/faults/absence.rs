@@ -116,7 +116,7 @@ impl Nemesis<'_> {
     }
 
     /// A voter that was away for long has lost its vote, and gets it back a little after it is ready.
-    fn wait_for_voters(&self, count: usize) -> Result<Vec<Node>> {
+    pub(super) fn wait_for_voters(&self, count: usize) -> Result<Vec<Node>> {
         let has_all = |nodes: Vec<Node>| nodes.iter().filter(|node| node.voter).count() == count;
         ensure!(eventually(PATIENCE, || self.cluster.nodes().is_ok_and(has_all)), "there are {count} voters");
         self.settle()

@@ -148,15 +148,18 @@ impl Nemesis<'_> {
             }
             self.cluster.kill(&[&lost[..], &b].concat())?;
         }
+        self.recover_from(&b[0].zone, &blow.all)
+    }
+
+    /// Recovers a stopped cluster from one zone's folders, and starts the other zones on empty ones.
+    pub(super) fn recover_from(&self, zone: &str, all: &[Node]) -> Result<()> {
+        let lost: Vec<_> = all.iter().filter(|node| node.zone != zone).collect();
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
-        let said = run(self
-            .cluster
-            .hexad()
-            .args(["recover", "--zone", &b[0].zone, "--dir"])
-            .arg(self.cluster.dir()))?;
+        let said =
+            run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(self.cluster.dir()))?;
         eprint!("{said}");
         lost.iter().try_for_each(|node| disk::mount(&node.data_dir))?;
-        self.cluster.start(&blow.all)?;
+        self.cluster.start(all)?;
         // The cluster is in a new epoch, and would rightly refuse the old images.
         self.take_images(&self.settle()?, "first")
     }

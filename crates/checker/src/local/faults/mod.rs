@@ -9,6 +9,7 @@ mod disks;
 mod flood;
 mod mistakes;
 mod storm;
+mod takeovers;
 
 use std::path::PathBuf;
 use std::thread::{self, sleep};
@@ -184,6 +185,10 @@ impl Nemesis<'_> {
             Kind::Unreadable => self.unreadable(blow),
             Kind::RecoverDamaged => self.recover_damaged(blow),
             Kind::Flood => self.flood(blow),
+            Kind::Replace => self.replace(blow),
+            Kind::ResumeHalf => self.resume_half(blow),
+            Kind::RecoverLagging => self.recover_lagging(blow),
+            Kind::Copies => self.change_copies(blow),
         }
     }
 
@@ -317,6 +322,28 @@ impl Nemesis<'_> {
             sleep(Duration::from_millis(self.random.random_range(20..500)));
             self.storm(blow)
         })
+    }
+
+    /// The command may lose its node in the storm, so it is repeated afterwards. While there are two copies, they
+    /// must also survive the loss of disks.
+    fn change_copies(&mut self, blow: &Blow) -> Result<()> {
+        for count in ["2", "1"] {
+            let mut command = self.cluster.hexad();
+            command.args(["cluster", "copies", count, "--endpoint", &blow.struck[0].http]);
+            thread::scope(|scope| {
+                scope.spawn(|| run(&mut command).ok());
+                sleep(Duration::from_millis(self.random.random_range(20..500)));
+                self.storm(blow)
+            })?;
+            self.settle()?;
+            run(&mut command)?;
+            if count == "2" {
+                for kind in [Kind::Pause, Kind::Wipe, Kind::RollBack, Kind::HardCase] {
+                    self.inflict(Fault { kind, ..blow.fault })?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn hogs(&mut self, blow: &Blow) -> Result<()> {
