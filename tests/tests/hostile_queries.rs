@@ -73,6 +73,19 @@ fn groups_that_grow_within_one_batch_are_counted() {
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 }
 
+/// The same query under the default quota, which cannot end it before all of its groups have been made.
+#[test]
+fn groups_that_grow_within_one_batch_stay_within_the_budget_to_the_end() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    insert_numbers(&cluster, 500);
+    let query = "SELECT ?s (GROUP_CONCAT(?v) AS ?all) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
+    let reply = cluster.query_request(1, query).parameter("timeout", "600").send();
+    assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
+    assert_eq!(reply.status, 200);
+    let text_bytes: usize = (0..500).map(|n| 250_000 * (n.to_string().len() + 1) - 1).sum();
+    assert!(reply.body.len() > text_bytes, "{} bytes", reply.body.len());
+}
+
 /// The query is short, and builds a pattern of 128 KiB that takes about 60 MB to compile, on each thread at once.
 #[test]
 fn compiling_a_regular_expression_is_counted() {
@@ -221,6 +234,12 @@ fn a_long_text_in_every_row_for_a_service_is_counted() {
     // With `RAND()`, all the rows must go in one request.
     let query = "ASK { <a> <text> ?t . ?s <v> ?v SERVICE <self> { ?s ?v ?t FILTER(RAND() < 2) } }";
     assert_copies_are_counted(builder, query, 422);
+}
+
+#[test]
+fn a_long_text_in_every_row_is_counted_when_a_service_gets_several_requests() {
+    let builder = Cluster::builder().set("http.services", "['http://127.0.0.1:{port}/sparql']");
+    assert_copies_are_counted(builder, "ASK { <a> <text> ?t . ?s <v> ?v SERVICE <self> { ?s ?v ?t } }", 200);
 }
 
 /// The first twentieth of the scan gives a quarter of what may be spilled, and the rest gives nothing.
