@@ -328,6 +328,8 @@ pub(crate) struct FindTerms {
 pub(crate) struct Estimate {
     pub target: Target,
     pub prefixes: Vec<(Order, Vec<Id>)>,
+    /// If set, only the entries whose next column is in one of these ranges count.
+    pub within: Option<Vec<std::ops::Range<Id>>>,
 }
 
 /// Calls for a head to make within its cell.

@@ -16,7 +16,7 @@ mod value;
 pub use aggregate::{Accumulator, AggregateKind};
 pub use eval::{Context, Evaluator, Math, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope, operands};
-pub use ordinal::{compare_ids, ordinal};
+pub use ordinal::{compare_ids, ordinal, ranges_within};
 pub use parse::{
     DEPTH_MAX, Reserve, leaves_a_choice, parse_query, parse_query_within, parse_update, parse_update_within,
     service_text, unbound_endpoint, variables,

@@ -3,8 +3,11 @@
 //! Filters, `MIN`, `MAX` and top-k try this first, and fall back on the general rules for any other term.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
-use hexad_model::{Id, Inline};
+use hexad_model::{Id, Inline, TermKind};
+
+use crate::Comparison;
 
 /// An inline decimal has at most this many fraction digits.
 const SCALE_MAX: usize = 15;
@@ -63,6 +66,59 @@ pub fn compare_ids(a: Id, b: Id) -> Option<Ordering> {
     are_comparable.then(|| ours.cmp(&theirs))
 }
 
+/// Sorted, disjoint ranges that hold the id of every stored term that passes all the comparisons with constants.
+/// `None` if no constant has an [`ordinal`].
+pub fn ranges_within(bounds: impl Iterator<Item = (Comparison, Id)>) -> Option<Vec<Range<Id>>> {
+    let (mut least, mut most, mut sample) = (-DATES, 2 * DATES, None);
+    for (comparison, id, value) in bounds.filter_map(|(comparison, id)| Some((comparison, id, ordinal(id)?)))
+    {
+        if !comparison.holds(Ordering::Less) {
+            least = least.max(value);
+        }
+        if !comparison.holds(Ordering::Greater) {
+            most = most.min(value);
+        }
+        // Only terms of its kind pass. If the constants are of different kinds then none does, and any range will do.
+        sample = Some(id);
+    }
+    let sample = sample?;
+    // The ids with this tag whose payloads, without their `low_bits`, lie between two values.
+    let ids = |tag: u64, low_bits: u32, least: i128, most: i128| {
+        let id = |value: i128| {
+            let payload = value.clamp(0, 1 << (Id::PAYLOAD_BITS - low_bits)) as u64;
+            Id((tag << Id::PAYLOAD_BITS) + (payload << low_bits))
+        };
+        id(least)..id(most + 1)
+    };
+    // A literal in the dictionary can be any kind of number or date.
+    let mut ranges =
+        vec![Id::stored(TermKind::Literal, 0, 0)..Id::from_parts(TermKind::Literal as u64 + 1, 0)];
+    match Inline::from_id(sample)? {
+        Inline::Date { .. } => ranges.push(ids(sample.tag(), 0, least - DATES, most - DATES)),
+        Inline::DateTime { .. } => ranges.push(ids(sample.tag(), 1, least - DATE_TIMES, most - DATE_TIMES)),
+        _ => {
+            let numbers = |zero: Id, low_bits: u32, unit: i64| {
+                let (bias, unit) = (i128::from(zero.payload() >> low_bits), i128::from(unit));
+                ids(zero.tag(), low_bits, bias + least.div_euclid(unit), bias + most.div_euclid(unit))
+            };
+            ranges.push(numbers(Inline::Integer(0).id()?, 0, UNITS[0]));
+            // Decimals sort by their digits and then by their scale, so each scale has its own range.
+            let zero = Inline::Decimal { digits: 0, scale: 0 }.id()?;
+            ranges.extend(UNITS.map(|unit| numbers(zero, (SCALE_MAX + 1).ilog2(), unit)));
+        }
+    }
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, kept| {
+        let overlaps = next.start <= kept.end;
+        if overlaps {
+            kept.end = kept.end.max(next.end);
+        }
+        overlaps
+    });
+    Some(ranges)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -87,6 +143,21 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn the_ranges_hold_every_value_that_passes(value in inline(), bounds in proptest::collection::vec((0..5usize, inline()), 1..3)) {
+            use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual};
+            let comparison = |index: usize| [Equal, Less, LessOrEqual, Greater, GreaterOrEqual][index];
+            let passes = bounds.iter().all(|&(index, bound)| {
+                let order = Meaning::of_inline(value).compare(&Meaning::of_inline(bound)).flatten();
+                order.is_some_and(|order| comparison(index).holds(order))
+            });
+            let ranges = ranges_within(bounds.iter().map(|&(index, bound)| (comparison(index), bound.id().unwrap())));
+            if let Some(ranges) = ranges {
+                assert!(ranges.is_sorted_by(|a, b| a.end < b.start));
+                assert!(!passes || ranges.iter().any(|range| range.contains(&value.id().unwrap())));
+            }
+        }
 
         #[test]
         fn ids_compare_as_their_terms_do(a in inline(), b in inline()) {

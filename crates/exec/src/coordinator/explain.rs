@@ -153,7 +153,8 @@ impl Coordinator<'_> {
         };
         match op {
             Op::Match(pattern) => {
-                format!("merge {:?} {}", pattern.order, pattern.places.map(place_text).join(" "))
+                let verb = if pattern.within.is_some() { "seek a range of" } else { "merge" };
+                format!("{verb} {:?} {}", pattern.order, pattern.places.map(place_text).join(" "))
             }
             Op::Join(join) => {
                 let kind = match join.kind {

@@ -7,6 +7,7 @@ use hexad_sparql::Expr;
 
 use super::fragment::FILTER_CAP_FACTOR;
 use super::pushdown::{Pushdown, Reach};
+use super::range::Seeks;
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
 use super::{Coordinator, Fragment, RequiredProperties};
@@ -40,6 +41,7 @@ struct Progress<'a> {
     filters: Vec<(&'a Expr, VarSet)>,
     /// All that the `filters` read.
     filtered: VarSet,
+    seeks: Seeks,
     /// In a very large group: the parts that the planner has not been shown yet, with the next one last. So the
     /// cost of a step does not grow with the group.
     backlog: Vec<(Part<'a>, Atom)>,
@@ -61,7 +63,15 @@ impl Part<'_> {
 impl<'a> Progress<'a> {
     fn new(parts: Vec<Part<'a>>, atoms: Vec<Atom>, filters: Vec<(&'a Expr, VarSet)>) -> Self {
         let filtered = read_by(&filters);
-        Self { parts, atoms, filters, filtered, backlog: Vec::new(), backlog_vars: Vec::new() }
+        Self {
+            parts,
+            atoms,
+            filters,
+            filtered,
+            seeks: Seeks::default(),
+            backlog: Vec::new(),
+            backlog_vars: Vec::new(),
+        }
     }
 
     /// Moves all the parts to the backlog, if there are more than can be planned together.
@@ -270,10 +280,15 @@ impl Coordinator<'_> {
             later.extend(filters.iter().flat_map(|(_, read)| read.iter()));
         }
 
-        let atoms = self.atoms(group, &members, required.ranked_by, !input.is_unit()).await?;
+        let mut atoms = self.atoms(group, &members, required.ranked_by, !input.is_unit()).await?;
+        let seeks = if input.is_unit() {
+            Box::pin(self.count_ranges(group, &mut atoms)).await?
+        } else {
+            Seeks::default()
+        };
         let parts =
             group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
-        let mut progress = Progress::new(parts, atoms, filters);
+        let mut progress = Progress { seeks, ..Progress::new(parts, atoms, filters) };
         if !input.is_unit() || progress.parts.is_empty() {
             progress.atoms.push(Atom::given(input.rows, &input.vars.to_vec()));
             progress.parts.push(Part::Gone);
@@ -449,7 +464,12 @@ impl Coordinator<'_> {
             && is_new(triple.object)
             && (!is_read(triple.subject) || progress.filters.iter().any(reads_object_text))
             && is_read(triple.object);
-        let side = if lists_objects { Side::Object } else { side_of(triple, step.side, &fragment.certain) };
+        let objects = progress.seeks.objects_of(triple).filter(|_| fragment.is_unit());
+        let side = if lists_objects || objects.is_some() {
+            Side::Object
+        } else {
+            side_of(triple, step.side, &fragment.certain)
+        };
         let was_at = fragment.site();
         let is_object_later =
             |part: &Part<'_>| matches!(part, Part::Triple(other) if other.object == triple.subject);
@@ -468,7 +488,8 @@ impl Coordinator<'_> {
         if fan_out > EXPANSION_MIN && !fragment.vars.is_subset(&triple.vars().collect()) {
             fragment = fragment.combine(required.counted);
         }
-        let mut fragment = Fragment { rows, ..self.match_here(fragment, triple, side, &after).await? };
+        let mut fragment =
+            Fragment { rows, ..self.match_here(fragment, triple, side, objects, &after).await? };
         for column in progress.atoms[part].columns.iter().filter(|column| after.vars.contains(column.var)) {
             fragment.limit_values(column.var, column.distinct);
         }

@@ -6,7 +6,7 @@
 //!
 //! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
 //! places each one. `correlate` has `OPTIONAL`, `EXISTS`, `MINUS` and `SERVICE`, `equality` the joins on `=`,
-//! `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
+//! `range` turns comparisons into seeks, `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
 
@@ -24,6 +24,7 @@ mod fragment;
 mod group;
 mod moves;
 mod pushdown;
+mod range;
 mod replicate;
 mod stage;
 mod star;

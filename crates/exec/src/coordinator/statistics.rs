@@ -163,6 +163,7 @@ impl Coordinator<'_> {
                 Estimate {
                     target: self.context.target(shard),
                     prefixes: ranges.iter().map(prefix).collect(),
+                    within: None,
                 },
             )
         });

@@ -1,5 +1,7 @@
 //! Joins a fragment with one triple pattern: moves the rows to the index entries, and picks the ordering.
 
+use std::ops::Range;
+
 use futures::future::BoxFuture;
 use hexad_model::{HubState, Id, Order, Result, Side};
 use hexad_plan::{Graph, Slot, Triple, VarSet};
@@ -36,7 +38,7 @@ impl Coordinator<'_> {
             }
             let side = side_of(triple, side, &fragment.certain);
             let fragment = self.approach(fragment, triple, side, false, &before).await?;
-            self.match_here(fragment, triple, side, required).await
+            self.match_here(fragment, triple, side, None, required).await
         })
     }
 
@@ -63,18 +65,19 @@ impl Coordinator<'_> {
         }
     }
 
-    /// The rows have approached the pattern.
+    /// The rows have approached the pattern. `objects` confines a scan of the object side to some ranges.
     pub(super) async fn match_here(
         &mut self,
         fragment: Fragment,
         triple: &Triple,
         side: Side,
+        objects: Option<Vec<Range<Id>>>,
         required: &RequiredProperties,
     ) -> Result<Fragment> {
         if fragment.is_empty() {
             return Ok(fragment);
         }
-        let mut pattern = self.pattern(triple, side, &fragment.certain);
+        let mut pattern = Match { within: objects, ..self.pattern(triple, side, &fragment.certain) };
         // A scan of everything for its predicates reads them in order.
         if let (Order::Spo, [subject @ Place::Free(var), predicate, object]) = (pattern.order, pattern.places)
             && !required.vars.contains(var)
@@ -156,8 +159,23 @@ impl Coordinator<'_> {
             Graph::Named(slot) => (self.named_graphs.clone(), Some(self.place_of(slot, bound))),
         };
         let merged = graph.is_none() && !matches!(&graphs, Graphs::Among(graphs) if graphs.len() <= 1);
+        // A subject has few triples, and so has an object that is not a hub.
+        let is_open = |place: Place| matches!(place, Place::Free(_));
+        let may_be_long = is_open(places[0])
+            && !matches!(places[1], Place::Bound(_))
+            && (is_open(places[2]) || matches!(places[2], Place::Const(object) if self.is_hub(object)));
         let places = order.positions().map(|position| places[position]);
-        Match { order, places, graphs, merged, graph, dropped: Vec::new(), counted: true }
+        Match {
+            order,
+            places,
+            graphs,
+            merged,
+            graph,
+            dropped: Vec::new(),
+            counted: true,
+            within: None,
+            may_be_long,
+        }
     }
 }
 

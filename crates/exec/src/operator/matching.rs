@@ -4,11 +4,13 @@
 //! one forward pass that skips what lies between them. A star is a series of these on one key: the rows
 //! stay sorted, and each pattern sees only the keys that survived the one before.
 
+use std::ops;
+
 use async_stream::try_stream;
 use futures::TryStreamExt;
 use hexad_model::{Id, Order, Result};
 use hexad_plan::Var;
-use hexad_store::Matches;
+use hexad_store::{Estimate, Matches, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
@@ -32,6 +34,10 @@ pub(crate) struct Match {
     pub dropped: Vec<Var>,
     /// Whether the number of times that a row occurs matters.
     pub counted: bool,
+    /// For a pattern without bound variables: the sorted ranges of its first free column to which it is confined.
+    pub within: Option<Vec<ops::Range<Id>>>,
+    /// Whether it is a scan that may be long enough to be worth cutting into key ranges.
+    pub may_be_long: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +76,19 @@ impl Match {
         self.places.iter().take_while(|place| !matches!(place, Place::Free(_))).count()
     }
 
+    /// The constants that it begins with.
+    pub fn constant_prefix(&self) -> Vec<Id> {
+        self.places
+            .iter()
+            .map_while(|place| if let Place::Const(id) = place { Some(*id) } else { None })
+            .collect()
+    }
+
+    /// About how many entries it reads, if it has no bound variable.
+    pub fn entries(&self, context: &Context) -> Result<u64> {
+        Ok(estimate(context.snapshot(), self.order, &self.constant_prefix(), self.within.as_deref())?.entries)
+    }
+
     /// The variables that it binds, each with its column in the index.
     pub fn free(&self) -> impl Iterator<Item = (usize, Var)> {
         let places = self.places.into_iter().chain(self.graph).enumerate();
@@ -94,6 +113,23 @@ impl Match {
     }
 }
 
+/// Counts the entries under `prefix`, or only those whose next column is `within` some ranges.
+pub(crate) fn estimate(
+    snapshot: &Snapshot,
+    order: Order,
+    prefix: &[Id],
+    within: Option<&[ops::Range<Id>]>,
+) -> Result<Estimate> {
+    let Some(ranges) = within.filter(|_| prefix.len() < 3) else { return snapshot.estimate(order, prefix) };
+    let mut total = Estimate::default();
+    for range in ranges {
+        let part = snapshot.estimate_range(order, prefix, range.clone())?;
+        total.entries += part.entries;
+        total.distinct_next += part.distinct_next;
+    }
+    Ok(total)
+}
+
 /// It reads at most `rows_wanted` entries for each batch that it gives.
 pub(super) fn join_index<'a>(
     context: &'a Context,
@@ -116,13 +152,23 @@ pub(super) fn join_index<'a>(
             let (keys, groups) = Groups::of(&batch, pattern);
             let (batch, groups) = groups.merge_equal_rows(batch, pattern)?;
             let mut counts = vec![0; if only_counts { keys.len() } else { 0 }];
-            let mut range = Range::of(&batch, &keys);
-            let mut scan = context.snapshot().scan(pattern.order, pattern.prefix_len(), keys);
+            let mut range = batch.columns.is_empty().then(Progress::default);
+            let mut scans = match &pattern.within {
+                None => vec![context.snapshot().scan(pattern.order, pattern.prefix_len(), keys)],
+                Some(ranges) => {
+                    let scan = |range: &ops::Range<Id>| context.snapshot().scan_range(pattern.order, &keys[0][..pattern.prefix_len()], range.clone());
+                    ranges.iter().rev().map(scan).collect()
+                }
+            };
             if let Some(columns) = pattern.columns_before_sums().filter(|_| range.is_some()) {
-                scan.sum_after(columns);
+                scans.iter_mut().for_each(|scan| scan.sum_after(columns));
             }
             let (mut rows_max, mut previous) = (context.batch_rows(batch.len).min(rows_wanted), None);
-            while scan.next(&mut matches, rows_max)? {
+            while let Some(scan) = scans.last_mut() {
+                if !scan.next(&mut matches, rows_max)? {
+                    scans.pop();
+                    continue;
+                }
                 let (read, quads) = (matches.len(), matches.quads());
                 context.pace(read.max(quads / SUMMED_QUADS_PER_ROW)).await?;
                 // A scan that fills a batch is likely to go on for many more.
@@ -141,7 +187,7 @@ pub(super) fn join_index<'a>(
                     let mut pairs = Pairs { groups: &groups, keys: &matches.key, next: 0, skip: 0 };
                     while let Some((rows, entries)) = pairs.next(context.batch_rows(matches.len())) {
                         context.pace(rows.len()).await?;
-                        yield extended(&batch, pattern, &matches, &rows, &entries)?;
+                        yield extended(&batch, pattern, &matches, &rows, entries.as_deref())?;
                     }
                 }
                 if was_full {
@@ -155,23 +201,19 @@ pub(super) fn join_index<'a>(
     })
 }
 
-/// The range of an index that a pipeline starts from. How much of it is read tells how far on the task is.
-struct Range {
-    key: [Id; 3],
+/// How much has been read of the range of an index that a pipeline starts from, which tells how far on the task is.
+#[derive(Default)]
+struct Progress {
     read_entries: u64,
     /// Looked up only if the range turns out to be long.
     all_entries: Option<u64>,
 }
 
-impl Range {
-    fn of(batch: &Batch, keys: &[[Id; 3]]) -> Option<Self> {
-        batch.columns.is_empty().then(|| Self { key: keys[0], read_entries: 0, all_entries: None })
-    }
-
+impl Progress {
     fn note_read(&mut self, context: &Context, pattern: &Match, entries: usize) -> Result<()> {
         let all_entries = match self.all_entries {
             Some(entries) => entries,
-            None => context.snapshot().estimate(pattern.order, &self.key[..pattern.prefix_len()])?.entries,
+            None => pattern.entries(context)?,
         };
         (self.read_entries, self.all_entries) = (self.read_entries + entries as u64, Some(all_entries));
         context.note_progress(self.read_entries, all_entries);
@@ -278,16 +320,14 @@ struct Pairs<'a> {
 }
 
 impl Pairs<'_> {
-    fn next(&mut self, pairs_max: usize) -> Option<(Vec<u32>, Vec<u32>)> {
+    /// The row and the entry of each pair. The entries are left out if they are simply all of them, in order.
+    fn next(&mut self, pairs_max: usize) -> Option<(Vec<u32>, Option<Vec<u32>>)> {
         if self.next == self.keys.len() {
             return None;
         }
         if self.groups.starts.len() == self.groups.rows.len() + 1 {
-            let entries = std::mem::replace(&mut self.next, self.keys.len()) as u32..self.keys.len() as u32;
-            return Some((
-                self.keys.iter().map(|&key| self.groups.rows[key as usize]).collect(),
-                entries.collect(),
-            ));
+            self.next = self.keys.len();
+            return Some((self.keys.iter().map(|&key| self.groups.rows[key as usize]).collect(), None));
         }
         let (mut rows, mut entries) =
             (Vec::with_capacity(self.keys.len()), Vec::with_capacity(self.keys.len()));
@@ -301,7 +341,7 @@ impl Pairs<'_> {
             (self.next, self.skip) =
                 if taken == group.len() { (self.next + 1, 0) } else { (self.next, self.skip + taken) };
         }
-        Some((rows, entries))
+        Some((rows, Some(entries)))
     }
 }
 
@@ -310,10 +350,12 @@ fn extended(
     pattern: &Match,
     matches: &Matches,
     rows: &[u32],
-    entries: &[u32],
+    entries: Option<&[u32]>,
 ) -> Result<Batch> {
     let gather = |column: usize| {
-        entries.iter().map(|&entry| matches.columns[column][entry as usize]).collect::<Vec<_>>()
+        let ids = &matches.columns[column];
+        entries
+            .map_or_else(|| ids.clone(), |entries| entries.iter().map(|&entry| ids[entry as usize]).collect())
     };
     let mut output = batch.take_without(rows, &pattern.dropped);
     for (column, var) in pattern.free().filter(|(_, var)| !pattern.dropped.contains(var)) {
@@ -322,8 +364,9 @@ fn extended(
         }
     }
     if pattern.counted && !matches.times.is_empty() {
-        let weight = |(row, &entry)| multiply(output.weight(row), matches.times[entry as usize]);
-        output.weights = Some(entries.iter().enumerate().map(weight).collect::<Result<_>>()?);
+        let entry = |row: usize| entries.map_or(row, |entries| entries[row] as usize);
+        let weight = |row| multiply(output.weight(row), matches.times[entry(row)]);
+        output.weights = Some((0..rows.len()).map(weight).collect::<Result<_>>()?);
     }
     let Some(Place::Bound(var)) = pattern.graph else { return Ok(output) };
     let (wanted, found) = (batch.column(var), gather(3));

@@ -26,7 +26,7 @@ pub(crate) use self::graph::{
     number_of, read_visited,
 };
 pub(crate) use self::join::{Join, JoinKind};
-pub(crate) use self::matching::{Graphs, Match, Place};
+pub(crate) use self::matching::{Graphs, Match, Place, estimate};
 pub(crate) use self::rank::Ranking;
 pub(crate) use self::reduce::{Fold, Function, Reduce};
 pub(crate) use self::service::Call;
@@ -134,7 +134,7 @@ impl Op {
     }
 
     /// Whether how many rows it gives for a row depends on the row. A reduction says so itself, once it merges any.
-    fn is_uneven(&self) -> bool {
+    pub fn is_uneven(&self) -> bool {
         match self {
             Self::Match(pattern) => pattern.places.iter().any(|place| matches!(place, Place::Bound(_))),
             Self::Join(join) => !join.keys.is_empty(),
@@ -171,6 +171,12 @@ impl Op {
                 | Self::Reduce(Reduce { fold: Fold::Nothing | Fold::Weights, .. })
         )
     }
+}
+
+/// How many ids a pipeline holds at once for each row of its batch size, if no row has more than `width` columns.
+pub(crate) fn ids_per_row(ops: &[Op], width: usize) -> usize {
+    // The source and the exchange each hold a batch too.
+    (width + 1) * (ops.len() + 2) + ops.iter().map(Op::scratch_ids).sum::<usize>()
 }
 
 /// `last_rows` is the size of batch that suits whoever reads the output.

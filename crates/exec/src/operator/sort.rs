@@ -84,7 +84,10 @@ pub(super) fn with_keys<'a>(
                     let order = by_note(&best);
                     best = best.take(&order[..top.min(order.len())]);
                     if let Some(ids) = ranked_by.and_then(|var| best.get(var)).filter(|ids| ids.len() == top) {
-                        *context.top_threshold.lock() = ids.last().and_then(|id| ordinal(*id));
+                        // The slices of one task share the threshold, and the strictest of theirs holds for all.
+                        let (mut threshold, is_descending) = (context.top_threshold.lock(), keys[0].descending);
+                        let both = threshold.iter().copied().chain(ids.last().and_then(|id| ordinal(*id)));
+                        *threshold = if is_descending { both.max() } else { both.min() };
                     }
                 }
                 // If long keys make these too large to keep, they go on to the final sort, which can spill.

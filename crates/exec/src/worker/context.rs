@@ -68,7 +68,7 @@ pub(crate) struct Context {
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
     pub(super) last_term_bytes: Mutex<usize>,
     /// Once the task's top-k has enough rows: the [`hexad_sparql::ordinal`] of the first key of the last of them.
-    pub top_threshold: Mutex<Option<i128>>,
+    pub top_threshold: Arc<Mutex<Option<i128>>>,
     inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
     working: Mutex<Working>,
 }
@@ -108,7 +108,7 @@ impl Context {
             router: Router::new(&header.routes),
             snapshot: None,
             last_term_bytes: Mutex::default(),
-            top_threshold: Mutex::default(),
+            top_threshold: Arc::default(),
             inputs: Mutex::default(),
             working: Mutex::new(Working {
                 grant,
@@ -125,6 +125,14 @@ impl Context {
             shard,
             task,
         })
+    }
+
+    /// The context for a part of this task that runs as a `job` of its own.
+    pub fn fork(&self, job: Arc<Job>, ids_per_row: usize) -> Result<Self> {
+        let fork =
+            Self::new(self.engine.clone(), job, self.header.clone(), self.shard, self.task, ids_per_row)?;
+        let (inputs, top_threshold) = (self.inputs.lock().clone().into(), self.top_threshold.clone());
+        Ok(Self { snapshot: self.snapshot.clone(), inputs, top_threshold, ..fork })
     }
 
     pub fn shards(&self) -> usize {
@@ -220,6 +228,11 @@ impl Context {
         self.count_spill(&buffer);
         self.inputs.lock().insert(relation, buffer);
         Ok(())
+    }
+
+    /// The number of rows in an input that has not been taken yet.
+    pub fn input_rows(&self, relation: RelationId) -> usize {
+        self.inputs.lock().get(&relation).map_or(0, |buffer| buffer.rows)
     }
 
     pub fn take_input(&self, relation: RelationId) -> Result<Arc<Buffer>> {

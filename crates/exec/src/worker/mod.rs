@@ -8,6 +8,7 @@ mod exchange;
 mod head;
 mod inbox;
 mod overlay;
+mod parallel;
 mod stalls;
 mod task;
 mod temporary;

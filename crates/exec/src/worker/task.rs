@@ -11,8 +11,8 @@ use tokio::time::Instant;
 
 use super::exchange::Exchange;
 use super::overlay::lay_over;
-use super::{Context, Engine, Tidy, head};
-use crate::operator::{self, Op, Rows};
+use super::{Context, Engine, Tidy, head, parallel};
+use crate::operator::{self, Rows};
 use crate::protocol::{Delivery, Estimate, Report, RunTask, Source};
 use crate::rows::Batch;
 
@@ -66,9 +66,7 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Ro
     let snapshot = engine.catch_up(header.id, engine.host.snapshot(target.shard, target.commit)).await?;
     let layout = engine.catch_up(header.id, engine.host.layout(header.layout_version)).await?;
 
-    // The source and the exchange each hold a batch too.
-    let ids_per_row = (pipeline.width + 1) * (pipeline.ops.len() + 2)
-        + pipeline.ops.iter().map(Op::scratch_ids).sum::<usize>();
+    let ids_per_row = operator::ids_per_row(&pipeline.ops, pipeline.width);
     let mut context = Context::new(engine, job, header, shard, task.number, ids_per_row)?;
     context.snapshot = Some(match task.overlay.take() {
         Some(slice) => Box::pin(lay_over(&context, snapshot, slice)).await?,
@@ -83,8 +81,11 @@ async fn run_counted(engine: Arc<Engine>, job: Arc<Job>, task: RunTask, role: Ro
         context.await_input(input).await?;
     }
 
-    let mut rows =
-        operator::pipeline(&context, &pipeline.ops, open(&context, task.source)?, CACHED_BATCH_ROWS);
+    let (rows, ops) = match parallel::split(&context, &task.source, &pipeline.ops, pipeline.width)? {
+        Some(split) => split,
+        None => (open(&context, task.source)?, &pipeline.ops[..]),
+    };
+    let mut rows = operator::pipeline(&context, ops, rows, CACHED_BATCH_ROWS);
     let (mut exchange, mut count) = (Exchange::new(&context, &output, &layout.hubs, Report::default()), 0);
     while let Some(batch) = rows.try_next().await? {
         count += batch.len as u64;
@@ -114,7 +115,10 @@ fn open(context: &Context, source: Source) -> Result<Rows<'_>> {
 
 pub(super) async fn estimate(engine: Arc<Engine>, request: Estimate) -> Result<Vec<(u64, u64)>> {
     let read = |snapshot: &hexad_store::Snapshot| {
-        let estimates = request.prefixes.iter().map(|(order, prefix)| snapshot.estimate(*order, prefix));
+        let estimates = request
+            .prefixes
+            .iter()
+            .map(|(order, prefix)| operator::estimate(snapshot, *order, prefix, request.within.as_deref()));
         estimates
             .map(|estimate| estimate.map(|estimate| (estimate.entries, estimate.distinct_next)))
             .collect()

@@ -1,0 +1,72 @@
+//! Turns `?s :p ?o FILTER(?o > 5 && ?o < 7)` into a seek.
+//!
+//! Numbers and dates are held in ids that sort as their values do, so in the `POS` ordering the matches lie in a few
+//! ranges. The ranges may hold other entries too, and the filter still decides.
+
+use std::ops::Range;
+
+use hexad_model::{Id, Order, Result};
+use hexad_plan::order::Atom;
+use hexad_plan::{Group, Slot, Triple};
+use hexad_sparql::{Expr, ranges_within};
+
+use super::Coordinator;
+use crate::protocol::Estimate;
+
+/// If the group can start from this few rows, counting a range would cost more than it could save.
+const START_ROWS_MIN: f64 = 2_000.0;
+/// A scan by object leaves the rows away from their subjects, so it is used only for up to this share of a predicate.
+const SOUGHT_SHARE_MAX: f64 = 0.3;
+/// Each count takes a call, so only this many of a group's patterns are tried.
+const COUNTS_MAX: usize = 4;
+
+/// The patterns whose objects are best found by a seek, if the group starts from them.
+#[derive(Default)]
+pub(super) struct Seeks(Vec<(Triple, Vec<Range<Id>>)>);
+
+impl Seeks {
+    pub fn objects_of(&self, triple: &Triple) -> Option<Vec<Range<Id>>> {
+        self.0.iter().find(|(sought, _)| sought == triple).map(|(_, ranges)| ranges.clone())
+    }
+}
+
+impl Coordinator<'_> {
+    /// Counts the entries that the group's comparisons allow, and corrects the first `atoms`, which are its triples'.
+    pub(super) async fn count_ranges(&self, group: &Group, atoms: &mut [Atom]) -> Result<Seeks> {
+        let mut seeks = Seeks::default();
+        if group.filters.is_empty() || atoms.iter().any(|atom| atom.rows < self.tuned(START_ROWS_MIN)) {
+            return Ok(seeks);
+        }
+        let ranged = group.triples.iter().zip(atoms).filter_map(|(triple, atom)| {
+            let (Slot::Var(_), Slot::Const(predicate), Slot::Var(var)) =
+                (triple.subject, triple.predicate, triple.object)
+            else {
+                return None;
+            };
+            let bounds =
+                group.filters.iter().filter_map(Expr::as_bound).filter(|(column, ..)| *column == var);
+            let ranges = ranges_within(bounds.map(|(_, comparison, id)| (comparison, id)))?;
+            Some((triple, atom, self.constants[predicate], var, ranges))
+        });
+        for (triple, atom, predicate, var, ranges) in ranged.take(COUNTS_MAX).collect::<Vec<_>>() {
+            let request = Estimate {
+                target: self.context.target(self.near_shard),
+                prefixes: vec![(Order::Pos, vec![predicate])],
+                within: Some(ranges.clone()),
+            };
+            let counts = self.context.call_alone(self.near_shard, request).await?;
+            let entries: u64 = counts.iter().map(|(entries, _)| entries).sum();
+            let rows = (entries as f64 / self.context.header.routes[usize::from(self.near_shard)].0.share())
+                .max(1.0);
+            if rows <= atom.rows * self.tuned(SOUGHT_SHARE_MAX) {
+                atom.rows = rows;
+                for column in &mut atom.columns {
+                    column.distinct = column.distinct.min(rows);
+                    column.filtered &= column.var != var;
+                }
+                seeks.0.push((*triple, ranges));
+            }
+        }
+        Ok(seeks)
+    }
+}

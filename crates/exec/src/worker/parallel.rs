@@ -1,0 +1,197 @@
+//! Spreads one long task over the idle cores of its node.
+//!
+//! The task's input is cut into *slices*: key ranges of the index that it scans, or batches of the rows that it was
+//! sent. Each slice passes through the first operators of the pipeline as a job of its own. The task takes their
+//! outputs in order and runs the remaining operators, so those see one stream that is as sorted as it would have been.
+//! Nothing outside the task can tell that it was cut, and all slices read its one snapshot.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_stream::try_stream;
+use futures::{StreamExt, TryStreamExt, stream};
+use hexad_model::{Id, Result};
+use hexad_runtime::Task;
+use hexad_scheduler::Job;
+use tokio::sync::mpsc;
+
+use super::Context;
+use crate::budget::Grant;
+use crate::operator::{self, Fold, Match, Op, Reduce, Rows};
+use crate::protocol::{Source, Usage};
+use crate::rows::Batch;
+
+/// A shorter input takes a few milliseconds. Cutting it would cost a busy cluster more than it gives an idle one.
+const SPLIT_ROWS_MIN: f64 = 200_000.0;
+/// About how many index entries make a slice.
+const SLICE_ENTRIES: f64 = 65_536.0;
+/// Every slice builds its own hash table for a join, so the join must be small beside a slice.
+const BUILD_ROWS_MAX: usize = 16 << 10;
+/// A slice that is ahead of the task waits once it has made this many batches of this many rows.
+const QUEUED_BATCHES: usize = 8;
+const QUEUED_BATCH_ROWS: usize = 16 << 10;
+
+/// Some of a task's input, and the operators for it.
+struct Slice {
+    rows: Batch,
+    ops: Vec<Op>,
+}
+
+/// A slice that has been started. Dropping it stops the work.
+struct Running {
+    output: mpsc::Receiver<Batch>,
+    outcome: Task<Result<Usage>>,
+    _queue: Grant,
+}
+
+/// The output of the first operators of `ops`, and the operators that are still to be applied to it; or `None` if the
+/// task is better run as one job. `width` is the most columns that a row has.
+pub(super) fn split<'a>(
+    context: &'a Context,
+    source: &Source,
+    ops: &'a [Op],
+    width: usize,
+) -> Result<Option<(Rows<'a>, &'a [Op])>> {
+    let rows_min = context.engine.tuned(SPLIT_ROWS_MIN);
+    let is_unit = matches!(source, Source::Rows(batch) if *batch == Batch::blank(1));
+    let (scan, rows) = match (source, ops.first()) {
+        (Source::Relation(relation), Some(_)) => (None, context.input_rows(*relation) as u64),
+        (_, Some(Op::Match(scan))) if is_unit && scan.may_be_long => (Some(scan), scan.entries(context)?),
+        _ => return Ok(None),
+    };
+    // A `LIMIT` stops a single job early, and would leave the other slices' work unused.
+    let stops_early = ops.iter().any(|op| matches!(op, Op::Slice { .. } | Op::Truncate(_)));
+    if (rows as f64) < rows_min || stops_early || idle_cores(context) == 0 {
+        return Ok(None);
+    }
+    let (first, rest) = ops.split_at(ops.iter().take_while(|op| takes_any_part(context, op)).count());
+    let mut first = first.to_vec();
+    // Groups are folded in each slice, so that the task has less to fold.
+    if let Some(Op::Reduce(reduce)) = rest.first()
+        && reduce.fold.is_grouping()
+        && !first.iter().any(|op| matches!(op, Op::Reduce(Reduce { fold: Fold::Aggregates(_), .. })))
+    {
+        let fold = reduce.fold.before_shipping();
+        first.push(Op::Reduce(Reduce { fold, complete: false, finishes: false, keys: reduce.keys.clone() }));
+    }
+    if first.is_empty() {
+        return Ok(None);
+    }
+    if first.iter().any(Op::is_uneven) {
+        context.note_uneven();
+    }
+
+    let slices = match (scan, source) {
+        (Some(scan), _) => {
+            let parts = (rows as f64 / context.engine.tuned(SLICE_ENTRIES)).ceil() as usize;
+            let scans = key_ranges(context, scan, parts)?;
+            let count = scans.len() as u64;
+            let slices = (1..).zip(scans).map(move |(number, scan)| {
+                context.note_progress(number, count);
+                let mut ops = first.clone();
+                ops[0] = Op::Match(scan);
+                Ok(Slice { rows: Batch::blank(1), ops })
+            });
+            stream::iter(slices).boxed()
+        }
+        (None, Source::Relation(relation)) => {
+            let batches = operator::read_source(context, context.take_input(*relation)?);
+            batches.map_ok(move |rows| Slice { rows, ops: first.clone() }).boxed()
+        }
+        _ => unreachable!("any other source is not split"),
+    };
+    Ok(Some((run_in_order(context, slices, width), rest)))
+}
+
+/// Whether the operator's output for all the rows can be made from its outputs for any parts of them.
+fn takes_any_part(context: &Context, op: &Op) -> bool {
+    match op {
+        Op::Match(_) | Op::Nested { .. } | Op::Filter(_) | Op::Extend { .. } | Op::Assign { .. } => true,
+        Op::KeepIf { .. }
+        | Op::Project { .. }
+        | Op::Rank(_)
+        | Op::SortKeys { .. }
+        | Op::Instantiate { .. } => true,
+        Op::Reduce(reduce) => !reduce.complete,
+        Op::Join(join) => context.input_rows(join.build) <= BUILD_ROWS_MAX,
+        Op::Union(arms) => arms.iter().flatten().all(|op| takes_any_part(context, op)),
+        _ => false,
+    }
+}
+
+fn idle_cores(context: &Context) -> usize {
+    context.engine.env.cpu.cores().saturating_sub(context.engine.tasks_running.load(Relaxed))
+}
+
+/// The same scan as about so many `parts`, in the order of the index.
+fn key_ranges(context: &Context, scan: &Match, parts: usize) -> Result<Vec<Match>> {
+    let mut bounds = vec![Id(0)];
+    bounds.extend(context.snapshot().split_points(scan.order, &scan.constant_prefix(), parts)?);
+    bounds.push(Id::MAX);
+    let whole = [Id(0)..Id::MAX];
+    let part = |bounds: &[Id]| {
+        let ranges = scan.within.as_deref().unwrap_or(&whole).iter();
+        let overlaps = ranges.map(|range| range.start.max(bounds[0])..range.end.min(bounds[1]));
+        let within: Vec<_> = overlaps.filter(|range| !range.is_empty()).collect();
+        (!within.is_empty()).then(|| Match { within: Some(within), ..scan.clone() })
+    };
+    Ok(bounds.windows(2).filter_map(part).collect())
+}
+
+/// Runs as many slices at once as there are cores and memory to spare, and gives their outputs one after another.
+fn run_in_order<'a>(
+    context: &'a Context,
+    mut slices: stream::BoxStream<'a, Result<Slice>>,
+    width: usize,
+) -> Rows<'a> {
+    Box::pin(try_stream! {
+        let (mut running, mut has_more) = (VecDeque::new(), true);
+        while has_more || !running.is_empty() {
+            // The task itself mostly waits, so its own core counts as well.
+            while has_more && running.len() <= idle_cores(context) {
+                let mut queue = context.grant();
+                let has_room = queue.try_reserve_spillable(QUEUED_BATCHES * QUEUED_BATCH_ROWS * (width + 1) * size_of::<Id>());
+                if !has_room && !running.is_empty() {
+                    break;
+                }
+                match slices.try_next().await? {
+                    Some(slice) => running.push_back(start(context, slice, width, queue, has_room)?),
+                    None => has_more = false,
+                }
+            }
+            let Some(mut slice) = running.pop_front() else { break };
+            while let Some(batch) = slice.output.recv().await {
+                yield batch;
+            }
+            let usage = slice.outcome.await?;
+            context.usage.lock().add(usage);
+        }
+    })
+}
+
+/// Without room for a `queue`, the slice hands over one batch at a time.
+fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: bool) -> Result<Running> {
+    let job = Arc::new(Job::for_call(task.job.priority()));
+    let context = task.fork(job.clone(), operator::ids_per_row(&slice.ops, width))?;
+    let (sender, output) = mpsc::channel(if has_room { QUEUED_BATCHES } else { 1 });
+    let work = async move {
+        let rows = operator::once(&context, slice.rows);
+        let mut batches = operator::pipeline(&context, &slice.ops, rows, QUEUED_BATCH_ROWS);
+        while let Some(batch) = batches.try_next().await? {
+            for piece in batch.chunks(QUEUED_BATCH_ROWS) {
+                if sender.send(piece).await.is_err() {
+                    return Err(context.engine.cannot("the task was abandoned"));
+                }
+            }
+        }
+        Ok(std::mem::take(&mut *context.usage.lock()))
+    };
+    let scheduler = task.engine.scheduler.clone();
+    let outcome = task.engine.env.tasks.spawn(async move {
+        let mut usage: Usage = scheduler.run_movable(job.clone(), work).await?;
+        usage.expense.add_serial(job.expense());
+        Ok(usage)
+    });
+    Ok(Running { output, outcome, _queue: queue })
+}

@@ -1,0 +1,120 @@
+//! Plans that are chosen only for graphs larger than those of the differential tests: scans that are cut into key
+//! ranges, range seeks, top-k before a join, and patterns that are tried on the way. Each answer is worked out here.
+
+use std::collections::BTreeSet;
+
+use hexad_tests::Cluster;
+
+const PROLOGUE: &str = "PREFIX : <urn:> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> ";
+
+fn load(cluster: &Cluster, triples: String) {
+    let file = cluster.dir().join("graph.ttl");
+    std::fs::write(&file, [PROLOGUE, &triples].concat()).unwrap();
+    let mut load = hexad_tests::hexad();
+    assert!(load.args(["load", "--endpoint", cluster.url(1)]).arg(&file).output().unwrap().status.success());
+}
+
+/// The first column of the answer, as numbers.
+fn numbers(cluster: &Cluster, query: &str) -> Vec<usize> {
+    let rows = cluster.select(1, &[PROLOGUE, query].concat());
+    let number =
+        |text: &str| text.matches(|it: char| it.is_ascii_digit()).collect::<String>().parse().unwrap();
+    rows.iter().map(|row| number(&row[0])).collect()
+}
+
+fn sorted(mut numbers: Vec<usize>) -> Vec<usize> {
+    numbers.sort_unstable();
+    numbers
+}
+
+/// The operators of each stage, and how many rows it gave.
+fn stages(cluster: &Cluster, query: &str) -> Vec<(String, u64)> {
+    let request = cluster.query_request(1, &[PROLOGUE, query].concat()).parameter("explain", "analyze");
+    let explanation = request.send().ok().json();
+    let stages = explanation["stages"].as_array().unwrap().iter();
+    stages.map(|stage| (stage["steps"].to_string(), stage["actual_rows"].as_u64().unwrap())).collect()
+}
+
+#[test]
+fn a_long_scan_gives_every_row_once() {
+    const ITEMS: usize = 230_000;
+    let value = |item: usize| item * 7 % 1_009;
+    let cluster = Cluster::builder().nodes(1).flag("--shards=1").start();
+    load(&cluster, (0..ITEMS).map(|item| format!(":i{item} :value {} .\n", value(item))).collect());
+    cluster
+        .update(1, &format!("{PROLOGUE} DELETE DATA {{ :i1 :value 7 }}; INSERT DATA {{ :i1 :value 5000 }}"))
+        .ok();
+    let values = || (0..ITEMS).map(|item| if item == 1 { 5_000 } else { value(item) });
+
+    assert_eq!(
+        numbers(&cluster, "SELECT (SUM(?v) AS ?n) { ?i :value ?v FILTER(?i != :none) }"),
+        [values().sum::<usize>()]
+    );
+    assert_eq!(numbers(&cluster, "SELECT (COUNT(DISTINCT ?i) AS ?n) { ?i :value ?v }"), [ITEMS]);
+    assert_eq!(
+        numbers(&cluster, "SELECT (COUNT(*) AS ?n) { ?i :value ?v } GROUP BY ?v ORDER BY ?v LIMIT 1"),
+        [values().filter(|v| *v == 0).count()]
+    );
+    assert_eq!(
+        numbers(&cluster, "SELECT DISTINCT ?v { ?i :value ?v } ORDER BY DESC(?v) LIMIT 3"),
+        [5_000, 1_008, 1_007]
+    );
+    assert_eq!(sorted(numbers(&cluster, "SELECT ?i { ?i :value ?v }")), (0..ITEMS).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_narrow_range_is_sought_whatever_the_types_of_its_numbers() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=2").start();
+    let spelling = |item: usize| match item % 100 {
+        0 => format!("{item}e0"),
+        1 => format!("'{item}'^^xsd:int"),
+        2 => format!("'{item}'"),
+        3..30 => format!("{item}.0"),
+        30..60 => format!("{item}.000"),
+        _ => item.to_string(),
+    };
+    load(&cluster, (0..20_000).map(|item| format!(":i{item} :size {} .\n", spelling(item))).collect());
+    let query = "SELECT ?i { ?i :size ?size FILTER(?size >= 15000 && 15100.5 > ?size) }";
+    let expected: Vec<_> = (15_000..=15_100).filter(|item| item % 100 != 2).collect();
+    assert_eq!(sorted(numbers(&cluster, query)), expected);
+    assert!(stages(&cluster, query)[0].0.contains("seek a range"));
+}
+
+#[test]
+fn rows_are_ruled_out_before_they_multiply() {
+    const ITEMS: usize = 8_000;
+    let cluster = Cluster::builder().nodes(1).flag("--shards=4").start();
+    let triples = |item: usize| {
+        let links: String = (1..=5).map(|step| format!("; :next :i{}", (item * 5 + step) % ITEMS)).collect();
+        let name = if item % 40 == 7 { "; :name 'a', 'b'" } else { "" };
+        let flag = if item % 2 == 0 { "; :flag true" } else { "" };
+        format!(":i{item} a :Item; :size {item} {links} {name} {flag} .\n")
+    };
+    load(&cluster, (0..ITEMS).map(triples).collect());
+    let next = |item: usize| (1..=5).map(move |step| (item * 5 + step) % ITEMS);
+
+    // Most of the largest have no name, so the first candidates are not enough.
+    let largest =
+        "SELECT DISTINCT ?size { ?i :size ?size; :name ?name; a :Item } ORDER BY DESC(?size) LIMIT 3";
+    assert_eq!(numbers(&cluster, largest), [7_967, 7_927, 7_887]);
+
+    // The filter is tried while the rows are on the shard of `?a`, and they do not come back to it.
+    let chain = "SELECT ?c { :i3 :next ?a . ?a :next ?b . ?b :next ?c FILTER NOT EXISTS { ?a :flag true } }";
+    let expected = next(3).filter(|a| a % 2 == 1).flat_map(next).flat_map(next).collect();
+    assert_eq!(sorted(numbers(&cluster, chain)), sorted(expected));
+    assert_eq!(stages(&cluster, chain).len(), 3);
+
+    // The few solutions of the inner pattern are found first, and no stage sees all the items.
+    let semijoin = "SELECT ?i { ?i a :Item FILTER EXISTS { ?other :next ?i . :i3 :next ?other } }";
+    assert_eq!(
+        sorted(numbers(&cluster, semijoin)),
+        Vec::from_iter(BTreeSet::from_iter(next(3).flat_map(next)))
+    );
+    assert!(stages(&cluster, semijoin).iter().all(|(_, rows)| *rows < 100));
+
+    let neighbours = "SELECT ?b { :i3 :next ?a { ?a :next ?b } UNION { ?b :next ?a } }";
+    let previous = |item: usize| (0..ITEMS).filter(move |&other| next(other).any(|it| it == item));
+    let expected = next(3).flat_map(|a| next(a).chain(previous(a))).collect();
+    assert_eq!(sorted(numbers(&cluster, neighbours)), sorted(expected));
+    assert_eq!(stages(&cluster, neighbours).len(), 2);
+}
