@@ -27,6 +27,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine
 - [Join order](join-order.md), against a forward pipeline and full semijoin reduction
 - [Closures](closures.md), [cycles](cycles.md), and [spilling what is not rows](spilling-the-rest.md)
+- [Fewer stages and fewer rows](fewer-stages.md): pushing patterns, top-k and ranges down, and cutting long scans
 - [Where a query's time goes](query-profile.md), [waiting for memory](waiting-for-memory.md), and [writing answers](result-writers.md)
 - [The parser](parser.md), [subqueries inside `EXISTS`](exists.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md)
 - [Slow shards](slow-shards.md), [fifty hogs](hogs.md), and [overload on one node](overload.md)

@@ -111,5 +111,5 @@ large scan, and the search does not appear among the seventy costliest functions
 
 - `FILTER(?x = ?y)` between unconnected patterns becomes a join for IRIs and strings. Numbers and dates all share one key, so
   among them it is still a cross product: type promotion makes equality of numbers intransitive, and no key is safe.
-- A range filter is applied after the scan, and does not narrow it.
+- A range filter was applied after the scan. It is [now a seek](fewer-stages.md).
 - `COUNT` over one pattern scans it. Block counts would have to be corrected for every younger run and tombstone.

@@ -31,8 +31,8 @@ At 4f85901, 21 of 100 were still over twice the better peer's time:
   the order of their text, which answers `MIN`, a prefix and a language. We gave up ordered ids to take writes ([ids](ids.md)).
 - **One query has one task on each shard**, and six nodes have two shards by default, while Virtuoso had six threads. With `--shards 6`
   the geometric mean falls from 22.6 to 13.5 ms. We kept the default, since we did not measure what more shards cost the main job.
-  Splitting a long scan within a shard would serve both, and is not built.
-- **`EXISTS` always starts from the outer rows.** With a tiny inner pattern, Virtuoso takes 0.8 ms to our 27.
+  Splitting a long scan within a shard would serve both, and was [built later](fewer-stages.md).
+- **`EXISTS` always starts from the outer rows.** With a tiny inner pattern, Virtuoso takes 0.8 ms to our 27. It [no longer does](fewer-stages.md).
 
 ## Keys with few values, and counts
 

@@ -21,8 +21,11 @@ use hexad_runtime::{Env, File, Pool, Reservation};
 use crate::connections::{Connection, Hold, Resource};
 
 const FOLDER: &str = "spool";
-/// The file is read back in large pieces if there is memory for one, and otherwise in small ones.
-const READ_BYTES: usize = 256 << 10;
+/// The file is read back in the first of these sizes that there is memory for, and otherwise in small pieces.
+const READ_BYTES: [usize; 2] = [1 << 20, 256 << 10];
+/// Handing a write to another thread costs about as much as writing 100 kB, so chunks are written this many at a time
+/// if there is memory for them to wait in.
+const CHUNKS_PER_WRITE: usize = 8;
 /// A first chunk of less than this is never written to disk. It counts among its connection's buffers.
 pub const SMALL_BYTES: usize = 32 << 10;
 /// Spools leave this much of the disk to the log and the shards.
@@ -65,6 +68,7 @@ impl Spools {
             reservation: self.env.memory.empty(Pool::Client),
             file: None,
             writing: None,
+            unwritten: Vec::new(),
             file_bytes: 0,
             len_bytes: 0,
         }
@@ -72,8 +76,14 @@ impl Spools {
 
     /// Spools stop short of filling the pool, so that requests always find room however slow other clients are.
     fn has_memory_for(&self, bytes: usize) -> bool {
-        let (used, limit) = (self.env.memory.used(Pool::Client), self.env.memory.limit(Pool::Client));
-        used + bytes <= limit / 4 * 3 && self.memory_bytes.load(Relaxed) + bytes <= limit / 8 * 3
+        let limit = self.env.memory.limit(Pool::Client);
+        self.env.memory.used(Pool::Client) + bytes <= limit / 4 * 3
+            && self.memory_bytes.load(Relaxed) + bytes <= limit / 8 * 3
+    }
+
+    /// For memory that only saves time, and is held only while the disk is at work.
+    fn has_spare_memory_for(&self, bytes: usize) -> bool {
+        self.env.memory.used(Pool::Client) + bytes <= self.env.memory.limit(Pool::Client) / 2
     }
 
     fn nameless_file(&self) -> Result<File> {
@@ -94,6 +104,8 @@ pub struct Spool {
     file: Option<Arc<File>>,
     /// It has the file meanwhile.
     writing: Option<BoxFuture<'static, Result<Arc<File>>>>,
+    /// Chunks that go to the file with the next write, each with its memory.
+    unwritten: Vec<(Vec<u8>, Reservation)>,
     file_bytes: u64,
     len_bytes: u64,
     /// How much of the file has been read back.
@@ -105,7 +117,7 @@ impl Spool {
     /// The spool can be read once the last chunk is in.
     pub async fn push(&mut self, chunk: Vec<u8>, is_last: bool) -> Result<()> {
         let pushed = async {
-            self.keep(chunk).await?;
+            self.keep(chunk, is_last).await?;
             if is_last { self.finish_writing().await } else { Ok(()) }
         };
         pushed.await.map_err(|error| match error {
@@ -114,12 +126,22 @@ impl Spool {
         })
     }
 
-    async fn keep(&mut self, chunk: Vec<u8>) -> Result<()> {
+    async fn keep(&mut self, chunk: Vec<u8>, is_last: bool) -> Result<()> {
         let is_small_start = self.len_bytes == 0 && chunk.capacity() < SMALL_BYTES;
         self.len_bytes += chunk.len() as u64;
         if is_small_start {
             self.small_chunk.resize(chunk.capacity() as u64);
         } else if self.file_bytes > 0 || !self.try_reserve(chunk.capacity()) {
+            // The chunks at the start have filled the spools' share of memory, so these take from the rest of the pool.
+            let may_wait = self.file_bytes > 0 && !is_last && self.unwritten.len() + 1 < CHUNKS_PER_WRITE;
+            let mut memory = self.spools.env.memory.empty(Pool::Client);
+            if may_wait
+                && self.spools.has_spare_memory_for(chunk.capacity())
+                && memory.try_grow(chunk.capacity())
+            {
+                self.unwritten.push((chunk, memory));
+                return Ok(());
+            }
             self.finish_writing().await?;
             return self.start_writing(chunk);
         }
@@ -148,7 +170,10 @@ impl Spool {
     }
 
     fn start_writing(&mut self, chunk: Vec<u8>) -> Result<()> {
-        let (spools, file, bytes) = (self.spools.clone(), self.file.take(), chunk.len() as u64);
+        let mut chunks = std::mem::take(&mut self.unwritten);
+        chunks.push((chunk, self.spools.env.memory.empty(Pool::Client)));
+        let bytes = chunks.iter().map(|(chunk, _)| chunk.len() as u64).sum();
+        let (spools, file) = (self.spools.clone(), self.file.take());
         let check_disk = self.file_bytes % DISK_CHECK_INTERVAL_BYTES + bytes >= DISK_CHECK_INTERVAL_BYTES;
         self.file_bytes += bytes;
         self.disk_space.resize(self.file_bytes);
@@ -161,7 +186,7 @@ impl Spool {
                 return Err(Error::Disk("the disk is nearly full; try stream=true".into()));
             }
             let file = file.map_or_else(|| spools.nameless_file().map(Arc::new), Ok)?;
-            file.append(&chunk).map(|()| file)
+            chunks.into_iter().try_for_each(|(chunk, _memory)| file.append(&chunk)).map(|()| file)
         };
         let tasks = self.spools.env.tasks.clone();
         let mut writing = async move { tasks.blocking(write).await }.boxed();
@@ -199,7 +224,8 @@ impl Spool {
             return Ok(None);
         };
         self.release(usize::MAX);
-        let piece_bytes = if self.try_reserve(READ_BYTES) { READ_BYTES } else { SMALL_BYTES / 2 };
+        let piece_bytes =
+            READ_BYTES.into_iter().find(|&bytes| self.try_reserve(bytes)).unwrap_or(SMALL_BYTES / 2);
         let offset = self.read_bytes;
         let mut chunk = vec![0; (self.file_bytes - offset).min(piece_bytes as u64) as usize];
         self.read_bytes += chunk.len() as u64;

@@ -358,7 +358,7 @@ impl Coordinator<'_> {
         }
         let mut fragment = progress.take_fragment(step.fragment);
         let kept = progress.required(&RequiredProperties::set_of(later.clone())).vars;
-        let is_leaving = self.shards() > 1 && step.site != fragment.site();
+        let is_leaving = self.shards() > 1 && (step.site != fragment.site() || step.site == Site::Scattered);
         let (is_growing, last_rows) = (step.rows > step.rows_before, steps[steps.len() - 1].rows);
         // An `OPTIONAL` removes no row, so it goes early only to save a stage, and not for many rows that will go.
         let optionals = is_leaving && step.rows_before - last_rows < self.tuned(WASTED_ROWS_MAX);

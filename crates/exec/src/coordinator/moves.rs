@@ -11,7 +11,7 @@ use crate::rows::Batch;
 
 /// An exchange that is free to choose its receivers uses one for this many rows.
 const ROWS_PER_RECEIVER: f64 = 20_000.0;
-/// A broadcast of about this many rows in all is made on an estimate. A larger one waits for the real count.
+/// A broadcast that makes about this many extra copies of rows is made on an estimate. A larger one waits for the real count.
 const BLIND_BROADCAST_ROWS_MAX: f64 = 50_000.0;
 /// Leaving the larger side where it is saves a stage, which is worth shipping this many more rows.
 const STAGE_ROWS: f64 = 4_000.0;
@@ -302,7 +302,7 @@ impl Coordinator<'_> {
             return Ok(self.probe(left, right, keys, kind));
         }
         let targets = left.shards(self.near_shard);
-        if right.rows * targets.len() as f64 > self.tuned(BLIND_BROADCAST_ROWS_MAX) && targets.len() > 1 {
+        if right.rows * (targets.len() - 1) as f64 > self.tuned(BLIND_BROADCAST_ROWS_MAX) {
             right = self.share(right, &right_want).await?;
         }
 

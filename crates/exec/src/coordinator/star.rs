@@ -1,7 +1,7 @@
 //! Patterns whose triples all share one node, so that a row can try them on that node's shard without an exchange.
 
 use hexad_model::{Result, Side};
-use hexad_plan::{Group, Kind, Plan, Slot};
+use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var};
 use hexad_sparql::Expr;
 
 use super::{Coordinator, Fragment, Location, RequiredProperties};
@@ -42,6 +42,22 @@ impl<'a> Star<'a> {
             side: Side::Object,
         })
     }
+}
+
+/// For a `UNION` of stars, the variables that could be the centre of them all: two, or the same one twice.
+pub(super) fn centres_of_union(plan: &Plan) -> Option<[Var; 2]> {
+    let Kind::Union(arms) = &plan.kind else { return None };
+    let is_centre = |var: Var, arm: &Plan| {
+        let Kind::Group(Group { triples, members, .. }) = &arm.kind else { return false };
+        let all = |end: fn(&Triple) -> Slot| triples.iter().all(|triple| end(triple) == Slot::Var(var));
+        members.is_empty() && triples.len() <= TRIPLES_MAX && (all(|it| it.subject) || all(|it| it.object))
+    };
+    let mut centres = plan
+        .certain
+        .iter()
+        .filter(|&var| arms.len() <= ARMS_MAX && arms.iter().all(|arm| is_centre(var, arm)));
+    let first = centres.next()?;
+    Some([first, centres.next().unwrap_or(first)])
 }
 
 impl Coordinator<'_> {

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::Coordinator;
+use super::star::centres_of_union;
 use crate::protocol::{Estimate, ShardIndex};
 
 const KEEP: Duration = Duration::from_secs(10);
@@ -206,6 +207,10 @@ impl Coordinator<'_> {
                 Kind::Values { .. } => Access::Values,
                 // Seeking a computed key may evaluate the plan twice.
                 _ if plan.keyed().is_some() && plan.may_vary() => Access::Values,
+                // It is joined on the shard of a centre, as a triple pattern is on that of either end.
+                _ if let Some([subject, object]) = centres_of_union(plan) => {
+                    Access::Index { subject: Site::Home(subject), object: Site::Home(object) }
+                }
                 _ => Access::Nested,
             };
             Ok(Atom { rows, columns: plan.vars.iter().map(column).collect(), access })

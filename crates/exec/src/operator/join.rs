@@ -15,12 +15,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Op, Parts, Rows, once, pipeline, read, truth};
 use crate::protocol::RelationId;
-use crate::rows::{Batch, Buffer, SievedTable, Table, multiply};
+use crate::rows::{Batch, Buffer, Extent, RankedBitmap, SievedTable, Table, multiply};
 use crate::worker::Context;
 
 const SPLITS_MAX: u64 = 2;
 /// The table, its lists, and a copy of the rows.
-const INDEX_ROW_BYTES: usize = 48;
+const INDEX_ROW_BYTES: usize = 80;
+/// Keys are numbered by a bitmap if that takes no more than this for each row. Its ranks take half as much again.
+const BITMAP_ROW_BYTES_MAX: usize = 44;
 /// Up to this many build rows with the same keys are all compared with a row. Among more, it is looked up.
 const SCANNED_ROWS_MAX: f64 = 32.0;
 
@@ -108,10 +110,42 @@ fn marked(batch: Batch, var: Var, matched: &[bool]) -> Batch {
 struct Index {
     /// Without the keys, and sorted by their numbers.
     rows: Batch,
-    table: SievedTable,
+    keys: Keys,
     starts: Vec<u32>,
     /// For each column, once it is needed: see [`Index::by_value`]. These fit where the unsorted rows were.
     by_value: Vec<OnceLock<Vec<u32>>>,
+}
+
+/// Finds the number of a row's key.
+enum Keys {
+    Hashed(SievedTable),
+    Dense(Var, RankedBitmap),
+}
+
+impl Keys {
+    /// The keys of `rows`, how many differ, and the number of each row's.
+    fn of(rows: &Batch, keys: &[Var]) -> (Self, usize, Vec<u32>) {
+        if let [key] = *keys
+            && let Some(ids) = rows.get(key)
+            && let Some(extent) = Extent::of(ids)
+            && extent.bitmap_bytes() <= (rows.len * BITMAP_ROW_BYTES_MAX) as u64
+        {
+            let bitmap = RankedBitmap::new(extent, ids);
+            let (count, numbers) = (bitmap.len(), ids.iter().map(|&id| bitmap.number(id)).collect());
+            return (Self::Dense(key, bitmap), count, numbers);
+        }
+        let mut table = Table::new(keys);
+        let (numbers, count) = (table.insert(rows), table.len());
+        (Self::Hashed(SievedTable::new(table)), count, numbers)
+    }
+
+    /// The rows whose key it has, each with the key's number.
+    fn find(&self, batch: &Batch) -> Vec<(u32, u32)> {
+        match self {
+            Self::Hashed(table) => table.find(batch),
+            Self::Dense(key, bitmap) => bitmap.find(&batch.column(*key)),
+        }
+    }
 }
 
 impl Index {
@@ -124,11 +158,10 @@ impl Index {
     }
 
     fn new(rows: Batch, keys: &[Var]) -> Self {
-        let mut table = Table::new(keys);
-        let numbers = table.insert(&rows);
-        let mut starts = vec![0u32; table.len() + 1];
+        let (numbered, count, numbers) = Keys::of(&rows, keys);
+        let mut starts = vec![0u32; count + 1];
         numbers.iter().for_each(|&number| starts[number as usize + 1] += 1);
-        (0..table.len()).for_each(|number| starts[number + 1] += starts[number]);
+        (0..count).for_each(|number| starts[number + 1] += starts[number]);
         let (mut next, mut order) = (starts.clone(), vec![0; rows.len]);
         for (row, &number) in numbers.iter().enumerate() {
             order[next[number as usize] as usize] = row as u32;
@@ -136,7 +169,7 @@ impl Index {
         }
         let rows = rows.take_without(&order, keys);
         let by_value = vec![OnceLock::new(); rows.columns.len()];
-        Self { rows, table: SievedTable::new(table), starts, by_value }
+        Self { rows, keys: numbered, starts, by_value }
     }
 
     /// The positions of the rows, with those that have the same keys sorted by a column, unbound values first.
@@ -199,7 +232,7 @@ impl Index {
             let mut rows_max = context.batch_rows(0);
             let can_narrow = needs_overlap || !shared.is_empty();
             let scanned_max = if can_narrow { context.engine.tuned(SCANNED_ROWS_MAX) as usize } else { usize::MAX };
-            for (row, number) in self.table.find(batch) {
+            for (row, number) in self.keys.find(batch) {
                 let (mut group, mut listed) = (self.starts[number as usize]..self.starts[number as usize + 1], Vec::new());
                 if group.len() > scanned_max
                     && let Some(candidates) = self.candidates(group.clone(), batch, row as usize, needs_overlap)
@@ -250,7 +283,12 @@ pub(super) fn nested<'a>(
     Box::pin(try_stream! {
         while let Some(batch) = input.try_next().await? {
             let mut matched = vec![false; batch.len];
-            let numbered = batch.clone().bind([(row, (0..batch.len as u64).map(Id).collect())]);
+            // A test needs only the columns that it reads.
+            let is_needed = |var: Var| outcome.is_none() || ops.iter().any(|op| op.may_read(var));
+            let columns = batch.columns.iter().filter(|(var, _)| is_needed(*var)).cloned().collect();
+            let weights = batch.weights.as_ref().filter(|_| outcome.is_none()).cloned();
+            let numbered = Batch { len: batch.len, columns, weights, notes: batch.notes.clone() }
+                .bind([(row, (0..batch.len as u64).map(Id).collect())]);
             for await found in pipeline(context, ops, once(context, numbered), usize::MAX) {
                 let mut found = found?;
                 found.remove(row).into_iter().flatten().for_each(|number| matched[number.0 as usize] = true);

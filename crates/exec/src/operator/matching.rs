@@ -14,7 +14,7 @@ use hexad_store::{Estimate, Matches, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
-use super::sift::sift;
+use super::sift::Semijoin;
 use crate::rows::{Batch, add, multiply, sorted_rows};
 use crate::worker::Context;
 
@@ -138,14 +138,14 @@ pub(super) fn join_index<'a>(
     mut input: Rows<'a>,
 ) -> Rows<'a> {
     Box::pin(try_stream! {
-        let mut matches = Matches::default();
+        let (mut matches, mut semijoin) = (Matches::default(), Semijoin::default());
         let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
             && !matches!(pattern.graph, Some(Place::Bound(_)));
         while let Some(batch) = input.try_next().await? {
             if batch.is_empty() {
                 continue;
             }
-            if let Some(sifted) = sift(context, pattern, &batch).await? {
+            if let Some(sifted) = semijoin.apply(context, pattern, &batch).await? {
                 yield sifted;
                 continue;
             }

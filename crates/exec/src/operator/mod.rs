@@ -149,6 +149,17 @@ impl Op {
         }
     }
 
+    /// False only if it surely has no use for the variable's column.
+    fn may_read(&self, var: Var) -> bool {
+        match self {
+            Self::Match(pattern) => {
+                pattern.places.iter().chain(&pattern.graph).any(|place| *place == Place::Bound(var))
+            }
+            Self::Filter(expr) => expr.columns().contains(&var),
+            _ => true,
+        }
+    }
+
     /// Whether it gives the same rows each time, leaves nothing behind, and costs no more than a seek for each row.
     pub fn is_cheap_to_repeat(&self) -> bool {
         match self {

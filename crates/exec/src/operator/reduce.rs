@@ -28,7 +28,7 @@ const PARTIAL_KEYS_MAX: usize = 256 << 10;
 /// Merging equal rows costs more than shipping a few twice, so it is skipped if a sample has few. A sample
 /// cannot see repeats that are far apart, so only this many rows of a task are let through.
 const PASS_ROWS_MAX: usize = 128 << 10;
-const SAMPLE_ROWS: f64 = 1_024.0;
+const SAMPLE_ROWS: f64 = 512.0;
 /// A batch is not cut into pieces smaller than this, however short memory is.
 const PIECE_ROWS_MIN: usize = 256;
 /// Groups spill best between pieces, so a piece should add about this much text to them at most.
@@ -112,13 +112,13 @@ pub(super) fn reduce<'a>(
         let first_piece_rows = PIECE_TEXT_BYTES.div_ceil(groups.first_heap_bytes.max(1)).min(PIECE_ROWS_MIN);
         let mut piece_rows_max = if keeps_text { first_piece_rows } else { usize::MAX };
         while let Some(batch) = input.try_next().await? {
-            if batch.len >= 2 * sample_rows && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
-                let left = rows_to_pass.get_or_insert_with(|| if seldom_repeats(&batch.slice(0..sample_rows), &spec.keys) { PASS_ROWS_MAX } else { 0 });
-                if let Some(fewer) = left.checked_sub(batch.len) {
-                    *left = fewer;
-                    yield project(batch, &spec.keys, matches!(spec.fold, Fold::Weights));
-                    continue;
-                }
+            if rows_to_pass.is_none() && batch.len >= sample_rows && !spec.complete && matches!(spec.fold, Fold::Nothing | Fold::Weights) {
+                rows_to_pass = Some(if seldom_repeats(&batch.slice(0..sample_rows), &spec.keys) { PASS_ROWS_MAX } else { 0 });
+            }
+            if let Some(fewer) = rows_to_pass.and_then(|left| left.checked_sub(batch.len)) {
+                rows_to_pass = Some(fewer);
+                yield project(batch, &spec.keys, matches!(spec.fold, Fold::Weights));
+                continue;
             }
             // Every row may make a new group, so a batch that could outgrow the grant goes in as several pieces.
             let mut piece_rows = batch.len.max(1);
@@ -182,7 +182,7 @@ pub(super) fn reduce<'a>(
 fn seldom_repeats(sample: &Batch, keys: &[Var]) -> bool {
     let mut table = Table::new(keys);
     table.insert(sample);
-    table.len() >= sample.len - sample.len / 32
+    table.len() >= sample.len - sample.len / 48
 }
 
 /// How far a batch has been fed to the aggregates. Each function takes all its rows before the next takes any.

@@ -1,12 +1,14 @@
 //! Rows of ids, and the structures that hold many of them.
 
 mod batch;
+mod bitmap;
 mod buffer;
 mod codec;
 mod order;
 mod table;
 
 pub(crate) use batch::{Batch, Notes, add, multiply};
+pub(crate) use bitmap::{Bitmap, Extent, RankedBitmap};
 pub(crate) use buffer::{Buffer, SpillFile};
 pub(crate) use order::sorted_rows;
 pub(crate) use table::{SievedTable, Table, hash_rows};

@@ -1,0 +1,127 @@
+//! A set of ids as a bitmap over their range.
+//!
+//! The ids of one kind are dense, so a set of many thousands fits in the processor's cache this way. Adding or finding
+//! an id then takes a nanosecond or two, a tenth of what a hash table or a sort takes.
+
+use hexad_model::Id;
+
+/// A set of ids that lie within a range which is fixed beforehand.
+pub(crate) struct Bitmap {
+    least: u64,
+    /// The last word stays zero, and stands for every id beyond the range.
+    words: Vec<u64>,
+}
+
+/// The least and the greatest of some ids.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    pub least: Id,
+    pub most: Id,
+}
+
+impl Extent {
+    /// `None` if there are no ids.
+    pub fn of(ids: &[Id]) -> Option<Self> {
+        let (least, most) =
+            ids.iter().fold((u64::MAX, 0), |(least, most), id| (least.min(id.0), most.max(id.0)));
+        (least <= most).then_some(Self { least: Id(least), most: Id(most) })
+    }
+
+    /// The size of a bitmap over it.
+    pub fn bitmap_bytes(self) -> u64 {
+        8 * ((self.most.0 - self.least.0) / 64 + 2)
+    }
+}
+
+impl Bitmap {
+    pub fn new(extent: Extent) -> Self {
+        Self { least: extent.least.0, words: vec![0; extent.bitmap_bytes() as usize / 8] }
+    }
+
+    /// Adds ids that are within its extent.
+    pub fn extend(&mut self, ids: impl Iterator<Item = Id>) {
+        for bit in ids.map(|id| id.0 - self.least) {
+            self.words[(bit / 64) as usize] |= 1 << (bit % 64);
+        }
+    }
+
+    /// The word and the bit that stand for any id.
+    #[inline(always)]
+    fn place(&self, id: Id) -> (usize, u64) {
+        let bit = id.0.wrapping_sub(self.least);
+        ((bit / 64).min(self.words.len() as u64 - 1) as usize, bit % 64)
+    }
+
+    /// The positions of the ids that it has.
+    pub fn select(&self, ids: &[Id]) -> Vec<u32> {
+        // Without a branch, which could not be predicted.
+        let (mut rows, mut kept) = (vec![0; ids.len()], 0);
+        for (row, &id) in ids.iter().enumerate() {
+            let (word, bit) = self.place(id);
+            rows[kept] = row as u32;
+            kept += (self.words[word] >> bit & 1) as usize;
+        }
+        rows.truncate(kept);
+        rows
+    }
+}
+
+/// A finished bitmap that numbers its ids in order, and so serves as a hash table without collisions.
+pub(crate) struct RankedBitmap {
+    bitmap: Bitmap,
+    /// How many ids come before each word.
+    ranks: Vec<u32>,
+}
+
+impl RankedBitmap {
+    /// `ids` are within `extent`.
+    pub fn new(extent: Extent, ids: &[Id]) -> Self {
+        let (mut bitmap, mut count) = (Bitmap::new(extent), 0);
+        bitmap.extend(ids.iter().copied());
+        let rank = |word: &u64| {
+            let before = count;
+            count += word.count_ones();
+            before
+        };
+        Self { ranks: bitmap.words.iter().map(rank).collect(), bitmap }
+    }
+
+    pub fn len(&self) -> usize {
+        self.ranks[self.ranks.len() - 1] as usize
+    }
+
+    /// The number of an id that it has.
+    #[inline]
+    pub fn number(&self, id: Id) -> u32 {
+        let (word, bit) = self.bitmap.place(id);
+        self.ranks[word] + (self.bitmap.words[word] & ((1 << bit) - 1)).count_ones()
+    }
+
+    /// The position of each id that it has, with the id's number.
+    pub fn find(&self, ids: &[Id]) -> Vec<(u32, u32)> {
+        self.bitmap.select(ids).into_iter().map(|row| (row, self.number(ids[row as usize]))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_finds_exactly_its_ids_and_numbers_them_in_order(
+            ids in vec((100..400u64).prop_map(Id), 1..200),
+            probes in vec(prop_oneof![0..600u64, any::<u64>()].prop_map(Id), 0..200),
+        ) {
+            let (bitmap, sorted) = (RankedBitmap::new(Extent::of(&ids).unwrap(), &ids), BTreeSet::from_iter(&ids));
+            let number = |id: &Id| sorted.iter().position(|other| *other == id).map(|number| number as u32);
+            let expected: Vec<_> = (0..).zip(&probes).filter_map(|(row, id)| Some((row, number(id)?))).collect();
+            assert_eq!((bitmap.find(&probes), bitmap.len()), (expected, sorted.len()));
+        }
+    }
+}
