@@ -104,6 +104,11 @@ fn rows_are_ruled_out_before_they_multiply() {
     assert_eq!(sorted(numbers(&cluster, chain)), sorted(expected));
     assert_eq!(stages(&cluster, chain).len(), 3);
 
+    let negation = "SELECT ?c { :i3 :next ?a . ?a :next ?b . ?b :next ?c OPTIONAL { ?a :size ?size FILTER(?size < 18) } FILTER(!BOUND(?size)) }";
+    let expected = next(3).filter(|a| *a >= 18).flat_map(next).flat_map(next).collect();
+    assert_eq!(sorted(numbers(&cluster, negation)), sorted(expected));
+    assert!(stages(&cluster, negation)[1].0.contains("exists"));
+
     // The few solutions of the inner pattern are found first, and no stage sees all the items.
     let semijoin = "SELECT ?i { ?i a :Item FILTER EXISTS { ?other :next ?i . :i3 :next ?other } }";
     assert_eq!(

@@ -281,7 +281,7 @@ impl Expr {
     }
 
     /// Counts the operators and operands, at any depth, that pass a test.
-    pub(crate) fn count(&self, test: fn(&Self) -> bool) -> usize {
+    pub fn count(&self, test: fn(&Self) -> bool) -> usize {
         usize::from(test(self)) + self.operands().map(|operand| operand.count(test)).sum::<usize>()
     }
 

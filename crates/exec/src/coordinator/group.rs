@@ -231,7 +231,10 @@ impl Coordinator<'_> {
             atoms.push(self.member_atom(member, &filtered).await?);
         }
         defer_graphs_that_are_named(&mut atoms, members);
+        let texts: VarSet =
+            group.filters.iter().filter(|filter| filter.reads_text()).flat_map(Expr::columns).collect();
         for atom in &mut atoms {
+            atom.columns.iter_mut().for_each(|column| column.is_text_read = texts.contains(column.var));
             let error = 1.0 / self.tuned(1.0);
             atom.rows *= error;
             for column in &mut atom.columns {
@@ -418,13 +421,14 @@ impl Coordinator<'_> {
         let triple = match progress.take(part) {
             Part::Triple(triple) => triple,
             Part::Member(member) => {
+                let rows = step.rows * fragment.rows / step.rows_before.max(f64::MIN_POSITIVE);
                 let mut fragment = self.join(fragment, member, &progress.required(required)).await?;
                 // A union of stars was not planned, so the only estimate of it is the step's.
                 if matches!(
                     fragment.branches.first().and_then(|branch| branch.ops.last()),
                     Some(Op::Union(_))
                 ) {
-                    fragment.rows = step.rows;
+                    fragment.rows = rows;
                 }
                 let is_as_planned = !is_surprise(step.rows, fragment.rows);
                 progress.put(step.fragment, fragment, part);

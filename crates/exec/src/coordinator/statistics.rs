@@ -126,6 +126,7 @@ impl Coordinator<'_> {
                         distinct: domain.min(rows),
                         domain,
                         filtered: filtered.contains(var),
+                        is_text_read: false,
                     });
                 }
             }

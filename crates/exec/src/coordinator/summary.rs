@@ -16,6 +16,8 @@ use crate::rows::Batch;
 
 /// A `LIMIT` up to this is kept in memory by each task, which then ships no more than that.
 const TOP_ROWS_MAX: f64 = 10_000.0;
+/// Up to this many rows are ranked where they are, even if that leaves `DISTINCT` with copies to remove at the end.
+const SCATTERED_TOP_ROWS_MAX: f64 = 2_000.0;
 /// Under a `LIMIT` without an order, the tasks of a stage first stop after about this many rows in all. If that leaves too few, the
 /// pattern is evaluated again with a larger cap; the caps grow so fast that the last try outweighs the rest.
 const FIRST_CAP_ROWS: f64 = 512.0;
@@ -234,7 +236,6 @@ impl Coordinator<'_> {
         let top = needed
             .filter(|needed| *needed <= self.tuned(TOP_ROWS_MAX) as u64 && !distinct_last)
             .map(|needed| needed as usize);
-        let distinct_in_top = top.is_some() && is_distinct_top(select);
         let ranked_by = match select.order.first().map(|key| &key.formula.expr) {
             Some(Expr::Column(var)) if top.is_some() => Some(*var),
             _ => None,
@@ -247,6 +248,10 @@ impl Coordinator<'_> {
             outer: outer.clone(),
         };
         let mut fragment = self.join(seed, &select.input, &required).await?;
+        // Many rows that are spread over the shards would have their text fetched once for each copy.
+        let distinct_in_top = top.is_some()
+            && is_distinct_top(select)
+            && (fragment.rows <= self.tuned(SCATTERED_TOP_ROWS_MAX) || self.is_gathered(&fragment, &columns));
         if distinct_first && !distinct_in_top {
             fragment = self
                 .distinct(

@@ -20,6 +20,8 @@ const WAITING_TERM_BYTES: usize = 64;
 const TEXT_ROW_WORK: usize = 16;
 /// An evaluator's steps that take as long as one row of a join.
 const STEPS_PER_ROW: usize = 32;
+/// A filter on ids handles a batch without a pause, so it must be short.
+const BY_IDS_OPERATORS_MAX: usize = 32;
 
 pub(super) struct Row<'a> {
     pub batch: &'a Batch,
@@ -124,6 +126,16 @@ fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
             passed.iter_mut().for_each(|passes| *passes = !*passes);
             Some(passed)
         }
+        Expr::And(operands) | Expr::Or(operands) => {
+            let needs_all = matches!(expr, Expr::And(_));
+            let mut passed = vec![needs_all; batch.len];
+            for operand in operands {
+                for (passes, also) in passed.iter_mut().zip(test_by_ids(operand, batch)?) {
+                    *passes = if needs_all { *passes & also } else { *passes | also };
+                }
+            }
+            Some(passed)
+        }
         Expr::Bound(var) => each(batch.column(*var).iter(), |id| Some(id.is_bound())),
         // The outcome of an `EXISTS` has been found already.
         Expr::Exists(var) => each(batch.get(*var)?.iter(), |&id| Some(id == truth(true))),
@@ -153,10 +165,11 @@ fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
 pub(super) fn filter<'a>(context: &'a Context, expr: &'a Expr, input: Rows<'a>) -> Rows<'a> {
     Box::pin(try_stream! {
         let (mut metered, vars) = (None, expr.columns_needing_terms());
+        let is_short = expr.count(|_| true) <= BY_IDS_OPERATORS_MAX;
         let depends_on_one_term = expr.columns().len() == 1 && expr.is_deterministic();
         for await batch in separately(context, expr, input) {
             let batch = batch?;
-            let mut passed = test_by_ids(expr, &batch).unwrap_or_default();
+            let mut passed = is_short.then(|| test_by_ids(expr, &batch)).flatten().unwrap_or_default();
             context.pace(passed.len() / 4).await?;
             while passed.len() < batch.len {
                 let metered = match &mut metered {

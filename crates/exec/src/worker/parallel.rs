@@ -189,7 +189,7 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
     };
     let scheduler = task.engine.scheduler.clone();
     let outcome = task.engine.env.tasks.spawn(async move {
-        let mut usage: Usage = scheduler.run_movable(job.clone(), work).await?;
+        let mut usage: Usage = scheduler.run_movable(job.clone(), Box::pin(work)).await?;
         usage.expense.add_serial(job.expense());
         Ok(usage)
     });

@@ -118,6 +118,10 @@ impl Lowering {
             }
         }
         let mut formula = self.formula(expression)?;
+        // Inside `EXISTS` the tested row may bind the variable, whether the `OPTIONAL` does or not.
+        if self.tested_row.is_none() && rewrite::is_negation(&input, &formula.expr) {
+            return shallow(rewrite::not_exists(input, self.fresh()));
+        }
         formula.expr.edit(|expr| {
             if let Some((_, Expr::Constant(iri))) = identity_test(expr, &VarSet::default()) {
                 self.numbered(iri.clone());

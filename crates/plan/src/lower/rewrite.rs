@@ -4,7 +4,7 @@
 use hexad_sparql::Expr;
 use rustc_hash::FxHashSet;
 
-use crate::{Formula, Group, Kind, Plan, Triple, VarSet};
+use crate::{Formula, Group, Kind, Plan, Triple, Var, VarSet};
 
 const SEPARATE_FILTERS_MAX: usize = 16;
 /// Looking for the triples that two arms share takes quadratic time.
@@ -113,6 +113,31 @@ pub(super) fn filter(input: Plan, formula: Formula) -> Plan {
     let mut filtered = as_group(input);
     group_of(&mut filtered).filters.push(formula.expr);
     filtered
+}
+
+/// Whether `input` is `left OPTIONAL { triples }` and the filter is `!BOUND(?x)` for a variable that only the triples
+/// bind, which is how SPARQL 1.0 spells `NOT EXISTS`.
+pub(super) fn is_negation(input: &Plan, filter: &Expr) -> bool {
+    let (Kind::Optional { left, right, condition }, Expr::Not(test)) = (&input.kind, filter) else {
+        return false;
+    };
+    let is_own = |formula: &Formula| {
+        formula.tests.is_empty() && !formula.is_volatile() && formula.mentions().is_subset(&right.certain)
+    };
+    matches!(**test, Expr::Bound(var) if right.certain.contains(var) && !left.mentions.contains(var))
+        && matches!(&right.kind, Kind::Group(group) if group.members.is_empty())
+        && condition.iter().all(is_own)
+}
+
+/// The `NOT EXISTS` that [`is_negation`] found. It stops at the first match, and can be tried earlier.
+pub(super) fn not_exists(optional: Plan, outcome: Var) -> Plan {
+    let Kind::Optional { left, right, condition } = optional.kind else { unreachable!("it is a negation") };
+    let pattern = condition.into_iter().fold(*right, filter);
+    let formula = Formula {
+        tests: vec![(outcome, pattern)],
+        ..Formula::of(Expr::Not(Box::new(Expr::Exists(outcome))))
+    };
+    Plan::new(Kind::Filter { input: left, formula })
 }
 
 /// Filters run one after another, so that each fetches terms only for the rows that are left. In a long run of

@@ -14,6 +14,8 @@ const SKIP_ENTRY_NS: f64 = 2.0;
 const ROW_NS: f64 = 10.0;
 const SHIP_ROW_NS: f64 = 20.0;
 const HASH_ROW_NS: f64 = 8.0;
+/// Fetching a term from the dictionary, and testing it.
+const TEXT_NS: f64 = 300.0;
 const STAGE_NS: f64 = 50_000.0;
 const TASK_NS: f64 = 20_000.0;
 /// What a filter is expected to let through.
@@ -101,10 +103,19 @@ impl<'a> Model<'a> {
         if is_filtered { FILTER_SELECTIVITY } else { 1.0 }
     }
 
+    /// What it costs to test the text that so many `matches` of the atom add to `atoms`. Each term is tested once.
+    fn text_ns(&self, atoms: Atoms, atom: usize, matches: f64) -> f64 {
+        let added = self.telling[atom]
+            .iter()
+            .filter(|column| column.is_text_read && self.column(atoms, column.var).is_none());
+        added.map(|column| matches.min(column.distinct) * TEXT_NS).sum()
+    }
+
     pub fn start(&self, index: usize) -> Outcome {
         let atom = self.atoms[index];
         let start = |side, site, cost_ns: f64| {
             let (rows, cost_ns) = (atom.rows * self.passing(0, index), cost_ns + atom.rows * ROW_NS);
+            let cost_ns = cost_ns + self.text_ns(0, index, atom.rows);
             Outcome { atoms: 1 << index, rows, site, cost_ns, side }
         };
         match atom.access {
@@ -160,7 +171,8 @@ impl<'a> Model<'a> {
         }
         let sought = from.rows * if known(site) { 1.0 } else { self.shards };
         let seek_ns = (DENSE_SEEK_NS + SKIP_ENTRY_NS * atom.rows / from.rows.max(1.0)).min(SPARSE_SEEK_NS);
-        let mut cost_ns = from.cost_ns + sought * seek_ns + matches * ROW_NS;
+        let mut cost_ns =
+            from.cost_ns + sought * seek_ns + matches * ROW_NS + self.text_ns(from.atoms, index, matches);
         if from.site != site && self.shards > 1.0 {
             cost_ns += self.stage_ns(if matches!(site, Site::Shard(_)) { 1.0 } else { sought })
                 + sought * SHIP_ROW_NS;

@@ -17,6 +17,8 @@ use smallvec::SmallVec;
 pub use self::search::{ATOMS_MAX, greedy_order, steps};
 use crate::Var;
 
+const SAME_POPULATION_RATIO: f64 = 1.25;
+
 #[derive(Debug, Clone)]
 pub struct Atom {
     pub rows: f64,
@@ -34,6 +36,8 @@ pub struct Column {
     pub domain: f64,
     /// Whether a filter reads it.
     pub filtered: bool,
+    /// Whether that filter needs its text, which costs far more than a join.
+    pub is_text_read: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -89,7 +93,7 @@ pub struct Step {
 impl Column {
     /// For values that the query lists or computes.
     pub fn of_unknown_domain(var: Var, distinct: f64) -> Self {
-        Self { var, distinct, domain: f64::INFINITY, filtered: false }
+        Self { var, distinct, domain: f64::INFINITY, filtered: false, is_text_read: false }
     }
 
     /// The same variable, once two atoms that have it are joined.
@@ -115,7 +119,10 @@ impl Atom {
     pub fn unite(&mut self, other: &Self) {
         self.rows += other.rows;
         self.merge_columns(other, |a, b| {
-            let distinct = a.distinct + b.distinct;
+            // Two populations of nearly one size are most likely the same, as for a link in both directions.
+            let is_one_population = a.domain.max(b.domain) <= SAME_POPULATION_RATIO * a.domain.min(b.domain);
+            let most = if is_one_population { a.domain.max(b.domain) } else { f64::INFINITY };
+            let distinct = (a.distinct + b.distinct).min(most);
             Column { distinct, domain: a.domain.max(b.domain).max(distinct), ..a }
         });
     }
@@ -142,7 +149,7 @@ mod tests {
     const NODES: f64 = 1e6;
 
     fn column(var: Var, distinct: f64) -> Column {
-        Column { var, distinct, domain: NODES, filtered: false }
+        Column { var, distinct, domain: NODES, filtered: false, is_text_read: false }
     }
 
     fn edge(subject: Var, object: Var) -> Atom {
@@ -185,6 +192,17 @@ mod tests {
     #[test]
     fn a_label_is_fetched_only_for_the_rows_that_survive() {
         let mut atoms = vec![Atom { rows: NODES, ..edge(3, 4) }, anchor(0, 100.0), anchor(3, 20_000.0)];
+        atoms.extend((0..3).map(|var| edge(var, var + 1)));
+        let steps = steps(&atoms, 2);
+        assert_eq!(steps[steps.len() - 1].action, Action::Extend { atom: 0 }, "{steps:?}");
+    }
+
+    /// A search through the labels of everything is dearer than walking to those that can matter.
+    #[test]
+    fn a_filter_on_text_is_no_reason_to_start_from_all_the_labels() {
+        let mut labels = Atom { rows: NODES, ..edge(3, 4) };
+        (labels.columns[1].filtered, labels.columns[1].is_text_read) = (true, true);
+        let mut atoms = vec![labels, anchor(0, 300.0)];
         atoms.extend((0..3).map(|var| edge(var, var + 1)));
         let steps = steps(&atoms, 2);
         assert_eq!(steps[steps.len() - 1].action, Action::Extend { atom: 0 }, "{steps:?}");
