@@ -88,7 +88,7 @@ fn rows_are_ruled_out_before_they_multiply() {
         let links: String = (1..=5).map(|step| format!("; :next :i{}", (item * 5 + step) % ITEMS)).collect();
         let name = if item % 40 == 7 { "; :name 'a', 'b'" } else { "" };
         let flag = if item % 2 == 0 { "; :flag true" } else { "" };
-        format!(":i{item} a :Item; :size {item} {links} {name} {flag} .\n")
+        format!(":i{item} a :Item, :kind{item}; :size {item} {links} {name} {flag} .\n")
     };
     load(&cluster, (0..ITEMS).map(triples).collect());
     let next = |item: usize| (1..=5).map(move |step| (item * 5 + step) % ITEMS);
@@ -116,6 +116,11 @@ fn rows_are_ruled_out_before_they_multiply() {
         Vec::from_iter(BTreeSet::from_iter(next(3).flat_map(next)))
     );
     assert!(stages(&cluster, semijoin).iter().all(|(_, rows)| *rows < 100));
+
+    // The class is a hub, so the few items are tested for it, although most classes have one member.
+    let typed = "SELECT ?b { :i3 :next ?a . ?a :next ?b . ?b a/:kindOf* :Item }";
+    assert_eq!(sorted(numbers(&cluster, typed)), sorted(next(3).flat_map(next).collect()));
+    assert!(stages(&cluster, typed).iter().all(|(_, rows)| *rows < 100));
 
     let neighbours = "SELECT ?b { :i3 :next ?a { ?a :next ?b } UNION { ?b :next ?a } }";
     let previous = |item: usize| (0..ITEMS).filter(move |&other| next(other).any(|it| it == item));

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hexad_model::Order;
 use hexad_plan::order::Site;
 use hexad_plan::{Var, VarSet};
 use hexad_sparql::Expr;
 
 use crate::budget::Grant;
-use crate::operator::{Fold, Op, Operand, Reduce};
+use crate::operator::{Fold, Op, Operand, Place, Reduce};
 use crate::protocol::{Due, RelationId, Route, ShardIndex, Source};
 use crate::rows::Batch;
 
@@ -326,6 +327,13 @@ impl Fragment {
             Location::Scattered => false,
             _ => self.placed_by().iter().all(|&var| keys.contains(var)),
         }
+    }
+
+    /// Whether the last operator finds `var` among the objects that each shard owns, and so has the text of.
+    pub fn ends_with_scan_of_object(&self, var: Var) -> bool {
+        self.branches.iter().all(|branch| {
+            matches!(branch.ops.last(), Some(Op::Match(scan)) if scan.order == Order::Pos && scan.places[1] == Place::Free(var))
+        })
     }
 
     pub fn site(&self) -> Site {

@@ -1,11 +1,12 @@
 //! Solves a group: takes the planner's steps, and asks it again when the rows are not what it expected.
 
 use hexad_model::{Result, Side};
-use hexad_plan::order::{self, Access, Action, Atom, Site, Step};
+use hexad_plan::order::{self, Action, Atom, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
-use super::fragment::FILTER_CAP_FACTOR;
+use super::fragment::{Branch, FILTER_CAP_FACTOR, Start};
+use super::progress::{Part, Progress};
 use super::pushdown::{Pushdown, Reach};
 use super::range::Seeks;
 use super::statistics::defer_graphs_that_are_named;
@@ -20,159 +21,10 @@ const SURPRISE_FACTOR: f64 = 3.0;
 const SURPRISE_ROWS_MIN: f64 = 100.0;
 /// A filter that reads text waits for any step that is expected to leave no more than this share of the rows.
 const POSTPONING_SELECTIVITY: f64 = 0.7;
+/// Taking rows to their text and back costs about as much as this many calls to the dictionary for each shard.
+const CALLS_PER_SHARD_MAX: f64 = 5.0;
 /// Trying an `OPTIONAL` for this many rows costs about as much as a stage.
 const WASTED_ROWS_MAX: f64 = 500.0;
-/// While more than this many parts of a group are left, fewer are planned at a time.
-const HUGE_GROUP_PARTS: usize = 256;
-const HUGE_GROUP_ATOMS_MAX: usize = 6;
-
-enum Part<'a> {
-    Triple(&'a Triple),
-    Member(&'a Plan),
-    Fragment(Fragment),
-    /// Joined with a fragment, or taken out to be worked on.
-    Gone,
-}
-
-/// A group, part of the way through. `atoms[i]` is what the planner knows about `parts[i]`.
-struct Progress<'a> {
-    parts: Vec<Part<'a>>,
-    atoms: Vec<Atom>,
-    filters: Vec<(&'a Expr, VarSet)>,
-    /// All that the `filters` read.
-    filtered: VarSet,
-    seeks: Seeks,
-    /// In a very large group: the parts that the planner has not been shown yet, with the next one last. So the
-    /// cost of a step does not grow with the group.
-    backlog: Vec<(Part<'a>, Atom)>,
-    /// For each variable that the backlog mentions, how short the backlog can get and still mention it.
-    backlog_vars: Vec<(usize, Var)>,
-}
-
-impl Part<'_> {
-    fn add_vars_to(&self, vars: &mut VarSet) {
-        match self {
-            Part::Triple(triple) => vars.extend(triple.vars()),
-            Part::Member(member) => *vars = vars.union(&member.mentions),
-            Part::Fragment(fragment) => *vars = vars.union(&fragment.vars),
-            Part::Gone => {}
-        }
-    }
-}
-
-impl<'a> Progress<'a> {
-    fn new(parts: Vec<Part<'a>>, atoms: Vec<Atom>, filters: Vec<(&'a Expr, VarSet)>) -> Self {
-        let filtered = read_by(&filters);
-        Self {
-            parts,
-            atoms,
-            filters,
-            filtered,
-            seeks: Seeks::default(),
-            backlog: Vec::new(),
-            backlog_vars: Vec::new(),
-        }
-    }
-
-    /// Moves all the parts to the backlog, if there are more than can be planned together.
-    fn defer_if_large(&mut self) {
-        if self.parts.len() <= order::ATOMS_MAX {
-            return;
-        }
-        let mut mentioned = VarSet::default();
-        for position in order::greedy_order(&self.atoms).into_iter().rev() {
-            let (part, before) = (self.take(position), mentioned.clone());
-            part.add_vars_to(&mut mentioned);
-            self.backlog.push((part, self.atoms[position].clone()));
-            self.backlog_vars
-                .extend(mentioned.difference(&before).iter().map(|var| (self.backlog.len(), var)));
-        }
-        (self.parts, self.atoms) = Default::default();
-    }
-
-    /// Shows the planner the next parts of the backlog. Returns whether anything is left to join.
-    fn refill(&mut self) -> bool {
-        // The search takes time that grows with the cube of its atoms, and a huge group needs it very often.
-        let is_huge = self.backlog.len() > HUGE_GROUP_PARTS;
-        while self.parts.len() < if is_huge { HUGE_GROUP_ATOMS_MAX } else { order::ATOMS_MAX }
-            && let Some((part, atom)) = self.backlog.pop()
-        {
-            self.parts.push(part);
-            self.atoms.push(atom);
-        }
-        self.backlog_vars.retain(|&(length, _)| length <= self.backlog.len());
-        !matches!(self.parts[..], [Part::Fragment(_)])
-    }
-
-    /// What must be kept of the fragment that is being worked on.
-    fn required(&self, required: &RequiredProperties) -> RequiredProperties {
-        let mut vars = required.vars.union(&self.filtered);
-        vars.extend(self.backlog_vars.iter().map(|&(_, var)| var));
-        self.parts.iter().for_each(|part| part.add_vars_to(&mut vars));
-        RequiredProperties { vars, ..required.clone() }
-    }
-
-    fn take(&mut self, part: usize) -> Part<'a> {
-        std::mem::replace(&mut self.parts[part], Part::Gone)
-    }
-
-    fn take_fragment(&mut self, index: usize) -> Fragment {
-        let Part::Fragment(fragment) = self.take(index) else { unreachable!("a step names a fragment") };
-        fragment
-    }
-
-    /// Applies each filter that the fragment can answer and that is `wanted`.
-    fn apply_filters(&mut self, mut fragment: Fragment, wanted: fn(&Expr) -> bool) -> Fragment {
-        let certain = fragment.certain.clone();
-        let is_due = |(filter, read): &(&Expr, VarSet)| read.is_subset(&certain) && wanted(filter);
-        if self.filters.iter().any(is_due) {
-            for (filter, _) in self.filters.extract_if(.., |filter| is_due(filter)) {
-                fragment = fragment.then(Op::Filter(filter.clone()));
-            }
-            self.filtered = read_by(&self.filters);
-        }
-        fragment
-    }
-
-    /// Puts a fragment back, after every cheap filter that it can now answer. `joined` is the part that it took in.
-    fn put(&mut self, index: usize, fragment: Fragment, joined: usize) {
-        let fragment = self.apply_filters(fragment, |filter| !filter.reads_text());
-        if let Ok([atom, other]) = self.atoms.get_disjoint_mut([index, joined]) {
-            atom.absorb(other);
-        }
-        (self.atoms[index].rows, self.atoms[index].access) =
-            (fragment.rows, Access::Fragment(fragment.site()));
-        self.parts[index] = Part::Fragment(fragment);
-    }
-
-    /// As [`Progress::put`], for a fragment that has taken in all the parts `joined`. It goes where the first was.
-    fn put_for_all(&mut self, joined: &[usize], fragment: Fragment) {
-        for &part in &joined[1..] {
-            let other = self.atoms[part].clone();
-            self.atoms[joined[0]].absorb(&other);
-        }
-        self.put(joined[0], fragment, joined[0]);
-    }
-
-    /// The triples that are still to be joined, with their positions.
-    fn triples(&self) -> impl Iterator<Item = (usize, &'a Triple)> {
-        let triple = |(position, part): (usize, &Part<'a>)| match part {
-            Part::Triple(triple) => Some((position, *triple)),
-            _ => None,
-        };
-        self.parts.iter().enumerate().filter_map(triple)
-    }
-
-    fn forget_what_is_gone(&mut self) {
-        let mut is_gone = self.parts.iter().map(|part| matches!(part, Part::Gone));
-        self.atoms.retain(|_| is_gone.next() == Some(false));
-        self.parts.retain(|part| !matches!(part, Part::Gone));
-    }
-}
-
-fn read_by(filters: &[(&Expr, VarSet)]) -> VarSet {
-    filters.iter().flat_map(|(_, read)| read.iter()).collect()
-}
 
 /// When a member of a group is joined.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -291,8 +143,9 @@ impl Coordinator<'_> {
         };
         let parts =
             group.triples.iter().map(Part::Triple).chain(members.into_iter().map(Part::Member)).collect();
-        let mut progress = Progress { seeks, ..Progress::new(parts, atoms, filters) };
+        let mut progress = Progress::new(parts, atoms, filters, seeks);
         if !input.is_unit() || progress.parts.is_empty() {
+            Box::pin(self.weigh_listed_hubs(&mut progress, &input)).await?;
             progress.atoms.push(Atom::given(input.rows, &input.vars.to_vec()));
             progress.parts.push(Part::Gone);
             progress.put(progress.parts.len() - 1, input, progress.parts.len() - 1);
@@ -331,8 +184,11 @@ impl Coordinator<'_> {
             progress.forget_what_is_gone();
         }
 
-        let fragment = progress.take_fragment(0);
-        let mut fragment = progress.apply_filters(fragment, |_| true);
+        let mut fragment = progress.take_fragment(0);
+        if !progress.filters.is_empty() {
+            let required = pushdown.required().and(&later);
+            fragment = Box::pin(self.filter_on_text(&mut progress, fragment, &required)).await?;
+        }
         let required = pushdown.required();
         for (position, member) in correlated.iter().enumerate() {
             // Without its own variables, since a `SERVICE` minds blank nodes only in those that are needed.
@@ -344,6 +200,47 @@ impl Coordinator<'_> {
             .filters
             .into_iter()
             .fold(fragment, |fragment, (filter, _)| fragment.then(Op::Filter(filter.clone()))))
+    }
+
+    /// If the fragment's rows are still at the coordinator, as a list or a small hierarchy is, corrects the estimates of
+    /// the triples that have a hub among those rows as their object. Returns whether there was one.
+    async fn weigh_listed_hubs(&self, progress: &mut Progress<'_>, fragment: &Fragment) -> Result<bool> {
+        let [Branch { start: Start::Unplaced(rows), .. }] = &fragment.branches[..] else { return Ok(false) };
+        let mut has_hubs = false;
+        // With one part left there is nothing to choose.
+        let has_choice = progress.parts.iter().filter(|part| !matches!(part, Part::Gone)).count() > 1;
+        for (part, atom) in progress.parts.iter().zip(&mut progress.atoms).filter(|_| has_choice) {
+            if let Part::Triple(triple) = part
+                && let Some(objects) = triple.object.var().and_then(|var| rows.get(var))
+            {
+                has_hubs |= self.weigh_hubs(triple, atom, objects).await?;
+            }
+        }
+        Ok(has_hubs)
+    }
+
+    /// Applies the filters on text that the fragment can answer. If each task would have to ask many shards for the text,
+    /// the rows go to the text instead. They keep what is `required`.
+    async fn filter_on_text(
+        &mut self,
+        progress: &mut Progress<'_>,
+        mut fragment: Fragment,
+        required: &RequiredProperties,
+    ) -> Result<Fragment> {
+        let due = progress.filters.iter().find(|(_, read)| read.is_subset(&fragment.certain));
+        if let Some((_, read)) = due
+            && let [var] = read.to_vec()[..]
+        {
+            let tasks = fragment.shards(self.near_shard).len();
+            let calls = fragment.rows.min((tasks * (self.shards() - 1)) as f64);
+            if calls > self.tuned(CALLS_PER_SHARD_MAX) * self.shards() as f64
+                && !fragment.ends_with_scan_of_object(var)
+            {
+                let required = required.and(&progress.filtered).with_cap_times(FILTER_CAP_FACTOR);
+                fragment = self.move_home(fragment, var, false, &required).await?;
+            }
+        }
+        Ok(progress.apply_filters(fragment, |_| true))
     }
 
     /// Applies the costly filters and the waiting operators that are better applied before the first of `steps` than
@@ -370,8 +267,11 @@ impl Coordinator<'_> {
             fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
         }
         let mut own_steps = steps.iter().filter(|other| other.fragment == step.fragment);
-        if own_steps.all(|other| other.rows > step.rows_before * self.tuned(POSTPONING_SELECTIVITY)) {
-            fragment = progress.apply_filters(fragment, |_| true);
+        if !progress.filters.is_empty()
+            && own_steps.all(|other| other.rows > step.rows_before * self.tuned(POSTPONING_SELECTIVITY))
+        {
+            let required = pushdown.required().and(&kept);
+            fragment = Box::pin(self.filter_on_text(progress, fragment, &required)).await?;
         }
 
         // If the step will take the rows to a key's shard and multiply them there, they are filtered in between.
@@ -430,7 +330,8 @@ impl Coordinator<'_> {
                 ) {
                     fragment.rows = rows;
                 }
-                let is_as_planned = !is_surprise(step.rows, fragment.rows);
+                let has_hubs = Box::pin(self.weigh_listed_hubs(progress, &fragment)).await?;
+                let is_as_planned = !has_hubs && !is_surprise(step.rows, fragment.rows);
                 progress.put(step.fragment, fragment, part);
                 return Ok(is_as_planned);
             }

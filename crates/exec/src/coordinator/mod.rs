@@ -23,6 +23,7 @@ mod explain;
 mod fragment;
 mod group;
 mod moves;
+mod progress;
 mod pushdown;
 mod range;
 mod replicate;

@@ -27,6 +27,8 @@ const KEPT_ENTRIES_MIN: f64 = 256.0;
 const UNKNOWN_ROWS: f64 = 1e12;
 /// Finding this many rows costs less than the stages for a few graphs.
 const FEW_ROWS: f64 = 1_000.0;
+/// So many hubs are enough to show that a join is large.
+const WEIGHED_HUBS_MAX: usize = 32;
 /// What a closure is expected to reach from one node.
 const CLOSURE_REACH: f64 = 10.0;
 
@@ -137,6 +139,26 @@ impl Coordinator<'_> {
             }
         };
         Ok(triples.iter().zip(ranges).map(atom).collect())
+    }
+
+    /// Corrects the `atom` of a triple whose object is about to be sought for these values. An average object may have
+    /// a thousand entries where one hub among them has millions. Returns whether there was any hub.
+    pub(super) async fn weigh_hubs(&self, triple: &Triple, atom: &mut Atom, objects: &[Id]) -> Result<bool> {
+        let (Slot::Const(predicate), Some(var)) = (triple.predicate, triple.object.var()) else {
+            return Ok(false);
+        };
+        let hubs = objects.iter().filter(|&&id| self.is_hub(id)).take(WEIGHED_HUBS_MAX);
+        let ranges: Vec<_> =
+            hubs.map(|&hub| ((Order::Pos, [self.constants[predicate], hub, Id::UNBOUND]), None)).collect();
+        let Some(column) = atom.columns.iter_mut().find(|column| column.var == var && !ranges.is_empty())
+        else {
+            return Ok(false);
+        };
+        let hub_entries: f64 = self.counts(ranges).await?.values().map(|count| count.entries).sum();
+        // The planner takes each value to find an equal share of the entries, so it is told that there are fewer values.
+        let values = (atom.rows * objects.len() as f64 / hub_entries).clamp(1.0, column.distinct.max(1.0));
+        (column.distinct, column.domain) = (values, values);
+        Ok(true)
     }
 
     /// Each range is counted on the given shard or, without one, sampled.
