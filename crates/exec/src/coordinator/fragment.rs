@@ -15,6 +15,8 @@ use crate::rows::Batch;
 
 /// A longer pipeline is cut in two, since each operator holds a batch and a stack frame.
 const PIPELINE_OPS_MAX: usize = 24;
+/// Rows are known to repeat if no more than this share of them can differ.
+const REPEATED_SHARE_MAX: f64 = 0.8;
 /// Starting an operator costs as much as handling this many rows.
 const OPERATOR_ROWS: f64 = 20.0;
 /// Nothing says how many rows a filter removes. Under a `LIMIT`, tasks before it may give this many times more.
@@ -309,6 +311,18 @@ impl Fragment {
         self.may_repeat = false;
         let (keys, fold) = (self.vars.to_vec(), if counted { Fold::Weights } else { Fold::Nothing });
         self.then(Op::Reduce(Reduce { keys, fold, complete: false, finishes: false }))
+    }
+
+    /// Merges all equal rows within each task, however far apart, if there are more rows than they can have values.
+    pub fn merge_if_repeated(self, counted: bool) -> Self {
+        let groups = self.groups(&self.vars);
+        if !self.may_repeat || self.location == Location::Unplaced || groups > self.rows * REPEATED_SHARE_MAX
+        {
+            return self;
+        }
+        let (keys, fold) = (self.vars.to_vec(), if counted { Fold::Weights } else { Fold::Nothing });
+        let merged = self.then(Op::Reduce(Reduce { keys, fold, complete: true, finishes: false }));
+        Self { may_repeat: false, rows: groups, ..merged }
     }
 
     /// Makes the rows as few and as narrow as `required` allows, before they are stored or shipped.

@@ -389,6 +389,10 @@ impl Coordinator<'_> {
             return Ok(false);
         }
         let rows = fragment.rows * fan_out;
+        // Text is fetched a batch at a time, so equal rows in different batches would each pay for it.
+        if required.cap.is_none() && progress.atoms[part].columns.iter().any(|column| column.is_text_read) {
+            fragment = fragment.merge_if_repeated(required.counted);
+        }
         // Rows that are nothing but the pattern's keys are merged by the join itself.
         if fan_out > EXPANSION_MIN && !fragment.vars.is_subset(&triple.vars().collect()) {
             fragment = fragment.combine(required.counted);

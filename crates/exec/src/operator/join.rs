@@ -20,9 +20,12 @@ use crate::worker::Context;
 
 const SPLITS_MAX: u64 = 2;
 /// The table, its lists, and a copy of the rows.
-const INDEX_ROW_BYTES: usize = 80;
-/// Keys are numbered by a bitmap if that takes no more than this for each row. Its ranks take half as much again.
-const BITMAP_ROW_BYTES_MAX: usize = 44;
+const INDEX_ROW_BYTES: usize = 48;
+/// Keys are numbered by a bitmap if, with its ranks, that takes no more than a hash table would for each row, and this
+/// much besides for each of the first rows.
+const BITMAP_ROW_BYTES: usize = 24;
+const BITMAP_EXTRA_ROW_BYTES: usize = 48;
+const BITMAP_EXTRA_ROWS_MAX: usize = 32 << 10;
 /// Up to this many build rows with the same keys are all compared with a row. Among more, it is looked up.
 const SCANNED_ROWS_MAX: f64 = 32.0;
 
@@ -64,7 +67,7 @@ fn join_part<'a>(
 ) -> Rows<'a> {
     Box::pin(try_stream! {
         let mut grant = context.grant();
-        let fits = grant.try_reserve_spillable(2 * build.bytes + build.rows * INDEX_ROW_BYTES);
+        let fits = grant.try_reserve_spillable(2 * build.bytes + build.rows * INDEX_ROW_BYTES + bitmap_extra_bytes(build.rows, &join.keys));
         if !fits && !join.keys.is_empty() && depth < SPLITS_MAX && build.rows > context.batch_rows(0) {
             let builds = Parts::new(context, &join.keys, depth).fill(read(context, build)).await?;
             let probes = Parts::new(context, &join.keys, depth).fill(input).await?;
@@ -103,6 +106,10 @@ fn join_part<'a>(
     })
 }
 
+fn bitmap_extra_bytes(rows: usize, keys: &[Var]) -> usize {
+    if keys.len() == 1 { rows.min(BITMAP_EXTRA_ROWS_MAX) * BITMAP_EXTRA_ROW_BYTES } else { 0 }
+}
+
 fn marked(batch: Batch, var: Var, matched: &[bool]) -> Batch {
     batch.bind([(var, matched.iter().copied().map(truth).collect())])
 }
@@ -128,7 +135,8 @@ impl Keys {
         if let [key] = *keys
             && let Some(ids) = rows.get(key)
             && let Some(extent) = Extent::of(ids)
-            && extent.bitmap_bytes() <= (rows.len * BITMAP_ROW_BYTES_MAX) as u64
+            && extent.bitmap_bytes() / 2 * 3
+                <= (rows.len * BITMAP_ROW_BYTES + bitmap_extra_bytes(rows.len, keys)) as u64
         {
             let bitmap = RankedBitmap::new(extent, ids);
             let (count, numbers) = (bitmap.len(), ids.iter().map(|&id| bitmap.number(id)).collect());
