@@ -18,12 +18,12 @@ The graph has 30 million triples, on six nodes with two shards.
 | Keys were stored, made distinct elsewhere, and then sent to their shard. | The stage that stores the rows takes them there. A few rows are not stored, but found twice. | the keys of a closure: 3 stages, 1 or none |
 | Each arm of a `UNION` had its own stages and tasks. | Triples that both arms have are matched once. Arms that are [stars](../crates/exec/src/coordinator/star.rs) run in one task. | two restrictions on one hop: 3 stages, none |
 | `?a != ?b` fetched text unless one side stood as a subject. | The ids decide whenever either is an IRI, a column at a time. | 15.1 ms of CPU, 5.1 |
-| Top-k completed every row, and built its sort key. | Rows go on [best first](../crates/exec/src/operator/rank.rs), and the rest are dropped once k have come through. | the newest 20 of 150,000 papers: 58 ms of CPU, 22 |
+| Top-k completed every row, and built its sort key. | Rows go on [best first](../crates/exec/src/operator/rank.rs), and the rest are dropped once k have come through. | the newest 20 of about 120,000 papers: 58 ms of CPU, 22 |
 | `EXISTS` always started from the outer rows. | A far smaller inner pattern goes first. | 284,630 rows tested, 9 |
 | A range was a scan. | It is a [seek](../crates/exec/src/coordinator/range.rs), if a count on the nearest shard shows that it is narrow. | 284,630 masses read; 16 ms, 4 |
 | `a/rdfs:subClassOf*` expected an average class, and shipped a hub's 474,000 members to test 2,800 keys. | Hubs among keys that the coordinator holds are counted, and the group is planned again. | 474,386 rows shipped, HUBROWS |
-| A filter on text was free to the planner, which once searched every label to save a hop. | It costs 300 ns a term, and waits for cheaper steps that remove rows. | 142,315 labels fetched, LABELS |
-| `ASK` and `LIMIT` let 4,096 rows through each task. | They begin with a few hundred, times the share that later steps are expected to remove. | a chain of five hops: 10.8 ms, 4.3 |
+| A filter on text was free to the planner, which once searched every label to save a hop. | It costs 300 ns a term, and waits for cheaper steps that remove rows. | it now walks forward, which is not faster where that reaches most labels anyway |
+| `ASK` and `LIMIT` let 4,096 rows through each task. | They begin with a few hundred, times the share that later steps are expected to remove. | `ASK` on a chain of five hops: 10.8 ms, 4.3 |
 | `DISTINCT` and `GROUP BY` hashed sorted rows. | The [table](../crates/exec/src/rows/table.rs) has no slots until a key comes out of order. `COUNT(*)` adds up weights. | distinct subjects of 2.8 million triples: 69 ms, 27 |
 | A join hashed dense ids, and a type test built its bitmap for every batch. | Both use one [bitmap](../crates/exec/src/rows/bitmap.rs), which also numbers the keys. | hash tables in the chains' profile: 6%, 1% and 3% for bitmaps |
 
@@ -48,9 +48,33 @@ With two shards that stage would cost more than four calls. A scan with such a f
 
 - We let each task find its own first k *distinct* rows, to save the exchange before `DISTINCT`. With an IRI as the sort key that fetched each copy's text, and one query went from 70 to 143 ms.
   It is now done only if the rows are few or already together.
-- We expected our own operators to be most of a chain. They are a sixth of it; see below.
+- We expected our own operators to be most of a chain. They are a tenth of it; see below.
 
-CHAIN
+## Where a chain's time goes
+
+"Gene to trials", in microseconds of CPU on all six nodes, without writes. Both builds ran at once on the same four cores, beside a load average of over 100, so only the
+comparison means anything. The shares are from `perf record`, by the innermost inlined source file, and the totals from another run of the same queries.
+The later build also has the store's columnar scans and the [cheaper short queries](short-queries.md).
+
+| | before | after |
+| --- | --- | --- |
+| the store: seeks, scans and the dictionary | 3,880 | 2,700 |
+| operators, batches and their codec | 1,510 | 1,230 |
+| allocating and copying | 1,730 | 1,690 |
+| planning and coordinating | 400 | 370 |
+| sockets, waking threads, tokio and the scheduler | 3,800 | 3,760 |
+| the rest: HTTP, the log, and library code that could not be attributed | 3,450 | 2,940 |
+| **all** | **14,770** | **12,690** |
+
+**The least that it could cost,** by arithmetic for an idle machine: 11,000 seeks at 150 ns, 110,000 entries at 1 ns, 2,500 terms at 100 ns and 15 messages at 12 µs make 2,200 µs.
+We measured nearly six times that, and cannot say how much of the gap is the busy machine. Half of the time is the last two rows, which no operator touches.
+
+In the same runs, the CPU for a query fell 1.13 times on the main mix, and 1.26 and 1.13 times on seeds 1 and 2 of the varied mix. Some long templates became two or three times cheaper,
+but six queries in ten are short, and pay mostly for their stages.
+
+## The number of shards
+
+FRAG
 
 ## Left undone
 

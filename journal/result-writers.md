@@ -47,6 +47,9 @@ and for the rows. So (c95dd9d):
 
 The three were not measured apart. "All paths" gained little.
 
+A later profile of 650 MB of CSV had 40% in the kernel, much of it waking the thread that writes the spool for every 120 kB. Chunks now go to that thread eight
+at a time if there is memory to spare, and are read back a megabyte at a time. EXPORT
+
 ## Whole before the status line
 
 The start of an answer waits in reserved memory, and the rest in a file that is unlinked as soon as it is made, so a
