@@ -21,7 +21,7 @@ The graph has 30 million triples, on six nodes with two shards.
 | Top-k completed every row, and built its sort key. | Rows go on [best first](../crates/exec/src/operator/rank.rs), and the rest are dropped once k have come through. | the newest 20 of about 120,000 papers: 58 ms of CPU, 22 |
 | `EXISTS` always started from the outer rows. | A far smaller inner pattern goes first. | 284,630 rows tested, 9 |
 | A range was a scan. | It is a [seek](../crates/exec/src/coordinator/range.rs), if a count on the nearest shard shows that it is narrow. | 284,630 masses read; 16 ms, 4 |
-| `a/rdfs:subClassOf*` expected an average class, and shipped a hub's 474,000 members to test 2,800 keys. | Hubs among keys that the coordinator holds are counted, and the group is planned again. | 474,386 rows shipped, HUBROWS |
+| `a/rdfs:subClassOf*` expected an average class, and shipped a hub's 474,000 members to test 2,800 keys. | Hubs among keys that the coordinator holds are counted, and the group is planned again. | 474,386 rows shipped, 2,765 |
 | A filter on text was free to the planner, which once searched every label to save a hop. | It costs 300 ns a term, and waits for cheaper steps that remove rows. | it now walks forward, which is not faster where that reaches most labels anyway |
 | `ASK` and `LIMIT` let 4,096 rows through each task. | They begin with a few hundred, times the share that later steps are expected to remove. | `ASK` on a chain of five hops: 10.8 ms, 4.3 |
 | `DISTINCT` and `GROUP BY` hashed sorted rows. | The [table](../crates/exec/src/rows/table.rs) has no slots until a key comes out of order. `COUNT(*)` adds up weights. | distinct subjects of 2.8 million triples: 69 ms, 27 |
@@ -74,11 +74,16 @@ but six queries in ten are short, and pay mostly for their stages.
 
 ## The number of shards
 
-FRAG
+We ran 216 queries, our own and the longer templates of three seeds, on 1, 2, 8 and 32 shards of one node with four cores and 10 million triples. Of the 26 that took over 20 ms somewhere,
+10 differed by more than three times. Before rows were sent to their text, and before short queries became cheaper, that was 19 of 41.
+
+Eight of the ten take 20 to 52 ms on 32 shards and under 15 on the best number. Where we looked, the plan was the same, and each stage paid for 32 tasks; a task for each node would mend that. The other two are
+slowest on one shard, where a stage that begins with few rows and multiplies them is not cut into slices. On this busy machine we could not show how much slicing speeds up a long scan.
 
 ## Left undone
 
 - Decimals sort by their digits before their scale, so a range on them is narrow only if it has both ends.
+- A task is cut only if its input is long, not if a short input multiplies.
 - Top-k by text builds every key.
 - Hubs are weighed only among keys that the coordinator holds: a list, or a small hierarchy.
 - A label that is only a key of `GROUP BY` is joined before the grouping, for every row.

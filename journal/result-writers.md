@@ -48,7 +48,8 @@ and for the rows. So (c95dd9d):
 The three were not measured apart. "All paths" gained little.
 
 A later profile of 650 MB of CSV had 40% in the kernel, much of it waking the thread that writes the spool for every 120 kB. Chunks now go to that thread eight
-at a time if there is memory to spare, and are read back a megabyte at a time. EXPORT
+at a time if there is memory to spare, and are read back a megabyte at a time. With the store's changes of the same time, that export took 3.8, 3.8 and 4.2 s of CPU, against 4.5, 4.2 and 4.6.
+The machine was too busy for wall times to show anything, and QLever was not run again.
 
 ## Whole before the status line
 

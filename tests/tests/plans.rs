@@ -87,7 +87,7 @@ fn rows_are_ruled_out_before_they_multiply() {
     let triples = |item: usize| {
         let links: String = (1..=5).map(|step| format!("; :next :i{}", (item * 5 + step) % ITEMS)).collect();
         let name = if item % 40 == 7 { "; :name 'a', 'b'" } else { "" };
-        let flag = if item % 2 == 0 { "; :flag true" } else { "" };
+        let flag = if item.is_multiple_of(2) { "; :flag true" } else { "" };
         format!(":i{item} a :Item, :kind{item}; :size {item} {links} {name} {flag} .\n")
     };
     load(&cluster, (0..ITEMS).map(triples).collect());
