@@ -142,6 +142,10 @@ impl Document {
         if block.lines_before == 0 {
             foreign::refuse_by_start(bytes)?;
         }
+        // A strict reader finds this too, after any earlier error.
+        if sink.is_lenient() && is_cut_off(bytes) {
+            return Err(Error::Invalid("the document is cut off inside its last line".into()));
+        }
         let Ok(text) = str::from_utf8(bytes) else {
             let mut lines = (block.lines_before..).zip(bytes.split(|&byte| byte == b'\n'));
             return lines
@@ -187,6 +191,13 @@ impl Document {
         }
         Ok(())
     }
+}
+
+/// Whether a block ends inside a statement. Only a document's last block can end without a line break.
+fn is_cut_off(block: &[u8]) -> bool {
+    let last_line = &block[memchr::memrchr2(b'\n', b'\r', block).map_or(0, |line_break| line_break + 1)..];
+    !last_line.trim_ascii_end().ends_with(b".")
+        && NQuadsParser::new().for_slice(last_line).any(|quad| quad.is_err())
 }
 
 /// Puts a document's prefix before the labels of its blank nodes, and escapes all but their ASCII letters, digits

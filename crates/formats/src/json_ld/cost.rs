@@ -37,7 +37,7 @@ pub(super) struct Cost {
     pub work_bytes: usize,
     /// The text of all the contexts.
     pub context_bytes: usize,
-    /// Whether the piece has keys that are not keywords, and no context.
+    /// Whether the piece has data that only a context could give a meaning, and no context.
     pub is_plain_json: bool,
 }
 
@@ -314,7 +314,8 @@ struct Data {
     /// The longest key, or value that may be a subject.
     name_bytes: usize,
     applications: usize,
-    has_properties: bool,
+    /// Whether it has a key that is not a keyword, or a value outside any object.
+    has_plain_data: bool,
 }
 
 /// Where in a piece a value is.
@@ -337,6 +338,7 @@ impl Data {
         let applications_of = |name: &str| terms.get(name).map_or(0, |term| term.applications);
         let is_id = |key: &str| key == "@id" || known.get(key).is_some_and(|term| term.is_id);
         self.values += 1;
+        self.has_plain_data |= place.key.is_empty() && matches!(value, Json::String(_) | Json::Other(_));
         self.buffered_bytes += place.buffered_bytes;
         self.depth = self.depth.max(place.depth);
         self.applications = self.applications.saturating_add(applications_of(place.key));
@@ -362,7 +364,7 @@ impl Data {
                 };
                 for (key, value) in members.iter().filter(|(key, _)| key != "@context") {
                     self.name_bytes = self.name_bytes.max(key.len());
-                    self.has_properties |= !key.starts_with('@');
+                    self.has_plain_data |= !key.starts_with('@');
                     self.add(
                         value,
                         Place { key, buffered_bytes: place.buffered_bytes + own_bytes, ..inside },
@@ -433,6 +435,6 @@ pub(super) fn of(
         memory_bytes,
         work_bytes: copied_bytes.saturating_add(data.values * (iri_bytes + data.name_bytes)),
         context_bytes: contexts.text_bytes,
-        is_plain_json: data.has_properties && data.applications == 0,
+        is_plain_json: data.has_plain_data && data.applications == 0,
     })
 }

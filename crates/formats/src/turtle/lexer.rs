@@ -176,7 +176,7 @@ impl<'a, R: Read> Lexer<'a, R> {
 fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
     Some(match *bytes.first()? {
         b'<' => {
-            let end = memchr::memchr2(b'>', b'\n', bytes)?;
+            let end = memchr::memchr3(b'>', b'\n', b'\r', bytes)?;
             match bytes[end] {
                 b'>' => (unescape(&bytes[1..end], Token::Iri, text), end + 1),
                 _ => unclosed(&bytes[..end], "an IRI is not closed on its line"),
@@ -207,7 +207,7 @@ fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
 
 /// A token that runs to the end of its line. A final dot is left, since it probably ends the statement.
 fn unclosed(line: &[u8], problem: &'static str) -> (Token, usize) {
-    let line = line.trim_ascii_end();
+    let line = line[..memchr::memchr(b'\r', line).unwrap_or(line.len())].trim_ascii_end();
     (Token::Malformed(problem), line.strip_suffix(b" .").unwrap_or(line).len())
 }
 
@@ -321,7 +321,7 @@ fn scan_string(bytes: &[u8], quote: u8, text: &mut String) -> Option<(Token, usi
     }
     let content = &bytes[quotes..end];
     if !is_long && memchr::memchr(b'\r', content).is_some() {
-        return Some((Token::Malformed("a string is not closed on its line"), end + quotes));
+        return Some(unclosed(&bytes[..end], "a string is not closed on its line"));
     }
     Some((unescape(content, Token::String, text), end + quotes))
 }

@@ -120,8 +120,8 @@ pub(crate) fn read(
     };
     while parser.lexer.token != Token::End || parser.graph.is_some() {
         if !parser.directive()? {
-            let start = parser.lexer.position;
-            parser.statement().or_else(|error| parser.skip_statement(start, error))?;
+            let (start, first) = (parser.lexer.position, parser.lexer.token);
+            parser.statement().or_else(|error| parser.skip_statement(start, first, error))?;
         }
     }
     Ok(())
@@ -456,8 +456,8 @@ impl<R: Read> Parser<'_, R> {
         Ok(())
     }
 
-    /// Goes on after the end of the statement that began at `start` and failed with `error`, if that is safe.
-    fn skip_statement(&mut self, start: Position, error: Error) -> Result<()> {
+    /// Goes on after the end of the statement that began with `first` at `start` and failed with `error`, if that is safe.
+    fn skip_statement(&mut self, start: Position, first: Token, error: Error) -> Result<()> {
         let (Error::Syntax { message, line, column }, Some(_)) = (&error, &self.held_back) else {
             return Err(error);
         };
@@ -466,10 +466,10 @@ impl<R: Read> Parser<'_, R> {
             self.pop_frame();
         }
         while !(self.is_at(b'.') || self.is_at(b'}') && self.graph.is_some()) {
-            // The document is cut off, or skipping would lose a graph's name or a directive.
-            let is_directive = matches!(self.lexer.token, Token::AtWord | Token::Word)
-                && ["prefix", "base"].iter().any(|name| name.eq_ignore_ascii_case(&self.lexer.text));
-            if self.lexer.token == Token::End || self.is_at(b'{') || is_directive {
+            // The document is cut off, or skipping would lose a graph's name or a directive. A closing brace outside
+            // any graph means that the triples before it were taken for those of the default graph.
+            let is_brace = self.is_at(b'{') || self.has_graphs && self.is_at(b'}');
+            if self.lexer.token == Token::End || is_brace || self.may_be_in_directive(first) {
                 return Err(error);
             }
             self.lexer.advance()?;
@@ -482,6 +482,19 @@ impl<R: Read> Parser<'_, R> {
         };
         self.lexer.meter.leave_out(Position { line: *line, column: *column }.error(message))?;
         self.take(b'.').map(drop)
+    }
+
+    /// Whether the current token of a bad statement that began with `first` shows a directive, even a misspelt one.
+    fn may_be_in_directive(&self, first: Token) -> bool {
+        let text = &self.lexer.text;
+        match (first, self.lexer.token) {
+            (Token::AtWord, _) => true,
+            (Token::Word, Token::PrefixedName { colon }) => colon + 1 == text.len(),
+            (_, Token::AtWord | Token::Word) => {
+                ["prefix", "base"].iter().any(|it| it.eq_ignore_ascii_case(text))
+            }
+            _ => false,
+        }
     }
 
     fn is_at(&self, punctuation: u8) -> bool {

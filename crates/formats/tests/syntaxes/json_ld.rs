@@ -65,6 +65,8 @@ fn what_would_be_lost_without_a_word_is_refused() {
         "",
         "7",
         r#"{"name": "plain JSON"}"#,
+        r#"["plain", "JSON"]"#,
+        "[[1, 2]]",
         r#"{"@id": "e:a b", "e:p": 1}"#,
         r#"{"e:p": {"@id": "e:<"}}"#,
         r#"{"e:p": {"@value": "x", "@language": "not a tag"}}"#,

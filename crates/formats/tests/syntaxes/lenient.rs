@@ -33,6 +33,23 @@ fn a_bad_line_of_n_triples_costs_only_itself() {
 }
 
 #[test]
+fn n_triples_that_are_cut_off_inside_a_line_are_refused() {
+    for rest in [&b"<e:s> <e:p>"[..], b"<e:s> <e:p> \"cu", b"<e:s> <e:p> \"\xc3"] {
+        assert!(read_leniently(RdfFormat::NTriples, [b"<e:s> <e:p> <e:1> .\n", rest].concat()).is_err());
+    }
+    check(RdfFormat::NTriples, "<e:s> <e:p> <e:1> .\n<e:s> <e:p> <e:a b> .", 1, &[2]);
+    check(RdfFormat::NTriples, "junk\n<e:s> <e:p> <e:1> . # no final line break", 1, &[1]);
+}
+
+#[test]
+fn a_carriage_return_ends_a_string_or_an_iri_that_is_not_closed() {
+    for bad in ["'x", "<e:x"] {
+        let text = format!("<e:s> <e:p> {bad} .\r<e:s> <e:p> <e:1> .\r<e:s> <e:p> <e:2> .\r");
+        check(RdfFormat::Turtle, text, 2, &[1]);
+    }
+}
+
+#[test]
 fn a_bad_term_in_turtle_costs_its_triple_and_bad_syntax_its_statement() {
     let text = "@prefix : <e:> .
         :s :p :1, <e:a b>, 'x'@not-a-real-tag-at-all-toolongsubtag ;
@@ -59,6 +76,11 @@ fn an_error_that_could_change_what_follows_is_never_passed_over() {
         "@prefix : <e:> . @prefix : f: . :s :p :o .",
         "@prefix : <e:> . :s :p :o \n @prefix : <f:> . :s :p :o .",
         "@base <a b> . <s> <p> <o> .",
+        "<e:g> <e:s> <e:p> <e:o> . <e:s> <e:p> 1 . } <e:s> <e:p> 2 .",
+        "<e:g {\n <e:s> <e:p> <e:o> . <e:s> <e:p> 1 . } <e:s> <e:p> 2 .",
+        "@prefix : <e:> . @prefx : <f:> . :s :p :o .",
+        "PREFIX : <e:> PREFX : <f:> :s :p 1 . :s :p 2 .",
+        "@bse <http://e/> . <s> <p> <o> .",
     ] {
         assert!(read_leniently(RdfFormat::TriG, text).is_err(), "{text}");
     }
