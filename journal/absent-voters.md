@@ -102,6 +102,17 @@ Two more mistakes lost acknowledged writes, again on real processes.
   that longer log, brought the dropped writes back, lost the later ones, and exited with 0. A report now carries its folder's resumptions, and the plan leaves out what the node would have set aside.
   Refusing such a folder would be simpler, but its other replicas may be a shard's last.
 
+Two relatives of these turned up in the simulation.
+
+- **A replica was kept only if it ended in the last entry's term.** If the power failed during an election, the newest log ended in a later term, and the only replicas of a shard were
+  set aside although every disk was sound. A resumption now records the terms of all the entries that it keeps. Keeping any replica of an earlier term would have been simpler, but
+  such an entry may have been overwritten in the newest log.
+- **A recovery left the staged files of the loads that it dropped.** A load is named by the commit that opened it, its files always have the same names, and a client does not send
+  a file that a node has. So a later load under the same number could adopt them. They are now removed when the node first starts, and stay in `before-recovery`.
+
+One case is only warned of. If a shard's replicas are all absent and all hold a dropped commit, none is left. Rolling one back is not enough, since its dictionary would keep ids
+that the log has meanwhile given to other terms.
+
 ## Can the tests fail?
 
 Each of these was planted by hand.

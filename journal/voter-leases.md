@@ -19,5 +19,8 @@ from each voter every 13 s. It changes only what `/ready` says. A node without a
 
 `a_returning_voter_keeps_its_vote_once_every_node_is_ready` brings a voter back after 2.5 to 5.75 s, with a `dead_after` of 3 s. Without the lease it fails at 3.5 s.
 
+At first, asking was enough to start the count again. A voter behind a firewall that let it dial out, and let nobody dial in, therefore kept its vote and its replicas for ever
+(`a_voter_that_nobody_can_dial_loses_its_vote_and_its_replicas`). Now the leader first calls back a voter that it counts as silent.
+
 **What is left.** A removal that the leader gave up waiting for after 10 s may still be committed later. With a `dead_after` under 3 s, a node whose network has just come back
 may not reconnect before the leader's deciding question. And with a `dead_after` of a few seconds, voters are not ready during an election.

@@ -42,7 +42,13 @@ pub async fn run(Args { without, confirm_stopped, dry_run, endpoint }: Args) -> 
         list(&without)
     );
     let reply = endpoint.call(Method::POST, &path).await.context("the cluster has not resumed")?;
-    let Resumed { last_commit, absent } = reply.json().await?;
+    let Resumed { last_commit, absent, absent_shards } = reply.json().await?;
+    for shard in absent_shards {
+        eprintln!(
+            "warning: every replica of shard {shard} is absent. If all of them hold a write that is dropped, all are set \
+             aside, and the whole shard is out of service. It is safer to start one of its nodes before resuming."
+        );
+    }
     let vouched = match confirm_stopped {
         true => {
             "\nNot checked, but taken on your word: the absent voters are stopped, and have not been resumed \

@@ -85,6 +85,7 @@ impl Voter {
             term: raft.term,
             incarnations: self.shared.incarnations.vector(),
             last: self.last(),
+            terms: self.store.terms(),
             lost_through: self.hard_state.lost_through,
             lost_entry: Some(self.store.synced_at_start).filter(|&synced| synced > self.last()),
             is_blank: self.last().index == 0 && self.shared.is_folder_new.load(Ordering::Relaxed),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hexad_model::{Commit, NodeId, ShardId};
+use hexad_model::{Commit, NodeId, RaftTerms, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -199,6 +199,8 @@ pub(crate) struct Survey {
 pub(crate) struct SurveyReply {
     pub term: u64,
     pub last: Position,
+    /// The Raft terms of the entries that it holds.
+    pub terms: RaftTerms,
     pub lost_through: Commit,
     /// An entry that it had synced, and then lost to damage. It may or may not have been committed.
     pub lost_entry: Option<Position>,

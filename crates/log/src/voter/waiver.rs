@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Error, NodeId, Result};
+use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::Waiver;
@@ -32,6 +32,8 @@ pub struct Assessment {
     pub last_commit: Commit,
     /// The Raft term and the number of the last entry in the newest of their logs. The log goes on from there.
     pub last_entry: (u64, Commit),
+    /// The Raft terms of that log's entries after `last_commit`.
+    pub terms: RaftTerms,
     /// The members that answered, and this node.
     pub present: Vec<NodeId>,
     /// The members that did not, whether or not they vote.
@@ -151,7 +153,16 @@ impl Log {
             present.push(shared.env.node);
         }
         let is_half_missing = missing.len() * 2 == voters.len();
-        Ok(Assessment { last_commit, last_entry: (end.term, end.index), present, absent, is_half_missing })
+        let newest = replies.iter().find(|reply| reply.last == end);
+        let terms = newest.map(|reply| reply.terms.slice(last_commit + 1, end.index)).unwrap_or_default();
+        Ok(Assessment {
+            last_commit,
+            last_entry: (end.term, end.index),
+            terms,
+            present,
+            absent,
+            is_half_missing,
+        })
     }
 
     /// Tells the other voters not to wait for these, and returns once the log has a leader.

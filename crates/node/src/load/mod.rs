@@ -14,4 +14,4 @@ pub use calls::{
 };
 pub(crate) use janitor::{expire_abandoned, remove_ended};
 pub use staging::Upload;
-pub(crate) use staging::{FOLDER, adopt, intact_files};
+pub(crate) use staging::{FOLDER, adopt, intact_files, remove_all_but};

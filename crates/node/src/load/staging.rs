@@ -1,5 +1,6 @@
 //! Staged files wait in `loads/<load>/<shard>/`. One has its name only once it is whole, checked and synced.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -64,6 +65,13 @@ pub(crate) fn intact_files(disk: &Disk) -> Result<Vec<(LoadId, ShardId, String)>
         }
     }
     Ok(files)
+}
+
+/// Durably removes the staged files of every load that is not `kept`. This blocks.
+pub(crate) fn remove_all_but(disk: &Disk, kept: &BTreeSet<LoadId>) -> Result<()> {
+    let loads = disk.list(FOLDER)?.into_iter().filter_map(|name| name.parse().ok());
+    loads.filter(|load| !kept.contains(load)).try_for_each(|load| disk.remove_dir(load_folder(load)))?;
+    if disk.exists(FOLDER)? { disk.sync_dir(FOLDER) } else { Ok(()) }
 }
 
 /// Makes staged files part of `store` from `commit` on. It fails if this replica missed or lost any of them.

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Epoch, Error, NodeId, RaftTerms, RandomId, Result};
+use hexad_model::{Commit, Epoch, Error, NodeId, RaftTerms, RandomId, Result, ShardId};
 use hexad_runtime::{Disk, Env, Message, TrafficClass};
 use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,9 @@ pub(crate) struct Resumption {
     /// The Raft term and the number of the entry that the log goes on from. Only an absent node may know that it was
     /// committed.
     pub last_entry: (u64, Commit),
+    /// The Raft terms of the entries after `last_commit`, up to that one.
+    #[serde(default)]
+    terms: RaftTerms,
     /// The digest of the resumptions that were in force before it.
     earlier: RandomId,
     /// The nodes that were asked to prepare it.
@@ -47,11 +50,11 @@ pub(crate) struct Resumption {
 }
 
 impl Resumption {
-    /// Whether a store at `applied` holds only the history that goes on. Two entries of one term are from the same
-    /// leader's log, so the earlier is kept with the later.
+    /// Whether a store at `applied` holds only the history that goes on. It does if its last commit has the same
+    /// Raft term there, by the Log Matching Property.
     pub fn keeps(&self, terms: &RaftTerms, applied: Commit) -> bool {
-        let (term, last) = self.last_entry;
-        applied <= self.last_commit || (applied <= last && terms.term_at(applied) == Some(term))
+        let kept_term = self.terms.term_at(applied).filter(|_| applied <= self.last_entry.1);
+        applied <= self.last_commit || kept_term.is_some_and(|term| terms.term_at(applied) == Some(term))
     }
 
     /// Whether each was made without knowledge of the other, and none of the nodes' `records` has both. Being present
@@ -97,6 +100,8 @@ pub struct Resumed {
     pub last_commit: Commit,
     /// The members that did not answer. Each sets aside whatever it holds of later commits, when it returns.
     pub absent: Vec<NodeId>,
+    /// The shards that only those members serve. If all of a shard's replicas are set aside, it is out of service.
+    pub absent_shards: Vec<ShardId>,
 }
 
 impl Node {
@@ -117,7 +122,11 @@ impl Node {
                 hexad_log::HALF_MISSING_ADVICE
             )));
         }
-        let resumed = Resumed { last_commit: assessment.last_commit, absent: assessment.absent };
+        let (layout, absent) = (self.log().layout(), assessment.absent);
+        let shards = layout.placement.shards().iter();
+        let absent_shards =
+            shards.filter(|it| it.serving().all(|node| absent.contains(&node))).map(|it| it.id).collect();
+        let resumed = Resumed { last_commit: assessment.last_commit, absent, absent_shards };
         if options.is_dry_run {
             return Ok(resumed);
         }
@@ -129,6 +138,7 @@ impl Node {
                 epoch,
                 last_commit: resumed.last_commit,
                 last_entry: assessment.last_entry,
+                terms: assessment.terms.clone(),
                 earlier,
                 present: assessment.present.clone(),
                 is_in_force,

@@ -54,6 +54,11 @@ pub(crate) async fn control(node: Arc<Node>) {
     node.env().net.handle(move |from, AskLease| {
         let (node, silences, deciding) = shared.clone();
         async move {
+            // A node behind a firewall may be able to dial out. It is of no use unless the leader can reach it too.
+            let is_silent = silences.lock().0.contains_key(&from);
+            if is_silent && ask_status(&node, from, AskStatus::default()).await.is_none() {
+                return Err(Error::Unavailable(format!("the leader cannot reach node {from}")));
+            }
             let decided = deciding.lock().await;
             forget_silence(&node, from, &silences);
             drop(decided);
@@ -132,8 +137,12 @@ async fn grant_lease(node: &Node) -> Result<Grant> {
 }
 
 /// A node that cannot reach the log is of no more use than one that is down, so neither has a status.
-///
-/// Each is told of its zone's recovery point, as of the last review.
+async fn ask_status(node: &Node, member: NodeId, question: AskStatus) -> Option<NodeStatus> {
+    let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member, question)).await;
+    answer.ok()?.ok().filter(|status| status.state != NodeState::Unreachable)
+}
+
+/// Each member is told of its zone's recovery point, as of the last review.
 async fn ask_statuses(
     node: &Node,
     placement: &Placement,
@@ -142,8 +151,7 @@ async fn ask_statuses(
     let calls = (0..).zip(placement.members()).map(|(turn, member)| async move {
         sleep(STATUS_GAP * turn).await;
         let question = AskStatus { recovery_point: recovery_points.get(&member.zone).copied().unwrap_or(0) };
-        let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member.id, question)).await;
-        (member.id, answer.ok().and_then(Result::ok).filter(|status| status.state != NodeState::Unreachable))
+        (member.id, ask_status(node, member.id, question).await)
     });
     join_all(calls).await
 }

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_log::recovery as log;
+use hexad_log::{LoadId, recovery as log};
 use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, ShardStore};
@@ -38,6 +38,8 @@ struct Progress {
     is_finished: bool,
     /// Every node whose report the plan was made from.
     survivors: Vec<NodeId>,
+    /// The bulk loads whose staged files stay. The numbers of the others may name other loads in the new history.
+    kept_loads: BTreeSet<LoadId>,
 }
 
 impl Progress {
@@ -77,6 +79,10 @@ pub(crate) fn check_finished(disk: &Disk) -> Result<Vec<NodeId>> {
 
 /// Called before a node first uses its files. From then on, a recovery starts from those and not from the former.
 pub(crate) fn make_final(disk: &Disk) -> Result<()> {
+    // Not sooner, since a recovery that is repeated with more folders may keep more loads.
+    if let Some(progress) = Progress::read(disk)? {
+        load::remove_all_but(disk, &progress.kept_loads)?;
+    }
     disk.remove(PROGRESS_FILE)?;
     disk.sync_dir("")?;
     disk.remove_dir(WORK_FOLDER)
@@ -125,8 +131,12 @@ impl Plan {
         self.build(env, current, original.as_deref().unwrap_or("."), other_folders)?;
         let original = original.map_or_else(|| keep_original(disk), Ok)?;
 
-        let progress =
-            Progress { original, is_finished: false, survivors: self.reports.keys().copied().collect() };
+        let progress = Progress {
+            original,
+            is_finished: false,
+            survivors: self.reports.keys().copied().collect(),
+            kept_loads: self.kept_loads[&current.identity.node].clone(),
+        };
         progress.write(disk)?;
         for name in REPLACED {
             disk.remove_dir(name)?;

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hexad_log::LoadId;
 use hexad_log::recovery::{Entries, Restart};
 use hexad_model::{
     Commit, Epoch, Error, Hub, Hubs, Layout, Member, NodeId, Placement, RaftTerms, Replica, Result, Shard,
@@ -36,6 +37,8 @@ pub struct Plan {
     pub(super) reports: BTreeMap<NodeId, Report>,
     /// The replicas that are kept.
     pub(super) holders: Vec<Holder>,
+    /// For each node, the bulk loads of the kept history of which it has staged files.
+    pub(super) kept_loads: BTreeMap<NodeId, BTreeSet<LoadId>>,
     pub(super) restart: Restart,
 }
 
@@ -69,7 +72,10 @@ type Outcome = (Layout, Vec<Holder>);
 impl Plan {
     /// Fails if the reports contradict each other, or if there is no commit that every shard can reach.
     pub fn new(reports: &[Report]) -> Result<Self> {
-        let epoch = Identity::epoch_after_recovery(reports.iter().map(|it| (&it.identity, it.nonce)))?;
+        let mut epoch = Identity::epoch_after_recovery(reports.iter().map(|it| (&it.identity, it.nonce)))?;
+        // A folder stays stopped while its epoch is lower than one that it has met.
+        epoch.number =
+            reports.iter().filter_map(|it| Some(it.superseded_by?.number)).fold(epoch.number, u32::max);
         let old_epoch = reports[0].identity.epoch;
         let founding = Layout::new(FOUNDING_VERSION, reports[0].identity.founding.placement()?);
         let as_written = by_node(reports)?;
@@ -135,7 +141,12 @@ impl Plan {
             used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().collect(),
         };
         let (commit, newest_seen) = (cut.commit, committed.fold(cut.commit, Commit::max));
-        Ok(Self { commit, newest_seen, doubts, epoch, reports: as_written, holders, restart })
+        // A load is named by the commit that opened it.
+        let loads_of = |report: &Report| {
+            report.staged.iter().map(|file| file.0).filter(|&load| load <= commit).collect()
+        };
+        let kept_loads = reports.iter().map(|(&node, report)| (node, loads_of(report))).collect();
+        Ok(Self { commit, newest_seen, doubts, epoch, reports: as_written, holders, kept_loads, restart })
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.

@@ -2,7 +2,7 @@
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Error, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
 use hexad_runtime::Env;
 use hexad_store::{Cache, Lineage, ShardStore};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub struct Report {
     pub identity: Identity,
     /// Drawn for this report. The new epoch is made from all of them, so no other recovery has the same.
     pub(super) nonce: RandomId,
+    /// The later epoch that the folder's node has met, if any.
+    pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
     /// The stores that pass every check.
     pub(super) stores: Vec<StoreReport>,
@@ -53,6 +55,7 @@ impl Report {
             .log
             .entries
             .take_if(|log| (log.terms.term_at(log.last).unwrap_or(0), log.last) > resumption.last_entry);
+        self.staged.retain(|&(load, ..)| load <= resumption.last_commit);
         self.log.layouts.retain(|layout| layout.version <= resumption.last_commit);
         self.log.known_committed = self.log.known_committed.min(resumption.last_commit);
         self.identity.known_commit = self.identity.known_commit.min(resumption.last_commit);
@@ -114,6 +117,7 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
     Ok(Some(Report {
         identity,
         nonce: RandomId(env.random.u128()),
+        superseded_by: later,
         log,
         stores,
         damaged_stores,

@@ -556,3 +556,43 @@ fn a_running_node_repairs_its_identity_and_the_copy() {
         cluster.restart(1).await.unwrap();
     });
 }
+
+/// As behind a firewall that lets a machine dial out, and lets nobody dial in.
+#[test]
+fn a_voter_that_nobody_can_dial_loses_its_vote_and_its_replicas() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.dead_after = Duration::from_secs(10);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 1, "first").await.unwrap();
+        world.set_address(3, "behind a firewall");
+        cluster.restart(3).await.unwrap();
+        sleep(6 * LONG).await;
+        let placement = cluster.node(1).log().layout().placement.clone();
+        assert_eq!(Vec::from_iter(placement.voters().map(|voter| voter.id)), [1, 2, 6]);
+        assert_eq!(placement.shards_of(3).count(), 0);
+    });
+}
+
+/// Node 3 has missed two recoveries, and has then met the recovered cluster. After that, its folder is all that is left.
+#[test]
+fn a_folder_that_has_met_a_much_later_epoch_can_still_be_recovered_and_started() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 3, "first").await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        for _ in 0..2 {
+            (1..=3).for_each(|node| world.crash(node));
+            recover_from(world, 1);
+            cluster.restart(1).await.unwrap();
+            write(&cluster, 1, "second").await.unwrap();
+        }
+        let refusal = cluster.restart(3).await.err().expect("it is refused").to_string();
+        assert!(refusal.contains("recovered into epoch 3"), "{refusal}");
+
+        (1..=3).for_each(|node| world.crash(node));
+        recover_from(world, 3);
+        cluster.restart(3).await.unwrap();
+        assert_eq!(count_rows(&cluster.node(3), "?s <p> ?o").await, 1);
+    });
+}

@@ -253,6 +253,37 @@ fn a_load_that_the_stores_have_adopted_is_kept_without_the_log() {
     });
 }
 
+/// A load is named by the commit that opened it, and the recovered cluster uses that number again. A new load that found
+/// the old one's files would take them for its own.
+#[test]
+fn the_staged_files_of_a_load_that_was_rolled_back_are_gone_before_its_number_is_used_again() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        cluster.insert(1, &triples("kept")).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        world.kill(1);
+        for round in 0..20 {
+            cluster.insert(2, &triples(&format!("lost{round}/"))).await.unwrap();
+        }
+        let opened = LoadRecord::Open { token: 1 }.answer(&cluster.node(2)).await;
+        let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+        let shard = cluster.layout().placement.shards()[1].id;
+        let mut upload = Upload::begin(&cluster.node(4), load, shard, "run", 0).await.unwrap();
+        upload.append(RunWriter::new(Vec::new(), Order::Spo).finish().unwrap().into()).await.unwrap();
+        upload.finish().await.unwrap();
+        (1..=6).for_each(|node| world.crash(node));
+
+        let zone = Zone { cluster, survivors: [1, 4] };
+        zone.apply(&zone.plan().unwrap()).unwrap();
+        assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
+        let (files, staged) = (world.disk(4).files(), format!("loads/{load}/{shard}/run"));
+        assert!(
+            !files.contains(&staged) && files.contains(&format!("before-recovery/1/{staged}")),
+            "{files:?}"
+        );
+    });
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Twist {
     None,

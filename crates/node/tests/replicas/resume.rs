@@ -5,7 +5,7 @@ use std::time::Duration;
 use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
 use hexad_model::{Error, NodeId, Order, Result};
 use hexad_node::load::{Call, Upload};
-use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
 use hexad_node::{PlacementOrder, ResumeOptions, Resumed, recovery};
 use hexad_runtime::sim::World;
 use hexad_store::RunWriter;
@@ -609,5 +609,121 @@ fn it_is_refused_while_most_voters_have_empty_folders_and_their_disks_can_come_b
         cluster.restart(6).await.unwrap();
         cluster.wait_ready().await;
         assert_everywhere(&cluster, [5, 0, 3]).await;
+    });
+}
+
+/// Both histories have a load of the same number, whose files have the same names.
+#[test]
+fn a_recovery_does_not_use_the_staged_files_of_a_load_that_a_resumption_dropped() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        insert(&cluster, 1, "kept", 5).await;
+        sleep(3 * SECOND).await;
+        (1..=3).for_each(|node| world.crash(node));
+        let images = [1, 2].map(|node| (node, world.disk(node).image()));
+        for node in 1..=3 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        insert(&cluster, 1, "lost", 5).await;
+        let opened = LoadRecord::Open { token: 1 }.answer(&cluster.node(1)).await;
+        let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+        let shard = cluster.layout().placement.shards()[0].id;
+        let mut upload = Upload::begin(&cluster.node(3), load, shard, "run", 0).await.unwrap();
+        upload.append(RunWriter::new(Vec::new(), Order::Spo).finish().unwrap().into()).await.unwrap();
+        upload.finish().await.unwrap();
+        (1..=3).for_each(|node| world.crash(node));
+        for (node, image) in &images {
+            world.disk(*node).restore(image);
+            cluster.restart(*node).await.unwrap();
+        }
+        resume(&cluster, 2, &[3]).await.unwrap();
+        insert(&cluster, 2, "new", 20).await;
+        (1..=2).for_each(|node| world.crash(node));
+
+        let envs = [2, 3].map(|node| world.start(node));
+        let reports = envs.each_ref().map(|env| recovery::inspect(env).unwrap().unwrap());
+        let plan = recovery::Plan::new(&reports).unwrap();
+        assert!(load <= plan.commit);
+        for (env, report) in envs.iter().zip(&reports) {
+            plan.apply(env, report).unwrap();
+            world.crash(env.node);
+        }
+        let (second, third) = tokio::join!(cluster.restart(2), cluster.restart(3));
+        second.and(third).unwrap();
+        assert!(!world.disk(3).files().contains(&format!("loads/{load}/{shard}/run")));
+        cluster.wait_ready().await;
+        assert_everywhere(&cluster, [5, 0, 20]).await;
+    });
+}
+
+/// Nodes 4 to 6 hold a whole shard, and sync a write that the others have, but do not know to be committed. The others'
+/// logs then gain an entry of a later term, which is never committed.
+#[test]
+fn absent_replicas_keep_a_commit_of_an_earlier_term_than_the_last_entry() {
+    for millis in (0..16).step_by(2) {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 6).await;
+            insert(&cluster, 1, "kept", 5).await;
+            sleep(60 * SECOND).await;
+            insert(&cluster, 4, "kept", 6).await;
+            (1..=3).for_each(|node| world.kill(node));
+            sleep(60 * SECOND).await;
+            let term = cluster.node(4).log().status().term;
+            (4..=6).for_each(|node| world.crash(node));
+            for node in 1..=6 {
+                cluster.restart(node).await.unwrap();
+            }
+            while cluster.node(1).log().status().term <= term {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_millis(millis)).await;
+            (1..=6).for_each(|node| world.crash(node));
+            for node in 1..=3 {
+                cluster.restart(node).await.unwrap();
+            }
+            sleep(10 * SECOND).await;
+            resume_half(&cluster, 1, &[4, 5, 6]).await.unwrap();
+            for node in 4..=6 {
+                cluster.restart(node).await.unwrap();
+                let files = set_aside(world, node);
+                assert!(files.iter().all(|file| !file.contains("/shards/")), "{millis} {files:?}");
+            }
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [6, 0, 0]).await;
+        });
+    }
+}
+
+/// Every replica of the second shard is absent, and holds commits that the resumption drops.
+#[test]
+fn a_shard_whose_every_replica_is_absent_is_named_and_never_answered_in_part() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        insert(&cluster, 1, "kept", 300).await;
+        sleep(60 * SECOND).await;
+        (1..=6).for_each(|node| world.crash(node));
+        let images = [2, 3].map(|node| (node, world.disk(node).image()));
+        for node in 1..=6 {
+            cluster.restart(node).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        insert(&cluster, 1, "lost", 20).await;
+        sleep(10 * SECOND).await;
+        (1..=6).for_each(|node| world.crash(node));
+        for (node, image) in &images {
+            world.disk(*node).restore(image);
+            cluster.restart(*node).await.unwrap();
+        }
+        sleep(5 * SECOND).await;
+        let resumed = resume(&cluster, 3, &[1]).await.unwrap();
+        assert_eq!(resumed.absent_shards, [cluster.node(3).log().layout().placement.shards()[1].id]);
+        for node in resumed.absent {
+            cluster.restart(node).await.unwrap();
+            assert!(set_aside(world, node).iter().any(|file| file.contains("/shards/")));
+        }
+        sleep(200 * SECOND).await;
+        let count = try_count_rows(&cluster.node(2), "?s <kept> ?o").await;
+        assert!(matches!(count, Ok(300) | Err(Error::Unavailable(_))), "{count:?}");
     });
 }
