@@ -27,4 +27,4 @@ pub(crate) use confined::{KnownIdsCache, answer_peers};
 pub(crate) use janitor::{expire_abandoned, remove_ended};
 pub use small::WriteQuads;
 pub use staging::Upload;
-pub(crate) use staging::{FOLDER, adopt, intact_files};
+pub(crate) use staging::{FOLDER, adopt, intact_files, remove_all_but};
