@@ -45,4 +45,9 @@ and a temporary file would not free those threads either, since the parser also 
 
 **An endpoint that is named outside its group.** `?s :at ?e OPTIONAL { SERVICE SILENT ?e { … } BIND(…) }` never called the endpoint, while the same without the `BIND`
 did: only variables that a pattern is certain to bind were passed into it. Now the variables of its endpoints are passed in too. Into a `MINUS` they are not,
-because a silent failure would then remove every row; that, and a sliced subquery, are refused.
+because a silent failure would then remove every row, nor into a sliced subquery.
+
+Those two, and then a `SERVICE` inside another, each got a check of their own, and each review found one more position in which `SILENT` hid a call that was never made.
+The cause was that `SILENT` forgave an unbound endpoint at all. Now the operator fails on any row that has none, so a position that nobody thought of gives an error
+instead of a wrong answer. The price is that `OPTIONAL { ?s :at ?e } SERVICE SILENT ?e { … }` is refused if some row has no `?e`; the specification leaves that case open.
+One static check remains, of scopes in a pattern that is sent away, because there it is the other endpoint that would skip the call.

@@ -273,17 +273,23 @@ fn an_endpoint_is_named_from_outside_its_group_or_the_query_is_refused() {
         }
         for pattern in [
             "MINUS { @ }",
-            "MINUS { VALUES ?s { <a> } FILTER NOT EXISTS { @ } }",
+            "{ ?s <n> [] } MINUS { VALUES ?s { <a> } FILTER NOT EXISTS { @ } }",
+            "{ SELECT ?n { @ } }",
             "{ ?s <n> ?n MINUS { @ } FILTER(?n > 0) }",
             "{ SELECT ?at ?n { @ } LIMIT 5 }",
             "{ SELECT ?at ?n { VALUES ?n { 4 1 } } ORDER BY DESC(EXISTS { @ }) LIMIT 1 }",
             &format!("SERVICE {endpoint} {{ @ }}"),
+            &format!("SERVICE SILENT {endpoint} {{ FILTER(?at != <x>) @ }}"),
+            &format!("SERVICE SILENT {endpoint} {{ {{ ?s <at> ?at }} UNION {{ @ }} }}"),
+            &format!("SERVICE SILENT {endpoint} {{ ?s <at> ?at {{ SELECT ?n {{ @ }} }} }}"),
             &format!("SERVICE SILENT {endpoint} {{ VALUES ?n {{ 1 2 4 }} FILTER EXISTS {{ @ }} }}"),
         ] {
             let reply = cluster.query(1, &query(&format!("{naming} {pattern}")));
             assert!(reply.status == 400 && reply.text().contains("?at"), "{pattern}: {}", reply.text());
         }
     }
+    let reply = cluster.query(1, &query(&format!("VALUES ?at {{ {endpoint} UNDEF }} @")));
+    assert!(reply.status == 400 && reply.text().contains("?at"), "{}", reply.text());
     assert_eq!(cluster.select(1, &query(&format!("@ SERVICE {endpoint} {{ ?s <at> ?at }}"))), [["3"]]);
     assert_eq!(cluster.select(1, &query(&format!("SERVICE {endpoint} {{ ?s <at> $at @ }}"))), [["3"]]);
     let chain = format!("@ SERVICE ?first {{ ?s <at> ?at }} VALUES ?first {{ {endpoint} }}");

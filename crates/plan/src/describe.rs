@@ -34,7 +34,7 @@ impl Program {
         abridged(&self.constants[constant].as_ref().to_rdf().to_string())
     }
 
-    fn slot_text(&self, slot: Slot) -> String {
+    pub fn slot_text(&self, slot: Slot) -> String {
         match slot {
             Slot::Var(var) => self.var_text(var),
             Slot::Const(constant) => self.constant_text(constant),

@@ -449,17 +449,15 @@ impl Plan {
                 let needed = right.open_endpoints().union(&tested.difference(&right.vars));
                 left.open_endpoints().union(&needed.difference(&left.vars))
             }
-            Kind::Minus { left, right } => {
-                left.open_endpoints().union(&right.open_endpoints().difference(&left.vars))
-            }
+            // Nothing is passed into the right side of a `MINUS`, or into a subquery whose rows have positions.
+            Kind::Minus { left, .. } => left.open_endpoints(),
+            Kind::Select(select) if select.is_positional() => VarSet::default(),
             Kind::Filter { input, formula } | Kind::Extend { input, formula, .. } => {
                 input.open_endpoints().union(&formula.open_endpoints().difference(&input.vars))
             }
             // A variable that a subquery hides has a number of its own, which nothing outside can bind.
             Kind::Aggregate { input, .. } | Kind::EachGraph { inner: input, .. } => input.open_endpoints(),
-            Kind::Select(select) => select.order.iter().fold(select.input.open_endpoints(), |open, key| {
-                open.union(&key.formula.open_endpoints().difference(&select.input.vars))
-            }),
+            Kind::Select(select) => select.input.open_endpoints(),
             Kind::Values { .. } | Kind::Closure(_) | Kind::Construct { .. } => VarSet::default(),
         }
     }

@@ -19,7 +19,7 @@ pub use expr::{Comparison, Expr, Function, Scope, operands};
 pub use ordinal::{compare_ids, ordinal, ranges_within};
 pub use parse::{
     DEPTH_MAX, Reserve, leaves_a_choice, parse_query, parse_query_within, parse_update, parse_update_within,
-    service_text, unbound_endpoint, variables,
+    service_text, variables,
 };
 pub use sort_key::sort_key;
 pub use update::{Operation, Transfer, Update};

@@ -195,10 +195,16 @@ impl Coordinator<'_> {
         }
         let (rows, seed, keys) = self.seed(rows, vars, &required.and(vars)).await?;
         let (endpoint, address) = (self.fresh_var(), self.operand(service.endpoint));
+        let endpoint_text = self.program.slot_text(service.endpoint);
         let kept =
             RequiredProperties { vars: keys.union(vars), counted: true, ..RequiredProperties::default() };
         let call = |seed: Fragment, is_single_request| {
-            let call = Op::Call(Call { endpoint, remote: service.remote.clone(), is_single_request });
+            let call = Op::Call(Call {
+                endpoint,
+                endpoint_text: endpoint_text.clone(),
+                remote: service.remote.clone(),
+                is_single_request,
+            });
             seed.assign(endpoint, address).binds(vars, &VarSet::default()).then(call).project(&kept)
         };
         if seed.is_unit() {
@@ -225,16 +231,6 @@ impl Coordinator<'_> {
         self.join_on(rows, found, &keys, JoinKind::Inner, required).await
     }
 
-    /// Fails if there are any `endpoints`: variables of `SERVICE`s in `place` that are bound only outside it. Left
-    /// unbound, they would make a `SERVICE SILENT` skip its call without a word.
-    pub(super) fn refuse_endpoints(&self, endpoints: &VarSet, place: &str) -> Result<()> {
-        let Some(var) = endpoints.iter().next() else { return Ok(()) };
-        let name = &self.program.names[var];
-        Err(Error::Invalid(format!(
-            "SERVICE ?{name} is inside {place}, so ?{name} must be bound in there too"
-        )))
-    }
-
     /// Whether any row has a blank node for one of `vars`.
     async fn has_blank_node(&mut self, rows: Fragment, vars: &VarSet) -> Result<bool> {
         if vars.is_empty() {
@@ -258,8 +254,6 @@ impl Coordinator<'_> {
         required: &RequiredProperties,
     ) -> Result<Fragment> {
         let shared = left.vars.intersection(&right.vars).difference(&required.outer);
-        let endpoints = right.open_endpoints().intersection(&left.vars).difference(&required.outer);
-        self.refuse_endpoints(&endpoints, "a MINUS")?;
         let shares_outer = left_scope.intersection(&right.vars).overlaps(&required.outer);
         if shared.is_empty() && !shares_outer || left.is_empty() {
             return Ok(left);

@@ -108,12 +108,6 @@ impl Coordinator<'_> {
         }
         let (shared, before) = (input.vars.intersection(&plan.mentions), required.and(&plan.mentions));
         let endpoints = plan.open_endpoints().intersection(&input.vars);
-        if matches!(&plan.kind, Kind::Select(select) if select.is_positional()) {
-            self.refuse_endpoints(
-                &endpoints.difference(&required.outer),
-                "a subquery with LIMIT, OFFSET or ORDER BY",
-            )?;
-        }
         let keys = input.certain.intersection(&plan.certain.union(&endpoints));
         // With no key that every row binds, the rows that do bind one are joined apart from the rest.
         let partial_key = shared.intersection(&plan.certain).iter().next().filter(|_| keys.is_empty());

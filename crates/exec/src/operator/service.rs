@@ -44,6 +44,8 @@ pub trait Federation: Send + Sync + 'static {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub endpoint: Var,
+    /// The endpoint as the query writes it, for error messages.
+    pub endpoint_text: String,
     pub remote: Remote,
     /// Whether all of a task's rows for one endpoint go in one request, however many they are.
     pub is_single_request: bool,
@@ -55,6 +57,7 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
     }
     Box::pin(try_stream! {
         while let Some(batch) = input.try_next().await? {
+            require_endpoints(call, &batch)?;
             let rows_max = if call.is_single_request { batch.len } else { REQUEST_ROWS_MAX };
             for rows in batch.chunks(rows_max) {
                 let mut start = 0;
@@ -79,6 +82,19 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
             }
         }
     })
+}
+
+/// Fails if a row has no endpoint. `SILENT` forgives only an endpoint's failure: if it forgave this too, a variable that
+/// does not reach its `SERVICE` would skip the call and leave a plausible but wrong answer.
+fn require_endpoints(call: &Call, rows: &Batch) -> Result<()> {
+    if rows.column(call.endpoint).contains(&Id::UNBOUND) {
+        return Err(Error::Invalid(format!(
+            "a row reached SERVICE {0} with {0} unbound. Bind it in every row; values from outside a MINUS, or a \
+             subquery with LIMIT or OFFSET, are not seen inside",
+            call.endpoint_text
+        )));
+    }
+    Ok(())
 }
 
 /// Cuts the rows with these `numbers` into requests. A term is written out for each row that has it, so even a few
@@ -192,7 +208,9 @@ async fn request(
     let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
     let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
     else {
-        return Err(Error::Invalid("the variable after SERVICE must already be bound to an IRI".into()));
+        return Err(Error::Invalid(
+            "the variable after SERVICE is bound to something other than an IRI".into(),
+        ));
     };
     let federation =
         context.engine.federation.get().ok_or_else(|| context.engine.cannot("it is still starting"))?;

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use hexad_model::{Error, Result};
 use hexad_sparql::operands;
 use oxrdf::Variable;
-use spargebra::algebra::{Expression, GraphPattern};
+use spargebra::algebra::{AggregateExpression, Expression, GraphPattern, OrderExpression};
 use spargebra::term::NamedNodePattern;
 
 use super::{Lowering, in_scope, plain_select, subquery};
@@ -69,12 +69,7 @@ impl Lowering {
         };
         let columns = in_scope(inner).into_iter().map(column).collect();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
-        // Its value from outside is not sent, so a nested `SERVICE SILENT` would skip its call without a word.
-        if let Some(name) = hexad_sparql::unbound_endpoint(&remote.pattern)? {
-            return Err(Error::Invalid(format!(
-                "SERVICE ?{name} is inside another SERVICE, so ?{name} must be bound in there too"
-            )));
-        }
+        require_bound_inside(inner)?;
         let endpoint = self.name_slot(name);
         let may_vary = hexad_sparql::leaves_a_choice(&remote.pattern)?;
         let service = Service { endpoint, remote, leads: false, may_vary, substituted_only };
@@ -171,6 +166,84 @@ impl Lowering {
         }
         Ok(vars)
     }
+}
+
+/// Fails unless a pattern that is sent to an endpoint binds the variable of each `SERVICE ?endpoint` in it. Values from
+/// outside do not reach those, and the endpoint may skip a `SERVICE SILENT` that has none without saying so.
+fn require_bound_inside(pattern: &GraphPattern) -> Result<()> {
+    refuse_endpoints(&unbound_endpoints(pattern)?)
+}
+
+fn refuse_endpoints(endpoints: &[&Variable]) -> Result<()> {
+    let Some(name) = endpoints.first() else { return Ok(()) };
+    Err(Error::Invalid(format!(
+        "SERVICE {name} is inside another SERVICE, so {name} must be bound in there too, where that call can see it"
+    )))
+}
+
+/// The variables of `SERVICE ?endpoint`s that the pattern leaves for its surroundings to bind. It fails if there is one
+/// that they could not.
+fn unbound_endpoints(pattern: &GraphPattern) -> Result<Vec<&Variable>> {
+    use GraphPattern as P;
+    let (inner, expressions): (_, Vec<&Expression>) = match pattern {
+        P::Bgp { .. } | P::Path { .. } | P::Values { .. } => return Ok(Vec::new()),
+        P::Service { name, inner, .. } => {
+            require_bound_inside(inner)?;
+            return Ok(if let NamedNodePattern::Variable(name) = name { vec![name] } else { Vec::new() });
+        }
+        P::Union { left, right } => return Ok([unbound_endpoints(left)?, unbound_endpoints(right)?].concat()),
+        P::Join { left, right } => {
+            let (of_left, of_right) = (unbound_endpoints(left)?, unbound_endpoints(right)?);
+            return Ok([not_bound_by(right, of_left), not_bound_by(left, of_right)].concat());
+        }
+        P::LeftJoin { left, right, expression } => {
+            let of_right = [unbound_endpoints(right)?, not_bound_by(right, tested_endpoints(expression)?)];
+            return Ok([unbound_endpoints(left)?, not_bound_by(left, of_right.concat())].concat());
+        }
+        P::Minus { left, right } => return require_bound_inside(right).and(unbound_endpoints(left)),
+        P::Slice { inner, .. } => return require_bound_inside(inner).map(|()| Vec::new()),
+        P::Project { inner, variables } => {
+            let (projected, hidden): (Vec<_>, Vec<_>) =
+                unbound_endpoints(inner)?.into_iter().partition(|name| variables.contains(name));
+            return refuse_endpoints(&hidden).map(|()| projected);
+        }
+        P::Graph { inner, .. } | P::Distinct { inner } | P::Reduced { inner } => (inner, Vec::new()),
+        P::Filter { inner, expr: expression } | P::Extend { inner, expression, .. } => {
+            (inner, vec![expression])
+        }
+        P::OrderBy { inner, expression } => {
+            let keys = expression.iter().map(|(OrderExpression::Asc(key) | OrderExpression::Desc(key))| key);
+            (inner, keys.collect())
+        }
+        P::Group { inner, aggregates, .. } => {
+            let arguments = aggregates.iter().filter_map(|(_, aggregate)| match aggregate {
+                AggregateExpression::FunctionCall { expr, .. } => Some(expr),
+                AggregateExpression::CountSolutions { .. } => None,
+            });
+            (inner, arguments.collect())
+        }
+    };
+    Ok([unbound_endpoints(inner)?, not_bound_by(inner, tested_endpoints(expressions)?)].concat())
+}
+
+/// The [`unbound_endpoints`] of each `EXISTS` in some expressions.
+fn tested_endpoints<'a>(expressions: impl IntoIterator<Item = &'a Expression>) -> Result<Vec<&'a Variable>> {
+    let (mut endpoints, mut pending) = (Vec::new(), Vec::from_iter(expressions));
+    while let Some(expression) = pending.pop() {
+        match expression {
+            Expression::Exists(pattern) => endpoints.extend(unbound_endpoints(pattern)?),
+            _ => pending.extend(operands(expression)),
+        }
+    }
+    Ok(endpoints)
+}
+
+fn not_bound_by<'a>(pattern: &GraphPattern, mut endpoints: Vec<&'a Variable>) -> Vec<&'a Variable> {
+    if !endpoints.is_empty() {
+        let bound = in_scope(pattern);
+        endpoints.retain(|name| bound.binary_search(name).is_err());
+    }
+    endpoints
 }
 
 /// The `LIMIT` of a pattern that is a subquery, perhaps with filters and `BIND`s after it.

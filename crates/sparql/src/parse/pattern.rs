@@ -39,23 +39,6 @@ pub fn leaves_a_choice(text: &str) -> Result<bool> {
     }
 }
 
-/// The name of a variable that a [`service_text`] has only as the endpoint of a nested `SERVICE`, so that nothing
-/// there can bind it.
-pub fn unbound_endpoint(text: &str) -> Result<Option<&str>> {
-    let (mut tokens, mut follows_service) = (Tokens::new(text), false);
-    let (mut endpoints, mut others) = (Vec::new(), HashSet::new());
-    loop {
-        let token = tokens.next()?;
-        match token.kind {
-            Kind::End => return Ok(endpoints.into_iter().find(|name| !others.contains(name))),
-            Kind::Variable if follows_service => endpoints.push(&token.text[1..]),
-            Kind::Variable => others.extend([&token.text[1..]]),
-            _ => {}
-        }
-        follows_service = token.is_any(&["SERVICE", "SILENT"]);
-    }
-}
-
 /// The variables that are [in scope](https://www.w3.org/TR/sparql11-query/#variableScope) after a pattern.
 pub(super) fn in_scope(pattern: &GraphPattern) -> HashSet<Variable> {
     let mut variables = HashSet::new();
