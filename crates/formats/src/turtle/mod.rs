@@ -480,8 +480,12 @@ impl<R: Read> Parser<'_, R> {
             }
             _ => message.clone(),
         };
-        self.lexer.meter.leave_out(Position { line: *line, column: *column }.error(message))?;
-        self.take(b'.').map(drop)
+        self.take(b'.')?;
+        if self.is_at(b'{') {
+            // What was skipped may have been this graph's name.
+            return Err(error);
+        }
+        self.lexer.meter.leave_out(Position { line: *line, column: *column }.error(message))
     }
 
     /// Whether the current token of a bad statement that began with `first` shows a directive, even a misspelt one.

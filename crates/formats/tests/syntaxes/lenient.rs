@@ -80,6 +80,7 @@ fn an_error_that_could_change_what_follows_is_never_passed_over() {
         "<e:g {\n <e:s> <e:p> <e:o> . <e:s> <e:p> 1 . } <e:s> <e:p> 2 .",
         "@prefix : <e:> . @prefx : <f:> . :s :p :o .",
         "PREFIX : <e:> PREFX : <f:> :s :p 1 . :s :p 2 .",
+        "@prefix : <e:> . GRAPH :g. { :s :p :o }",
         "@bse <http://e/> . <s> <p> <o> .",
     ] {
         assert!(read_leniently(RdfFormat::TriG, text).is_err(), "{text}");
