@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use hexad_model::{Member, NodeId};
+use hexad_model::{CopyCount, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_PORT: u16 = 7878;
@@ -38,8 +38,10 @@ pub struct Config {
     pub memory: Option<String>,
     /// The budget of the founding voters, if they are to have more.
     pub voter_memory: Option<String>,
-    /// How many shards it is founded with. By default, one for each node of a zone.
+    /// How many shards it is founded with. By default, one for each node of a copy.
     pub shards: Option<usize>,
+    /// How many copies of the graph each zone is founded with: a number, or `"auto"`. By default, one.
+    pub copies: Option<toml::Value>,
     /// How many threads of a node may compute at once. By default they follow the cores, and the nodes that share them.
     pub threads: Option<usize>,
     /// The folder that `hexad certificates` made. With it, clients and peers speak TLS.
@@ -103,6 +105,7 @@ impl Config {
         let value = text.parse().unwrap_or_else(|_| toml::Value::String(text.into()));
         match key.split_once('.').unwrap_or(("settings", key)) {
             ("settings", "shards") => self.shards = Some(text.parse().context("shards")?),
+            ("settings", "copies") => self.copies = Some(text.parse::<i64>().map_or(text.into(), Into::into)),
             ("settings", "threads") => self.threads = Some(text.parse().context("threads")?),
             ("settings", "voter_memory") => self.voter_memory = Some(text.into()),
             ("settings", name) => drop(self.settings.insert(name.into(), value)),
@@ -125,11 +128,22 @@ impl Config {
         self.memory_bytes(false)?;
         self.memory_bytes(true)?;
         ensure!((3..=6).contains(&self.node_settings()?.voters_max), "voters_max is from 3 to 6");
-        hexad_node::initial_placement(&self.founders(), self.shards)?;
+        // Once nodes have been retired, the file may list too few for the copies that the cluster was founded with.
+        let copies = Some(self.copy_count()?).filter(|_| self.retired.is_empty()).unwrap_or_default();
+        hexad_node::initial_placement(&self.founders(), self.shards, copies)?;
         let is_hash = |hash: String| hash.len() == 64 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
         let hash = self.http_settings()?.admin_token_sha256;
         ensure!(hash.is_none_or(is_hash), "admin_token_sha256 is the hash that `hexad token first` prints");
         Ok(())
+    }
+
+    /// How many copies each zone is founded with.
+    pub fn copy_count(&self) -> Result<CopyCount> {
+        Ok(match &self.copies {
+            None => CopyCount::default(),
+            Some(toml::Value::String(text)) => text.parse()?,
+            Some(other) => other.to_string().parse()?,
+        })
     }
 
     pub fn memory_bytes(&self, is_voter: bool) -> Result<usize> {

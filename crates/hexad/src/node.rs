@@ -70,9 +70,12 @@ pub struct Overrides {
     /// Each node's memory budget, 128MiB at least [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<String>,
-    /// How many shards a new cluster has [default: one for each node of a zone]
+    /// How many shards a new cluster has [default: one for each node of a copy]
     #[arg(long)]
     shards: Option<usize>,
+    /// How many whole copies of the graph each zone of a new cluster holds, or `auto` [default: 1]
+    #[arg(long, value_name = "N")]
+    copies: Option<hexad_model::CopyCount>,
     /// Make the default graph of queries the union of all graphs
     #[arg(long)]
     union_default_graph: bool,
@@ -91,6 +94,9 @@ impl Overrides {
     pub fn apply(&self, config: &mut Config) -> Result<()> {
         config.memory = self.memory.clone().or(config.memory.take());
         config.shards = self.shards.or(config.shards);
+        if let Some(copies) = self.copies {
+            config.set(&format!("copies={copies}"))?;
+        }
         config.insecure |= self.insecure;
         if let Some(folder) = &self.certificates {
             config.certificates = Some(std::path::absolute(folder)?);
@@ -214,6 +220,7 @@ impl Plan {
                 seeds: entries.iter().map(|entry| entry.member.clone()).collect(),
                 founders: config.founders(),
                 shards: config.shards,
+                copies: config.copy_count()?,
                 settings: config.node_settings()?,
             },
             http: config.http_settings()?,

@@ -139,6 +139,8 @@ impl Cluster {
             let mut nodes: Vec<_> =
                 layout.placement.shard(shard).into_iter().flat_map(Shard::serving).collect();
             nodes.shuffle(&mut rand::rng());
+            // Further copies come last, so that a slow one does not set the load's pace.
+            nodes.sort_by_key(|&node| layout.placement.copies.number_of(node));
             Ok(nodes)
         });
         reply.map_err(|error| match error {

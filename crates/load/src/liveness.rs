@@ -41,6 +41,11 @@ impl Liveness {
             || self.slow_to_fail_at.lock().get(&node).is_some_and(|failed| failed.elapsed() < SUSPECT_FOR)
     }
 
+    /// Has `node` tried last for a while, although it answers pings.
+    pub fn note_slow(&self, node: NodeId) {
+        self.slow_to_fail_at.lock().insert(node, Instant::now());
+    }
+
     /// Awaits a request to `node`, whose URL is `base`, unless the node falls silent first.
     pub async fn watch<T>(
         &self,
@@ -55,7 +60,7 @@ impl Liveness {
                 if reply.is_ok() {
                     self.silent.lock().remove(&node);
                 } else if started.elapsed() > SLOW_FAILURE {
-                    self.slow_to_fail_at.lock().insert(node, Instant::now());
+                    self.note_slow(node);
                 }
                 reply
             }

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hexad_log::Staged;
-use hexad_model::{Error, NodeId, Result, ShardId};
+use hexad_model::{Error, NodeId, Placement, Result, ShardId};
 use hexad_node::load::ListStaged;
 use parking_lot::Mutex;
 
@@ -21,6 +22,8 @@ const PIECE_BYTES: usize = 256 << 10;
 const STALL_MAX: Duration = Duration::from_secs(15);
 /// After the last byte the node reads the file back, at no less than this pace.
 const VERIFY_BYTES_PER_SECOND: u64 = 50 << 20;
+/// Once one replica in each zone has the files, the zones' other copies get as long again, but at least this.
+const FURTHER_COPIES_WAIT_MIN: Duration = Duration::from_secs(3);
 
 pub(crate) struct BuiltFile {
     pub name: String,
@@ -52,7 +55,7 @@ pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) 
 pub(crate) fn send_ahead(session: &Session<'_>, shard: ShardId, file: &BuiltFile) {
     let cluster = session.cluster;
     let nodes = replicas(cluster, shard).into_iter().filter(|&node| !cluster.liveness.is_suspect(node));
-    cluster.runtime.block_on(join_all(nodes.map(|node| upload(session, node, shard, file))));
+    send_to(cluster, nodes.collect(), async |node| upload(session, node, shard, file).await);
 }
 
 fn replicas(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
@@ -76,22 +79,59 @@ fn offer(
     let nodes = replicas(cluster, shard)
         .into_iter()
         .filter(|&node| to_suspects || !cluster.liveness.is_suspect(node));
-    let offers = nodes.filter(|_| !files.is_empty()).map(|node| async move {
+    let outcomes = send_to(cluster, nodes.filter(|_| !files.is_empty()).collect(), async |node| {
         let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
         for file in files.iter().filter(|file| !held.contains(&file.name)) {
             upload(session, node, shard, file).await?;
         }
-        Ok(node)
+        Ok(())
     });
     let names = files.iter().map(|file| file.name.clone()).collect();
     let (mut staged, mut failures) = (Staged { shard, files: names, holders: Vec::new() }, Vec::new());
-    for outcome in cluster.runtime.block_on(join_all(offers)) {
+    for (node, outcome) in outcomes {
         match outcome {
-            Ok(node) => staged.holders.push(node),
+            Ok(()) => staged.holders.push(node),
             Err(error) => failures.push(error),
         }
     }
     (staged, failures)
+}
+
+/// Runs `send` for all of `nodes` at once. Those that are left behind must later copy their shard from a peer.
+fn send_to(
+    cluster: &Cluster,
+    nodes: Vec<NodeId>,
+    send: impl AsyncFn(NodeId) -> Result<()>,
+) -> Vec<(NodeId, Result<()>)> {
+    let outcomes = cluster.runtime.block_on(without_stragglers(&cluster.layout().placement, &nodes, send));
+    let left_behind = nodes.into_iter().filter(|node| outcomes.iter().all(|(ended, _)| ended != node));
+    left_behind.for_each(|node| cluster.liveness.note_slow(node));
+    outcomes
+}
+
+/// Waits for every zone, but not for a node that is far slower than another copy in its own zone.
+async fn without_stragglers(
+    placement: &Placement,
+    nodes: &[NodeId],
+    send: impl AsyncFn(NodeId) -> Result<()>,
+) -> Vec<(NodeId, Result<()>)> {
+    let (started, send) = (tokio::time::Instant::now(), &send);
+    let mut sending: FuturesUnordered<_> =
+        nodes.iter().map(|&node| async move { (node, send(node).await) }).collect();
+    let mut outcomes: Vec<(NodeId, Result<()>)> = Vec::new();
+    let can_go_on = |outcomes: &[(NodeId, Result<()>)], node: NodeId| {
+        outcomes.iter().any(|(ended, outcome)| {
+            *ended == node || (outcome.is_ok() && placement.zone_of(*ended) == placement.zone_of(node))
+        })
+    };
+    while !nodes.iter().all(|&node| can_go_on(&outcomes, node)) {
+        outcomes.extend(sending.next().await);
+    }
+    let deadline = tokio::time::Instant::now() + started.elapsed().max(FURTHER_COPIES_WAIT_MIN);
+    while let Ok(Some(outcome)) = tokio::time::timeout_at(deadline, sending.next()).await {
+        outcomes.push(outcome);
+    }
+    outcomes
 }
 
 async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &BuiltFile) -> Result<()> {
@@ -122,4 +162,31 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
         }
     };
     session.cluster.liveness.watch(node, &base, sending).await
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_model::{Member, Shard};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_zone_is_waited_for_but_a_slow_further_copy_is_not() {
+        let member = |(id, zone): (NodeId, &str)| Member {
+            id,
+            zone: zone.into(),
+            peer_address: String::new(),
+            http: String::new(),
+            voter: false,
+        };
+        let members = (0..).zip(["a", "a", "b", "b", "c"]).map(member).collect();
+        let placement = Placement::new(members, vec![Shard { id: ShardId::ALL, replicas: Vec::new() }]);
+        // Node 2 fails at once, which leaves zone b to node 3.
+        let send = async |node: NodeId| {
+            tokio::time::sleep(Duration::from_secs([1, 3600, 0, 100, 20][node as usize])).await;
+            if node == 2 { Err(Error::Unavailable("it is down".into())) } else { Ok(()) }
+        };
+        let outcomes = without_stragglers(&placement, &[0, 1, 2, 3, 4], send).await;
+        assert_eq!(Vec::from_iter(outcomes.iter().map(|(node, _)| *node)), [2, 0, 4, 3]);
+    }
 }

@@ -22,11 +22,17 @@ pub struct Group {
 }
 
 impl Placement {
-    /// The groups of `zone`, in order. They cover every bucket once.
+    /// The groups of `zone`, in order. They cover every bucket once. They follow the zone's first copy, and its
+    /// further copies use the same relays, so that they add nothing to the voters' work.
     pub fn groups(&self, zone: &str) -> Vec<Group> {
-        let holder = |shard: &Shard| {
-            shard.serving().filter_map(|node| self.member(node)).find(|member| member.zone == zone)
+        let in_zone = |shard: &Shard| -> Vec<&Member> {
+            shard
+                .serving()
+                .filter_map(|node| self.member(node))
+                .filter(|member| member.zone == zone)
+                .collect()
         };
+        let holder = |shard: &Shard| in_zone(shard).into_iter().min_by_key(|it| self.copies.number_of(it.id));
         let shards = self.shards();
         let holders: Vec<Option<&Member>> = shards.iter().map(holder).collect();
         let host = |index: usize| holders[index].map(Member::host);
@@ -39,7 +45,8 @@ impl Placement {
                     holders[start..end].chunk_by(|a, b| a.map(Member::host) == b.map(Member::host));
                 let most = on_machines
                     .filter_map(|nodes| Some((nodes.len(), nodes.iter().flatten().rfind(|it| !it.voter)?)));
-                let relay = most.min_by_key(|&(count, _)| Reverse(count)).map(|(_, member)| member);
+                let relay = most.min_by_key(|&(count, _)| Reverse(count)).map(|(_, &member)| member);
+                let relay = relay.or_else(|| in_zone(&shards[start]).into_iter().find(|it| !it.voter));
                 let buckets = ShardId { start: shards[start].id.start, end: shards[end - 1].id.end };
                 groups.push(Group { buckets, relay: relay.map(|member| member.id) });
                 start = end;

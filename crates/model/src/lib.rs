@@ -3,6 +3,7 @@
 
 mod answer;
 mod change;
+mod copies;
 mod epoch;
 mod error;
 mod groups;
@@ -19,6 +20,7 @@ mod validity;
 
 pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
+pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
 pub use error::{Error, Result};
 pub use groups::Group;

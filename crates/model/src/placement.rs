@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BUCKETS, Bucket, Commit, Hubs, Tokens};
+use crate::{BUCKETS, Bucket, Commit, Copies, Hubs, Tokens};
 
 pub type NodeId = u32;
 
@@ -120,6 +120,8 @@ pub struct Placement {
     pub draining: BTreeSet<NodeId>,
     /// Shards whose replicas are each building both halves. The whole serves until they all have.
     pub splitting: BTreeSet<ShardId>,
+    /// How each zone's nodes are divided into whole copies of the graph.
+    pub copies: Copies,
 }
 
 impl Placement {
@@ -128,7 +130,13 @@ impl Placement {
         shards.sort_by_key(|shard| shard.id);
         let end = shards.iter().try_fold(0, |next, shard| (shard.id.start == next).then_some(shard.id.end));
         assert_eq!(end, Some(BUCKETS as Bucket), "the shards cover every bucket once");
-        Self { members, shards, draining: BTreeSet::new(), splitting: BTreeSet::new() }
+        Self {
+            members,
+            shards,
+            draining: BTreeSet::new(),
+            splitting: BTreeSet::new(),
+            copies: Copies::default(),
+        }
     }
 
     pub fn members(&self) -> &[Member] {

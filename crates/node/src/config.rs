@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hexad_model::Member;
+use hexad_model::{CopyCount, Member};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone)]
@@ -16,8 +16,10 @@ pub struct NodeConfig {
     pub seeds: Vec<Member>,
     /// The first members, if a cluster is founded from this configuration. After that it is not used.
     pub founders: Vec<Member>,
-    /// How many shards such a cluster is founded with. By default, as many as its largest zone has nodes.
+    /// How many shards such a cluster is founded with. By default, as many as its largest copy has nodes.
     pub shards: Option<usize>,
+    /// How many copies of the graph each zone of such a cluster holds.
+    pub copies: CopyCount,
     pub settings: Settings,
 }
 

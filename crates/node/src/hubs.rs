@@ -75,6 +75,9 @@ async fn is_my_turn(node: &Node, shard: &Shard) -> bool {
     let mut serving: Vec<_> = shard.serving().collect();
     let first = usize::from(shard.id.start) % serving.len();
     serving.rotate_left(first);
+    // A bulk load waits for its hubs, and must not wait for a further copy.
+    let layout = node.log().layout();
+    serving.sort_by_key(|&replica| layout.placement.copies.number_of(replica));
     for replica in serving {
         if replica == node.env().node {
             return true;

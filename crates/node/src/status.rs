@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_model::{Commit, Layout, NodeId, Placement, Replica, ShardId};
+use hexad_model::{Commit, Layout, NodeId, Placement, Replica, Shard, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,8 @@ pub struct NodeStatus {
     /// Whether it leads the commit log.
     pub leader: bool,
     pub state: NodeState,
-    /// Whether it is ready, except perhaps that its zone is new and still lacks a vote or a shard, or that its
-    /// lease as a voter has run out.
+    /// Whether it can vote and all its replicas are current. Its zone may be new and still lack a vote or a shard, and
+    /// its lease as a voter may have run out.
     pub is_current: bool,
     /// Whether it is in touch with the commit log and, if it is a voter, has caught up. Its replicas need not have.
     pub can_vote: bool,
@@ -36,6 +36,7 @@ pub struct NodeStatus {
 #[serde(rename_all = "kebab-case")]
 pub enum NodeState {
     /// It holds all that is assigned to it, and is current. If it votes, it is not about to lose its vote for silence.
+    /// It may still be building a part of a further copy.
     Ready,
     CatchingUp,
     /// It runs, but has lost touch with the commit log.
@@ -89,17 +90,29 @@ fn is_whole(placement: &Placement, zone: &str) -> bool {
         && placement.shards().iter().all(|shard| shard.replicas.iter().any(serves_here))
 }
 
+/// Whether `replica` is being built although another copy in its zone serves the shard.
+fn is_for_further_copy(placement: &Placement, shard: &Shard, replica: &Replica) -> bool {
+    let is_in_other_copy = |node| {
+        placement.zone_of(node) == placement.zone_of(replica.node)
+            && placement.copy_of(node) != placement.copy_of(replica.node)
+    };
+    !replica.serving && shard.serving().any(is_in_other_copy)
+}
+
 impl Node {
     pub fn status(&self) -> NodeStatus {
         let (log, layout, replicas) = (self.log().status(), self.log().layout(), self.replicas().statuses());
         let can_vote = !log.is_abstaining && log.is_in_touch && self.arrival.get().is_some();
-        let is_current = can_vote && self.holds_current(&layout, &replicas, |_| true);
+        let is_current = can_vote && self.holds_current(&layout, &replicas, |_, _| true);
+        // All nodes may be building further copies at once, and a load balancer must not then find them all unready.
+        let is_needed = |shard: &Shard, it: &Replica| !is_for_further_copy(&layout.placement, shard, it);
+        let is_serving = is_current || (can_vote && self.holds_current(&layout, &replicas, is_needed));
         let me = &self.config().me;
         let voter = layout.placement.member(me.id).is_some_and(|member| member.voter);
         let is_vote_secure = !voter || self.lease.is_held();
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
-        } else if is_current && is_vote_secure && is_whole(&layout.placement, &me.zone) {
+        } else if is_serving && is_vote_secure && is_whole(&layout.placement, &me.zone) {
             NodeState::Ready
         } else {
             NodeState::CatchingUp
@@ -127,11 +140,16 @@ impl Node {
     /// Whether reads should come here. Replicas that are still being built get none, and so do not count.
     pub(crate) fn is_fit_to_serve(&self) -> bool {
         let (layout, replicas) = (self.log().layout(), self.replicas().statuses());
-        self.log().status().is_in_touch && self.holds_current(&layout, &replicas, |replica| replica.serving)
+        self.log().status().is_in_touch && self.holds_current(&layout, &replicas, |_, it| it.serving)
     }
 
     /// Whether this node's replicas are current, of those that `count`.
-    fn holds_current(&self, layout: &Layout, held: &[ReplicaStatus], counts: fn(&Replica) -> bool) -> bool {
+    fn holds_current(
+        &self,
+        layout: &Layout,
+        held: &[ReplicaStatus],
+        counts: impl Fn(&Shard, &Replica) -> bool,
+    ) -> bool {
         let Some(arrival) = self.arrival.get() else { return false };
         let is_current = |shard: ShardId| {
             let replica = held.iter().find(|replica| replica.shard == shard);
@@ -140,8 +158,10 @@ impl Node {
             })
         };
         layout.placement.shards().iter().all(|shard| {
-            let is_mine =
-                shard.replicas.iter().any(|replica| replica.node == self.env().node && counts(replica));
+            let is_mine = shard
+                .replicas
+                .iter()
+                .any(|replica| replica.node == self.env().node && counts(shard, replica));
             !is_mine || is_current(shard.id)
         })
     }

@@ -18,7 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef};
+use hexad_model::{
+    AnswerRows, Commit, CopyCount, Id, Layout, Member, NodeId, Quad, Result, TermList, TermRef,
+};
 use hexad_runtime::Env;
 use hexad_runtime::sim::World;
 use parking_lot::Mutex;
@@ -40,6 +42,7 @@ pub struct TestConfig {
     pub nodes: u32,
     pub zones: u32,
     pub shards: Option<usize>,
+    pub copies: CopyCount,
     pub memory_bytes: usize,
     pub settings: Settings,
 }
@@ -56,7 +59,14 @@ impl TestConfig {
             founding_delay: Duration::ZERO,
             ..Settings::default()
         };
-        Self { nodes, zones: nodes.min(3), shards: None, memory_bytes: 256 << 20, settings }
+        Self {
+            nodes,
+            zones: nodes.min(3),
+            shards: None,
+            copies: CopyCount::default(),
+            memory_bytes: 256 << 20,
+            settings,
+        }
     }
 
     /// Only nodes 1 to 3 vote, so a test can fail any of the others and still have a commit log.
@@ -85,6 +95,7 @@ impl TestConfig {
             me: founders.get(id as usize - 1).cloned().unwrap_or_else(|| self.member(id)),
             founders,
             shards: self.shards,
+            copies: self.copies,
             settings: self.settings.clone(),
         }
     }

@@ -254,14 +254,16 @@ impl Peers {
         troubled
     }
 
-    /// The nodes that serve `shard`, best first: those that are not down, and of them the one in `zone`.
+    /// The nodes that serve `shard`, best first: those that are not down, and of them those in `zone`. A
+    /// zone's first copy comes before its further ones, so that those do not set the pace of writes.
     pub fn preferred_replicas(&self, placement: &Placement, shard: &Shard, zone: &str) -> Vec<NodeId> {
         let mut nodes: Vec<NodeId> = shard.serving().collect();
         // Nodes differ in their second choice, so that a failed replica's load is shared.
         let turn = self.0.env.node as usize % nodes.len().max(1);
         nodes.rotate_left(turn);
         let is_far = |node| placement.zone_of(node) != Some(zone);
-        nodes.sort_by_cached_key(|&node| (self.is_down(node), is_far(node)));
+        nodes
+            .sort_by_cached_key(|&node| (self.is_down(node), is_far(node), placement.copies.number_of(node)));
         nodes
     }
 

@@ -1,4 +1,4 @@
-// The nodes by zone, and the requests that are running on them.
+// The nodes by zone and copy, and the requests that are running on them.
 
 import { ask, bar, byId, bytes, count, element, several, span, table } from "./page.js";
 
@@ -18,8 +18,13 @@ function draw({ cluster, shards, hubs, nodes }) {
   const ready = reports.filter((report) => report.status.state === "ready").length;
   byId("cluster-summary").textContent =
     `${cluster}: ${ready} of ${nodes.length} nodes ready · ${several(shards, "shard")} · ${several(hubs, "hub")} · commit ${count(commit)}`;
+  const drawCopies = (members) => {
+    const copies = Object.entries(Object.groupBy(members, (node) => node.copy));
+    const title = (number) => (copies.length > 1 ? [element("p", { className: "faint" }, `Copy ${number}`)] : []);
+    return copies.flatMap(([number, nodes]) => [...title(number), ...nodes.map((it) => drawNode(it, commit))]);
+  };
   const zone = ([name, members]) =>
-    element("section", { className: "zone" }, element("h2", {}, `Zone ${name}`), members.map((it) => drawNode(it, commit)));
+    element("section", { className: "zone" }, element("h2", {}, `Zone ${name}`), drawCopies(members));
   byId("zones").replaceChildren(...Object.entries(Object.groupBy(nodes, (node) => node.zone)).sort().map(zone));
   byId("requests").replaceChildren(drawRequests(nodes));
 }

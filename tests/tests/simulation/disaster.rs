@@ -67,7 +67,11 @@ pub fn apply(world: &World, plan: &Plan, ids: &[NodeId], cut_short: Option<(Node
 
 pub async fn run(world: World, seed: u64) -> History {
     scenario::start_clock();
-    let cluster = Cluster::found(world, seed);
+    run_on(Cluster::found(world, seed)).await
+}
+
+/// As [`run`], for a cluster that has just been founded.
+pub async fn run_on(cluster: Cluster) -> History {
     let failure = Disaster { cluster: &cluster, writes: RefCell::default() }.run().await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     History { failure: panic.or(failure), tally: cluster.history.take().tally, ..History::default() }

@@ -310,7 +310,7 @@ impl<'a> Faults<'a> {
         self.for_a_while(victims, switch_off, switch_on).await;
     }
 
-    async fn order(&self, order: PlacementOrder) -> Option<()> {
+    pub async fn order(&self, order: PlacementOrder) -> Option<()> {
         let patience = Duration::from_secs(3);
         let give = async move |node: Arc<Node>| node.order(&order, Instant::now() + patience).await;
         self.cluster.on(self.cluster.any_id(), patience, give).await.ok().map(drop)

@@ -5,7 +5,7 @@
 //! cluster must recover unaided, and `check` replays the record on an independent engine.
 //!
 //! That is the `scenario`. Others add files that are `unreadable`, `cold_starts` without a voter, a `disaster` that
-//! only one zone survives, `releases` that replace graphs by bulk loads, and an `operator`.
+//! only one zone survives, `releases` that replace graphs by bulk loads, further `copies`, and an `operator`.
 //! Each has a test here, and each test runs all the seeds.
 //!
 //! ```text
@@ -19,6 +19,7 @@ mod check;
 mod clients;
 mod cluster;
 mod cold_starts;
+mod copies;
 mod disaster;
 mod faults;
 mod history;
@@ -87,6 +88,30 @@ fn a_recovery_in_the_middle_of_loads_leaves_each_graph_one_whole_release() {
 fn a_recovery_from_one_zone_gives_whole_writes_or_refuses() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| disaster::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn the_promises_hold_while_copies_are_added_and_removed() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| copies::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn bulk_loads_reach_all_copies() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| releases::run_on(copies::found(world, seed)).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn a_zone_with_several_copies_recovers_whole_writes_or_refuses() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| disaster::run_on(copies::found(world, seed)).await))
             .map_err(|_| "it panicked".into())
     });
 }

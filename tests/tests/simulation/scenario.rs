@@ -14,9 +14,9 @@ use crate::faults::Faults;
 use crate::history::History;
 use crate::{clients, requests};
 
-const STORM: Duration = Duration::from_secs(20);
-const WRITERS: usize = 3;
-const READERS: usize = 3;
+pub const STORM: Duration = Duration::from_secs(20);
+pub const WRITERS: usize = 3;
+pub const READERS: usize = 3;
 /// For each step of the recovery. Idempotency keys last ten minutes, and the whole run must not.
 const PATIENCE: Duration = Duration::from_secs(90);
 

@@ -49,6 +49,13 @@ pub enum Command {
         #[command(flatten)]
         endpoint: crate::client::Endpoint,
     },
+    /// Set how many whole copies of the graph each zone holds, and wait until they serve
+    Copies {
+        /// A number, or `auto` to have machines that join hold further copies
+        count: hexad_model::CopyCount,
+        #[command(flatten)]
+        endpoint: crate::client::Endpoint,
+    },
     /// Stop all the nodes, and keep their data
     Down {
         /// The cluster's folder
@@ -67,6 +74,7 @@ impl Command {
             Self::Retire(args) => retire::run(args).await,
             Self::Shards(endpoint) => shards::list(&endpoint).await,
             Self::Split { shard, endpoint } => shards::split(&endpoint, shard).await,
+            Self::Copies { count, endpoint } => shards::set_copies(&endpoint, count).await,
             Self::Down { dir } => {
                 let stopped = down(&Folder::new(&dir)?).await?;
                 eprintln!("Stopped {stopped} nodes. Their data is in {}.", dir.display());

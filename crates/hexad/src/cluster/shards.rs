@@ -1,9 +1,9 @@
-//! `hexad cluster shards` and `hexad cluster split`, which work on any cluster through one of its nodes.
+//! `hexad cluster shards`, `split` and `copies`, which work on any cluster through one of its nodes.
 
 use std::io::Write;
 
 use anyhow::Result;
-use hexad_model::{NodeId, ShardId};
+use hexad_model::{CopyCount, NodeId, ShardId};
 use reqwest::Method;
 use serde::Deserialize;
 
@@ -12,9 +12,16 @@ use crate::client::Endpoint;
 #[derive(Deserialize)]
 struct Shard {
     shard: String,
-    serving: Vec<NodeId>,
+    copies: Vec<ShardInCopy>,
     building: Vec<NodeId>,
     splitting: bool,
+}
+
+/// The nodes, of any zone, that serve a shard for the copies of one number.
+#[derive(Deserialize)]
+struct ShardInCopy {
+    copy: u32,
+    serving: Vec<NodeId>,
 }
 
 pub async fn list(endpoint: &Endpoint) -> Result<()> {
@@ -24,7 +31,21 @@ pub async fn list(endpoint: &Endpoint) -> Result<()> {
             (false, false) => format!(", being built on {:?}", shard.building),
             (false, true) => String::new(),
         };
-        writeln!(std::io::stdout(), "{} on nodes {:?}{doing}", shard.shard, shard.serving)?;
+        let holders = shard.copies.iter().map(|ShardInCopy { copy, serving }| match copy {
+            1 => format!("on nodes {serving:?}"),
+            _ => format!("copy {copy} on {serving:?}"),
+        });
+        writeln!(std::io::stdout(), "{} {}{doing}", shard.shard, Vec::from_iter(holders).join(", "))?;
+    }
+    Ok(())
+}
+
+/// The cluster goes on with the change even if this is interrupted.
+pub async fn set_copies(endpoint: &Endpoint, count: CopyCount) -> Result<()> {
+    endpoint.see_through(Method::POST, &format!("/admin/copies/{count}")).await?;
+    match count {
+        CopyCount::Auto => eprintln!("From now on, nodes that no copy has a shard for start further copies."),
+        CopyCount::Fixed(count) => eprintln!("Copies in each zone that has the nodes for them: {count}."),
     }
     Ok(())
 }

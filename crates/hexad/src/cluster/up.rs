@@ -184,8 +184,12 @@ fn settle(args: &Args, folder: &Folder) -> Result<Config> {
     args.overrides.apply(&mut config)?;
     if let Some(old) = old {
         ensure!(old.cluster == config.cluster, "{} holds the cluster {}", args.dir.display(), old.cluster);
-        config.retired.extend(old.retired);
+        config.retired.extend(&old.retired);
         ensure!(old.shards == config.shards, "the number of shards is chosen only when a cluster is founded");
+        ensure!(
+            old.copy_count()? == config.copy_count()?,
+            "this cluster has been founded already; `hexad cluster copies` changes its number of copies"
+        );
     }
     Ok(config)
 }

@@ -190,5 +190,6 @@ fn with_vote(placement: &Placement, node: NodeId, voter: bool) -> Placement {
     let mut changed = Placement::new(members, placement.shards().to_vec());
     changed.draining.clone_from(&placement.draining);
     changed.splitting.clone_from(&placement.splitting);
+    changed.copies.clone_from(&placement.copies);
     changed
 }

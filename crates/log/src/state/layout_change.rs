@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hexad_model::{Commit, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token};
+use hexad_model::{Commit, Copies, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ struct PlacementChange {
     shards: Vec<Shard>,
     draining: BTreeSet<NodeId>,
     splitting: BTreeSet<ShardId>,
+    /// Set only if they have changed.
+    copies: Option<Copies>,
 }
 
 impl LayoutChange {
@@ -63,6 +65,7 @@ impl LayoutChange {
             shards: new.shards().iter().filter(|it| old.shard(it.id) != Some(it)).cloned().collect(),
             draining: new.draining.clone(),
             splitting: new.splitting.clone(),
+            copies: (new.copies != old.copies).then(|| new.copies.clone()),
         };
         Self { placement: Some(change), ..self }
     }
@@ -97,6 +100,7 @@ impl PlacementChange {
         let mut placement = Placement::new(members.into_values().cloned().collect(), shards);
         placement.draining = self.draining.clone();
         placement.splitting = self.splitting.clone();
+        placement.copies = self.copies.as_ref().unwrap_or(&old.copies).clone();
         placement
     }
 }

@@ -106,8 +106,8 @@ impl Bootstrap {
             )));
         }
 
-        let shards = initial_placement(&config.founders, config.shards)?.shards().len();
-        let founding = Founding { members: config.founders.clone(), shards };
+        let shards = initial_placement(&config.founders, config.shards, config.copies)?.shards().len();
+        let founding = Founding { members: config.founders.clone(), shards, copies: config.copies };
         let epoch = Epoch::first(RandomId(self.env().random.u128()));
         self.claim(Identity::new(config, epoch, founding, 0)).await?;
         tracing::info!("founded {epoch}");

@@ -3,7 +3,7 @@
 //! Data from another cluster has valid checksums and plausible commit numbers, so nothing else would notice
 //! it. The file is JSON, so that an operator can read it too.
 
-use hexad_model::{Commit, Epoch, Error, Member, NodeId, Placement, RandomId, Result};
+use hexad_model::{Commit, CopyCount, Epoch, Error, Member, NodeId, Placement, RandomId, Result};
 use hexad_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -16,7 +16,7 @@ pub(crate) const COPY_FILE: &str = "identity.copy";
 /// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
 const SUPERSEDED_FILE: &str = "superseded.json";
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,12 +25,14 @@ pub struct Founding {
     pub members: Vec<Member>,
     /// How many shards there were at first.
     pub shards: usize,
+    /// How many copies each zone had at first.
+    pub copies: CopyCount,
 }
 
 impl Founding {
     /// The cluster's first placement.
     pub fn placement(&self) -> Result<Placement> {
-        initial_placement(&self.members, Some(self.shards))
+        initial_placement(&self.members, Some(self.shards), self.copies)
     }
 }
 
@@ -236,7 +238,12 @@ mod tests {
 
     fn identity(node: NodeId, epoch: Epoch, known_commit: Commit) -> Identity {
         let config = TestConfig::new(3).node(node);
-        Identity::new(&config, epoch, Founding { members: config.founders.clone(), shards: 2 }, known_commit)
+        Identity::new(
+            &config,
+            epoch,
+            Founding { members: config.founders.clone(), shards: 2, copies: config.copies },
+            known_commit,
+        )
     }
 
     #[test]

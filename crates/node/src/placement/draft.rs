@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Member, NodeId, Placement, Replica, Shard, ShardId};
+use hexad_model::{Copies, CopyNumber, Member, NodeId, Placement, Replica, Shard, ShardId};
 
 /// With copies in three zones, one can fail and a write is still stored in two. Any further zone can be spared.
 pub const ZONES_WANTED: usize = 3;
@@ -13,6 +13,7 @@ pub struct Draft {
     pub shards: BTreeMap<ShardId, Vec<Replica>>,
     pub draining: BTreeSet<NodeId>,
     pub splitting: BTreeSet<ShardId>,
+    pub copies: Copies,
 }
 
 impl Draft {
@@ -22,19 +23,45 @@ impl Draft {
             shards: placement.shards().iter().map(|shard| (shard.id, shard.replicas.clone())).collect(),
             draining: placement.draining.clone(),
             splitting: placement.splitting.clone(),
+            copies: placement.copies.clone(),
         }
     }
 
-    pub fn finish(self) -> Placement {
+    pub fn finish(mut self) -> Placement {
+        self.copies.retain(|node| self.members.contains_key(&node));
         let shards = self.shards.into_iter().map(|(id, replicas)| Shard { id, replicas }).collect();
         let mut placement = Placement::new(self.members.into_values().collect(), shards);
         placement.draining = self.draining;
         placement.splitting = self.splitting;
+        placement.copies = self.copies;
         placement
     }
 
     pub fn zone_of(&self, node: NodeId) -> &str {
         &self.members[&node].zone
+    }
+
+    /// The zone of a member, and the number of its copy there.
+    pub fn copy_of(&self, node: NodeId) -> (&str, CopyNumber) {
+        (self.zone_of(node), self.copies.number_of(node))
+    }
+
+    pub fn are_in_one_copy(&self, one: NodeId, other: NodeId) -> bool {
+        self.copy_of(one) == self.copy_of(other)
+    }
+
+    /// The members of each copy of each zone.
+    pub fn nodes_by_copy(&self) -> Vec<BTreeSet<NodeId>> {
+        let mut copies: BTreeMap<_, BTreeSet<NodeId>> = BTreeMap::new();
+        for &node in self.members.keys() {
+            copies.entry(self.copy_of(node)).or_default().insert(node);
+        }
+        copies.into_values().collect()
+    }
+
+    /// The failure domains that `replicas` are in.
+    pub fn zones_of<'a>(&self, replicas: impl IntoIterator<Item = &'a Replica>) -> BTreeSet<&str> {
+        replicas.into_iter().map(|replica| self.zone_of(replica.node)).collect()
     }
 
     pub fn zones(&self) -> BTreeSet<String> {

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{BUCKETS, Bucket, Error, Member, NodeId, Placement, Replica, Result, Shard, ShardId};
+use hexad_model::{
+    BUCKETS, Bucket, Copies, CopyCount, Error, Member, NodeId, Placement, Replica, Result, Shard, ShardId,
+};
 
-/// Equal shards, with one replica of each in each zone, dealt out to the zone's nodes in turn.
-pub fn initial_placement(founders: &[Member], shards: Option<usize>) -> Result<Placement> {
+/// Equal shards, with one replica of each in each copy, dealt out to the copy's nodes in turn.
+pub fn initial_placement(founders: &[Member], shards: Option<usize>, wanted: CopyCount) -> Result<Placement> {
     let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
     let mut seen = BTreeSet::new();
     for member in founders {
@@ -16,20 +18,36 @@ pub fn initial_placement(founders: &[Member], shards: Option<usize>) -> Result<P
     }
     zones.values_mut().for_each(|nodes| nodes.sort_unstable());
 
-    let largest_zone = zones.values().map(Vec::len).max().unwrap_or_default();
-    let count = shards.unwrap_or(largest_zone.clamp(1, BUCKETS));
+    wanted.check(zones.values().map(Vec::len).max().unwrap_or_default()).map_err(Error::Invalid)?;
+
+    // A copy is a run of its zone's nodes, since neighbours often share a machine.
+    let (mut copies, mut nodes_by_copy) = (Copies::default(), Vec::new());
+    copies.wanted = wanted;
+    for nodes in zones.values() {
+        let count = wanted.in_zone_of(nodes.len()).unwrap_or(1);
+        let start = |copy: usize| (copy * nodes.len()).div_ceil(count);
+        for (number, copy) in (0..).zip(0..count) {
+            let nodes = &nodes[start(copy)..start(copy + 1)];
+            nodes.iter().for_each(|&node| copies.assign(node, number));
+            nodes_by_copy.push(nodes);
+        }
+    }
+
+    let largest_copy = nodes_by_copy.iter().map(|nodes| nodes.len()).max().unwrap_or_default();
+    let count = shards.unwrap_or(largest_copy.clamp(1, BUCKETS));
     if !(1..=BUCKETS).contains(&count) {
         return Err(Error::Invalid(format!("a cluster has from 1 to {BUCKETS} shards, not {count}")));
     }
     let boundary = |index: usize| (index * BUCKETS / count) as Bucket;
     let shards = (0..count).map(|index| Shard {
         id: ShardId { start: boundary(index), end: boundary(index + 1) },
-        replicas: zones
-            .values()
+        replicas: nodes_by_copy
+            .iter()
             .map(|nodes| Replica { node: nodes[index % nodes.len()], serving: true })
             .collect(),
     });
-    let placement = Placement::new(founders.to_vec(), shards.collect());
+    let mut placement = Placement::new(founders.to_vec(), shards.collect());
+    placement.copies = copies;
     check_voters(&placement).map(|()| placement)
 }
 
@@ -117,8 +135,12 @@ pub(super) mod tests {
 
     #[test]
     fn no_two_voters_of_a_large_cluster_hold_the_same_shard() {
-        let placement =
-            initial_placement(&crate::testing::TestConfig::new(30).node(1).founders, None).unwrap();
+        let placement = initial_placement(
+            &crate::testing::TestConfig::new(30).node(1).founders,
+            None,
+            Default::default(),
+        )
+        .unwrap();
         let is_voter = |&node: &NodeId| placement.member(node).unwrap().voter;
         assert_eq!(placement.voters().count(), 6);
         assert!(placement.shards().iter().all(|shard| shard.serving().filter(is_voter).count() <= 1));
@@ -128,7 +150,7 @@ pub(super) mod tests {
     fn every_shard_is_once_in_every_zone_and_every_node_has_one() {
         for sizes in [&[1][..], &[4], &[1, 1], &[2, 1], &[2, 2, 2], &[5, 3, 1], &[13, 1, 1], &[334, 333, 333]]
         {
-            let placement = initial_placement(&members(sizes), None).unwrap();
+            let placement = initial_placement(&members(sizes), None, Default::default()).unwrap();
             assert_eq!(placement.shards().len(), *sizes.iter().max().unwrap());
             let mut holders = BTreeSet::new();
             for shard in placement.shards() {
@@ -163,16 +185,16 @@ pub(super) mod tests {
     #[test]
     fn the_order_of_the_list_does_not_matter() {
         let mut founders = members(&[3, 2, 2]);
-        let placement = initial_placement(&founders, Some(7)).unwrap();
+        let placement = initial_placement(&founders, Some(7), Default::default()).unwrap();
         founders.reverse();
-        assert_eq!(initial_placement(&founders, Some(7)).unwrap(), placement);
+        assert_eq!(initial_placement(&founders, Some(7), Default::default()).unwrap(), placement);
     }
 
     #[test]
     fn a_zone_with_most_of_the_voters_is_refused() {
         let mut founders = members(&[2, 1]);
         founders.iter_mut().for_each(|member| member.voter = true);
-        let error = initial_placement(&founders, None).unwrap_err();
+        let error = initial_placement(&founders, None, Default::default()).unwrap_err();
         assert!(error.to_string().contains("zone z0 holds 2 of the 3 voters"), "{error}");
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{Outcome, Record};
-use hexad_model::{Commit, Error, Member, NodeId, Placement, Result, ShardId};
+use hexad_model::{Commit, CopyCount, Error, Member, NodeId, Placement, Result, ShardId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::draft::{Draft, ZONES_WANTED};
@@ -27,6 +27,8 @@ pub enum PlacementOrder {
         allows_fewer_zones: bool,
     },
     Split(ShardId),
+    /// Sets how many whole copies of the graph each zone holds.
+    SetCopies(CopyCount),
 }
 
 impl Node {
@@ -82,6 +84,7 @@ impl PlacementOrder {
             Self::Drain(node) => drain(&mut draft, &[*node], false),
             Self::DrainAll { nodes, allows_fewer_zones } => drain(&mut draft, nodes, *allows_fewer_zones),
             Self::Split(shard) => split(&mut draft, *shard),
+            Self::SetCopies(count) => set_copies(&mut draft, *count),
         }
         .map_err(Error::Invalid)?;
         Ok(draft.finish())
@@ -136,6 +139,14 @@ fn drain(draft: &mut Draft, nodes: &[NodeId], allows_fewer_zones: bool) -> Resul
     Ok(())
 }
 
+fn set_copies(draft: &mut Draft, count: CopyCount) -> Result<(), String> {
+    let staying = || draft.members.values().filter(|member| !draft.draining.contains(&member.id));
+    let sizes = draft.zones().into_iter().map(|zone| staying().filter(|it| it.zone == zone).count());
+    count.check(sizes.max().unwrap_or(0))?;
+    draft.copies.wanted = count;
+    Ok(())
+}
+
 fn split(draft: &mut Draft, shard: ShardId) -> Result<(), String> {
     if !draft.shards.contains_key(&shard) {
         return Err(format!("there is no shard {shard}"));
@@ -146,7 +157,7 @@ fn split(draft: &mut Draft, shard: ShardId) -> Result<(), String> {
     // A first copy for a zone beyond the third can wait, and the node that builds it may be dead.
     let replicas = draft.shards[&shard].clone();
     let serving = || replicas.iter().filter(|replica| replica.serving);
-    if serving().count() >= ZONES_WANTED {
+    if draft.zones_of(serving()).len() >= ZONES_WANTED {
         let has_copy = |zone: &str| serving().any(|replica| draft.zone_of(replica.node) == zone);
         let kept = replicas.iter().filter(|replica| has_copy(draft.zone_of(replica.node))).copied().collect();
         draft.shards.insert(shard, kept);
@@ -164,7 +175,7 @@ mod tests {
     #[test]
     fn orders_that_would_cost_a_copy_or_confuse_two_nodes_are_refused() {
         let founders = members(&[2, 1, 1]);
-        let placement = initial_placement(&founders, None).unwrap();
+        let placement = initial_placement(&founders, None, Default::default()).unwrap();
         let refusal = |order: PlacementOrder, placement| order.applied_to(placement).unwrap_err().to_string();
 
         assert!(refusal(PlacementOrder::Drain(2), &placement).contains("add one first"));

@@ -1,15 +1,16 @@
 //! The next placement, as a pure function of this one and of what the nodes say about themselves.
 //!
 //! Every change has two steps, so that a shard never has fewer serving replicas than before. A *move* adds a
-//! replica that does not serve, and later swaps it for its zone's old one. A *split* has every replica build
+//! replica that does not serve, and later swaps it for its copy's old one. A *split* has every replica build
 //! both halves, and later swaps them for the whole. Nothing is remembered between reviews: a new leader picks
 //! up whatever the placement says is under way.
 
+mod copies;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Commit, NodeId, Placement, Replica, Shard, ShardId};
+use hexad_model::{Commit, CopyCount, NodeId, Placement, Replica, Shard, ShardId};
 
 use super::draft::{Draft, ZONES_WANTED};
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
@@ -40,14 +41,19 @@ impl Review<'_> {
     /// The placement with its replicas and members changed, but not its voters. `None` if there is nothing to do now.
     pub fn next_replicas(&self, placement: &Placement) -> Option<Placement> {
         let mut draft = Draft::of(placement);
+        for zone in draft.zones() {
+            self.regroup(&mut draft, &zone);
+        }
         self.finish_moves(&mut draft);
+        self.drop_surplus_replicas(&mut draft);
         self.drop_leaving_zones(&mut draft);
         self.finish_splits(&mut draft);
-        for zone in draft.zones() {
-            self.restore_replicas(&mut draft, &zone);
+        let copies = draft.nodes_by_copy();
+        for copy in &copies {
+            self.restore_replicas(&mut draft, copy);
         }
-        for zone in draft.zones() {
-            self.balance(&mut draft, &zone);
+        for copy in &copies {
+            self.balance(&mut draft, copy);
         }
         self.split_large_shards(&mut draft);
         self.remove_drained(&mut draft, placement);
@@ -107,10 +113,9 @@ impl Review<'_> {
             && !self.can_build(draft, node, shard)
     }
 
-    /// The members of `zone` that can take on more work.
-    fn takers(&self, draft: &Draft, zone: &str) -> Vec<NodeId> {
-        let in_zone = draft.members.values().filter(|member| member.zone == zone).map(|member| member.id);
-        in_zone.filter(|&node| self.is_ready(node) && !draft.draining.contains(&node)).collect()
+    /// The members of `copy` that can take on more work.
+    fn takers(&self, draft: &Draft, copy: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        copy.iter().copied().filter(|&node| self.is_ready(node) && !draft.draining.contains(&node)).collect()
     }
 
     fn finish_moves(&self, draft: &mut Draft) {
@@ -119,9 +124,11 @@ impl Review<'_> {
             for builder in replicas.iter().filter(|replica| !replica.serving).map(|replica| replica.node) {
                 if self.is_leaving(draft, builder) || self.is_stuck(draft, builder, shard) {
                     next.retain(|replica| replica.node != builder);
-                } else if self.sound_replica(builder, shard).is_some() {
-                    let zone = draft.zone_of(builder);
-                    next.retain(|replica| replica.node == builder || draft.zone_of(replica.node) != zone);
+                } else if self.sound_replica(builder, shard).is_some()
+                    // Two copies that were joined may each have had a builder, and the first has displaced the other.
+                    && next.iter().any(|replica| replica.node == builder)
+                {
+                    next.retain(|it| it.node == builder || !draft.are_in_one_copy(it.node, builder));
                     next.iter_mut().for_each(|replica| replica.serving |= replica.node == builder);
                 }
             }
@@ -140,19 +147,20 @@ impl Review<'_> {
             // A copy that works is kept while it makes up the three. One that does not is kept only while it
             // might be the second.
             let wanted = if leaving.iter().any(|it| is_sound(&it)) { ZONES_WANTED } else { ZONES_WANTED - 1 };
-            if staying.iter().filter(is_sound).count() >= wanted.min(zones.len()).max(1) {
+            if draft.zones_of(staying.iter().filter(is_sound)).len() >= wanted.min(zones.len()).max(1) {
                 draft.shards.insert(shard, staying);
             }
         }
     }
 
-    /// The replicas that a split of `shard` waits for. If three answer, it goes on without those that do not, whose
+    /// The replicas that take part in a split of `shard`. If three zones answer, it goes on without those that do not, whose
     /// zones build the halves when they are back.
     fn splitters(&self, draft: &Draft, shard: ShardId) -> Vec<Replica> {
         let all = &draft.shards[&shard];
-        let answering: Vec<Replica> =
-            all.iter().filter(|it| self.status(it.node).is_some()).copied().collect();
-        if answering.len() >= ZONES_WANTED { answering } else { all.clone() }
+        let answering = draft.zones_of(all.iter().filter(|it| self.status(it.node).is_some()));
+        let takes_part =
+            |it: &&Replica| answering.len() < ZONES_WANTED || answering.contains(draft.zone_of(it.node));
+        all.iter().filter(takes_part).copied().collect()
     }
 
     fn finish_splits(&self, draft: &mut Draft) {
@@ -166,22 +174,23 @@ impl Review<'_> {
                     .is_some_and(|(half, from)| half.applied >= from)
             };
             let has_halves = |node| halves.iter().all(|&half| is_built(node, half));
-            if replicas.iter().all(|replica| has_halves(replica.node)) {
+            let is_hopeless = |node| self.is_dead(node) || self.is_stuck(draft, node, shard);
+            if is_in_every_zone(draft, &replicas, has_halves) {
+                // Loads wait for a split, so it does not wait for a zone's slower copies. They serve when they can.
+                let replicas: Vec<Replica> =
+                    replicas.iter().map(|it| Replica { serving: has_halves(it.node), ..*it }).collect();
                 draft.splitting.remove(&shard);
                 draft.shards.remove(&shard);
                 draft.shards.extend(halves.map(|half| (half, replicas.clone())));
-            } else if replicas
-                .iter()
-                .any(|replica| self.is_dead(replica.node) || self.is_stuck(draft, replica.node, shard))
-            {
+            } else if !is_in_every_zone(draft, &replicas, |node| !is_hopeless(node)) {
                 // Redundancy comes first, and a splitting shard does not move.
                 draft.splitting.remove(&shard);
             }
         }
     }
 
-    /// Starts to build the replicas that `zone` lacks, or is about to. A node builds one at a time.
-    fn restore_replicas(&self, draft: &mut Draft, zone: &str) {
+    /// Starts to build the replicas that `copy` lacks, or is about to. A node builds one at a time.
+    fn restore_replicas(&self, draft: &mut Draft, copy: &BTreeSet<NodeId>) {
         let holdings = draft.holdings();
         let building: BTreeSet<NodeId> = draft
             .shards
@@ -190,7 +199,7 @@ impl Review<'_> {
             .filter(|replica| !replica.serving)
             .map(|replica| replica.node)
             .collect();
-        let takers = self.takers(draft, zone);
+        let takers = self.takers(draft, copy);
         let mut idle = takers.clone();
         idle.retain(|node| !building.contains(node));
         idle.sort_by_key(|node| buckets(&holdings[node]));
@@ -198,7 +207,7 @@ impl Review<'_> {
         for (shard, replicas) in draft.shards.clone() {
             let is_held = replicas
                 .iter()
-                .any(|replica| draft.zone_of(replica.node) == zone && !self.is_leaving(draft, replica.node));
+                .any(|replica| copy.contains(&replica.node) && !self.is_leaving(draft, replica.node));
             if is_held || draft.splitting.contains(&shard) {
                 continue;
             }
@@ -214,17 +223,16 @@ impl Review<'_> {
         }
     }
 
-    /// Moves shards from a zone's fullest nodes to its emptiest, if nothing else is going on in it.
-    fn balance(&self, draft: &mut Draft, zone: &str) {
-        let in_zone = |node: NodeId| draft.zone_of(node) == zone;
+    /// Moves shards from a copy's fullest nodes to its emptiest, if nothing else is going on in it.
+    fn balance(&self, draft: &mut Draft, copy: &BTreeSet<NodeId>) {
         let is_busy = draft.shards.values().flatten().any(|replica| {
-            in_zone(replica.node) && (!replica.serving || self.is_leaving(draft, replica.node))
+            copy.contains(&replica.node) && (!replica.serving || self.is_leaving(draft, replica.node))
         });
         if is_busy {
             return;
         }
         let holdings = draft.holdings();
-        let mut nodes = self.takers(draft, zone);
+        let mut nodes = self.takers(draft, copy);
         nodes.sort_by_key(|node| buckets(&holdings[node]));
         for (&light, &heavy) in nodes.iter().zip(nodes.iter().rev()).take(nodes.len() / 2) {
             let gap = buckets(&holdings[&heavy]) - buckets(&holdings[&light]);
@@ -235,7 +243,10 @@ impl Review<'_> {
                 .min_by_key(|&shard| (buckets(&[shard]) * 2).abs_diff(gap));
             if let Some(shard) = movable {
                 draft.start_building(shard, light);
-            } else if holdings[&light].is_empty() && !self.founders.contains(&light) {
+            } else if holdings[&light].is_empty()
+                && !self.founders.contains(&light)
+                && draft.copies.wanted != CopyCount::Auto
+            {
                 // A newcomer, and too few shards to go round. A founder may have been left idle on purpose.
                 let widest = settled().max_by_key(|&shard| buckets(&[shard]));
                 widest.into_iter().for_each(|shard| self.start_split(draft, shard));
@@ -248,7 +259,8 @@ impl Review<'_> {
         let before = Draft::of(placement);
         let holdings = before.holdings();
         for &node in &before.draining {
-            let is_needed = placement.shards().iter().any(|shard| self.may_hold_last_copy(node, shard));
+            let is_needed =
+                placement.shards().iter().any(|shard| self.may_hold_last_copy(placement, node, shard));
             if holdings[&node].is_empty() && !before.members[&node].voter && !is_needed {
                 draft.members.remove(&node);
                 draft.draining.remove(&node);
@@ -256,12 +268,15 @@ impl Review<'_> {
         }
     }
 
-    /// Whether `node` has given up a part of `shard`, whose only replica has not yet synced as much. The log may have
-    /// been trimmed on the word of `node`, so after a crash that replica would have to copy from it again.
-    fn may_hold_last_copy(&self, node: NodeId, shard: &Shard) -> bool {
-        let [only] = Vec::from_iter(shard.serving())[..] else { return false };
+    /// Whether `node` has given up a part of `shard`, whose only zone has not yet synced as much. The log may have
+    /// been trimmed on the word of `node`, so after a crash that zone would have to copy from it again.
+    fn may_hold_last_copy(&self, placement: &Placement, node: NodeId, shard: &Shard) -> bool {
+        if placement.count_zones(shard.serving()) > 1 {
+            return false;
+        }
         let Some(status) = self.status(node) else { return !self.is_dead(node) };
-        let synced = self.sound_replica(only, shard.id).map_or(0, |replica| replica.durable);
+        let synced = shard.serving().filter_map(|it| Some(self.sound_replica(it, shard.id)?.durable));
+        let synced = synced.max().unwrap_or(0);
         status.replicas.iter().any(|given_up| given_up.shard.overlaps(shard.id) && given_up.durable > synced)
     }
 
@@ -275,13 +290,18 @@ impl Review<'_> {
 
     fn start_split(&self, draft: &mut Draft, shard: ShardId) {
         let is_few = (draft.splitting.len() as f64) < draft.shards.len() as f64 * SPLITTING_SHARE_MAX;
-        let is_sound = self.splitters(draft, shard).iter().all(|replica| {
-            self.sound_replica(replica.node, shard).is_some() && self.can_build(draft, replica.node, shard)
+        let is_sound = is_in_every_zone(draft, &self.splitters(draft, shard), |node| {
+            self.sound_replica(node, shard).is_some() && self.can_build(draft, node, shard)
         });
         if is_few && is_sound && draft.is_settled(shard) && shard.halves().is_some() {
             draft.splitting.insert(shard);
         }
     }
+}
+
+/// Whether each zone that has any of `replicas` has one on a node for which `holds` is true.
+fn is_in_every_zone(draft: &Draft, replicas: &[Replica], holds: impl Fn(NodeId) -> bool) -> bool {
+    draft.zones_of(replicas.iter().filter(|replica| holds(replica.node))) == draft.zones_of(replicas)
 }
 
 fn buckets(shards: &[ShardId]) -> usize {

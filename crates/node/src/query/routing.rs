@@ -1,8 +1,8 @@
 //! Which replica of each shard an attempt uses, and when a query gives up.
 //!
-//! A query stays within one zone, which holds a whole copy of the graph. That is its entry node's own, unless the
-//! queues there are long and another zone's are not. It leaves that zone for a single shard if the replica there
-//! is down or slow.
+//! A query stays within one copy of the graph, of which each zone has one or more. That is its entry node's own,
+//! unless the queues there are long and another copy's are not. It leaves that copy for a single shard if the replica
+//! there is down, slow or not yet built. Other things being equal, it then stays in its zone.
 //!
 //! Once a node has let a query down, the query leaves that node's zone altogether: the zone may be cut off, and a
 //! query cannot wait for each of its nodes in turn. Its own zone gets a second chance, since a node is seldom cut
@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId, Placement, Result, Shard};
+use hexad_model::{CopyNumber, Error, NodeId, Placement, Result, Shard};
 use hexad_scheduler::tuning::{STEERING_MARGIN, UNAVAILABLE_AFTER};
 use hexad_scheduler::{Class, Condition, Peers};
 use rustc_hash::FxHashMap;
@@ -54,6 +54,7 @@ struct ReplicaRank {
     is_down: bool,
     zones_last_failure: Option<usize>,
     cost: Duration,
+    is_in_other_zone: bool,
     tie_break: u64,
 }
 
@@ -70,32 +71,37 @@ impl<'a> Router<'a> {
         if let Some(first_at_home) = failed_zones.iter().position(|&zone| zone == Some(self.own_zone)) {
             failed_zones.remove(first_at_home);
         }
-        let rank = |node: NodeId, preferred_zone: &str| {
+        let rank = |node: NodeId, (preferred_zone, preferred_copy): (&str, CopyNumber)| {
             let (zone, Condition { is_down, latency, .. }) = (placement.zone_of(node), condition(node));
+            let (copy, is_in_other_zone) = (placement.copies.number_of(node), zone != Some(preferred_zone));
+            let is_preferred = !is_in_other_zone && copy == preferred_copy;
             ReplicaRank {
                 last_failure: self.failures.iter().position(|failure| failure.node == node),
                 is_down,
                 zones_last_failure: failed_zones.iter().rposition(|&failed| failed == zone),
-                cost: if zone == Some(preferred_zone) { latency } else { 2 * latency + STEERING_MARGIN },
-                tie_break: self.tie_break(zone.unwrap_or_default()),
+                cost: if is_preferred { latency } else { 2 * latency + STEERING_MARGIN },
+                is_in_other_zone,
+                tie_break: self.tie_break(zone.unwrap_or_default(), copy),
             }
         };
-        let best = |shard: &Shard, zone: &str| shard.serving().min_by_key(|&node| rank(node, zone));
+        let best =
+            |shard: &Shard, copy: (&str, CopyNumber)| shard.serving().min_by_key(|&node| rank(node, copy));
 
-        let zone =
-            self.sample_of_each_zone(placement, &troubled).and_then(|shard| best(shard, self.own_zone));
-        let zone = zone.and_then(|node| placement.zone_of(node)).unwrap_or(self.own_zone);
+        let own_copy = (self.own_zone, placement.copies.number_of(self.me));
+        let least_busy =
+            self.sample_of_each_copy(placement, &troubled).and_then(|shard| best(shard, own_copy));
+        let copy = least_busy.and_then(|node| placement.copy_of(node)).unwrap_or(own_copy);
         let replicas = placement.shards().iter().map(|shard| {
-            best(shard, zone).ok_or_else(|| Error::Unavailable(format!("shard {} has no replica", shard.id)))
+            best(shard, copy).ok_or_else(|| Error::Unavailable(format!("shard {} has no replica", shard.id)))
         });
         let replicas: Vec<NodeId> = replicas.collect::<Result<_>>()?;
         let backlogs = replicas.iter().chain([&self.me]).map(|&node| condition(node).backlog);
         Ok(Route { backlog: backlogs.max().unwrap_or_default(), replicas })
     }
 
-    /// If this node is backed up, gives a shard whose replicas stand for their zones, and has them pinged. Most
-    /// work is spread over all shards, so one node's queue says how busy its zone is.
-    fn sample_of_each_zone<'p>(
+    /// If this node is backed up, gives a shard whose replicas stand for their copies, and has them pinged. Most
+    /// work is spread over all shards, so one node's queue says how busy its copy is.
+    fn sample_of_each_copy<'p>(
         &self,
         placement: &'p Placement,
         troubled: &FxHashMap<NodeId, Condition>,
@@ -106,11 +112,13 @@ impl<'a> Router<'a> {
         Some(shard)
     }
 
-    fn tie_break(&self, zone: &str) -> u64 {
+    fn tie_break(&self, zone: &str, copy: CopyNumber) -> u64 {
         let mix = |hash: u64, byte: u8| {
             (hash ^ u64::from(byte)).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29)
         };
-        zone.bytes().fold(self.lot, mix)
+        // A zone's first copy goes by the zone's name alone.
+        let number = copy.to_le_bytes().into_iter().filter(|_| copy > 0);
+        zone.bytes().chain(number).fold(self.lot, mix)
     }
 
     /// Notes that an attempt is waiting for `node` in vain, and returns how long ago that node first
@@ -189,7 +197,7 @@ mod tests {
 
     /// Three shards. Nodes 1, 4 and 7 are zone1, and so on.
     fn placement() -> Placement {
-        initial_placement(&TestConfig::new(9).node(1).founders, None).unwrap()
+        initial_placement(&TestConfig::new(9).node(1).founders, None, Default::default()).unwrap()
     }
 
     fn start(world: &World, node: NodeId) -> Peers {
@@ -214,10 +222,27 @@ mod tests {
     }
 
     #[test]
+    fn a_query_keeps_to_its_own_copy_and_goes_round_a_node_within_its_zone() {
+        sim::run(1, async |world| {
+            // In zone1, the copies are nodes 1 and 4, 7 and 10, and 13 and 16.
+            let founders = TestConfig::new(18).node(1).founders;
+            let placement = initial_placement(&founders, None, "3".parse().unwrap()).unwrap();
+            let peers = start(&world, 7);
+            let routes = || -> BTreeSet<_> {
+                (0..32).map(|lot| router(&peers, lot).choose(&placement).unwrap().replicas).collect()
+            };
+            assert_eq!(routes(), [vec![7, 10]].into());
+            peers.blame(10);
+            assert_eq!(routes(), [vec![7, 4], vec![7, 16]].into());
+        });
+    }
+
+    #[test]
     fn a_query_leaves_each_zone_that_fails_it_and_returns_to_the_one_that_failed_first() {
         sim::run(1, async |world| {
             let (placement, peers) = (placement(), start(&world, 7));
-            let prefers_zone2 = |router: &Router<'_>| router.tie_break("zone2") < router.tie_break("zone3");
+            let prefers_zone2 =
+                |router: &Router<'_>| router.tie_break("zone2", 0) < router.tie_break("zone3", 0);
             let mut router = (0..).map(|lot| router(&peers, lot)).find(prefers_zone2).unwrap();
             let mut after = |node| {
                 router.note_stall(node);

@@ -266,9 +266,13 @@ impl<'a> Survivors<'a> {
                 Hub { spread_from: hub.spread_from.filter(|&from| from <= cut.commit), ..hub },
             );
         }
+        // Each zone goes on with one replica of each shard, and builds those of its further copies anew.
+        let mut placement = Placement::new(members.clone(), shards);
+        placement.copies = newest.placement.copies.clone();
+        placement.copies.retain(|node| members.iter().any(|member| member.id == node));
         let layout = Layout {
             version: cut.commit + 1,
-            placement: Arc::new(Placement::new(members, shards)),
+            placement: Arc::new(placement),
             hubs: Arc::new(hubs),
             loads: Vec::new(),
             // A token that was revoked stays so, even if that commit is dropped.

@@ -110,7 +110,7 @@ async fn is_safe(shared: &Shared, placement: &Placement, shard: &Shard, through:
     };
     let zones: BTreeSet<&String> =
         join_all(serving.iter().copied().map(zone_if_synced)).await.into_iter().flatten().collect();
-    zones.len() >= serving.len().min(2)
+    zones.len() >= placement.count_zones(serving).min(2)
 }
 
 async fn delete(shared: &Shared, shard: ShardId) {

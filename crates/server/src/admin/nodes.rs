@@ -114,12 +114,29 @@ async fn cluster(State(server): State<Arc<Server>>) -> Json<Value> {
         let report = timeout(ANSWER_TIME_MAX, net.call(member.id, AskReport)).await.ok().and_then(Result::ok);
         let Member { id, zone, http, voter, .. } = member;
         let retiring = layout.placement.draining.contains(id);
-        json!({ "id": id, "zone": zone, "http": http, "voter": voter, "retiring": retiring, "report": report })
+        let copy = layout.placement.copies.number_of(*id) + 1;
+        json!({
+            "id": id,
+            "zone": zone,
+            "copy": copy,
+            "http": http,
+            "voter": voter,
+            "retiring": retiring,
+            "report": report,
+        })
     };
     let nodes = join_all(layout.placement.members().iter().map(ask)).await;
     let (shards, hubs) = (layout.placement.shards().len(), layout.hubs.iter().count());
     let epoch = server.node.identity().epoch;
-    Json(json!({ "cluster": net.cluster(), "epoch": epoch, "shards": shards, "hubs": hubs, "nodes": nodes }))
+    let copies = layout.placement.copies.wanted.to_string();
+    Json(json!({
+        "cluster": net.cluster(),
+        "epoch": epoch,
+        "shards": shards,
+        "copies": copies,
+        "hubs": hubs,
+        "nodes": nodes,
+    }))
 }
 
 fn node_id(text: &str) -> Result<NodeId, Problem> {

@@ -1,12 +1,13 @@
-//! `/admin/shards`: where each shard lives, and the order to split one.
+//! `/admin/shards`: where each shard lives, and the orders to split one and to change the number of copies.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use hexad_model::{NodeId, Shard, ShardId};
+use hexad_model::{CopyCount, NodeId, Shard, ShardId};
 use hexad_node::PlacementOrder;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -14,7 +15,10 @@ use tokio::time::Instant;
 use crate::{Problem, Server};
 
 pub fn routes() -> Router<Arc<Server>> {
-    Router::new().route("/admin/shards", get(shards)).route("/admin/shards/{shard}/split", post(split))
+    Router::new()
+        .route("/admin/shards", get(shards))
+        .route("/admin/shards/{shard}/split", post(split))
+        .route("/admin/copies/{count}", post(set_copies))
 }
 
 async fn shards(State(server): State<Arc<Server>>) -> Result<Json<Vec<Value>>, Problem> {
@@ -24,14 +28,33 @@ async fn shards(State(server): State<Arc<Server>>) -> Result<Json<Vec<Value>>, P
             let replicas = shard.replicas.iter().filter(|replica| replica.serving == serving);
             replicas.map(|replica| replica.node).collect()
         };
+        let mut copies: BTreeMap<_, Vec<NodeId>> = BTreeMap::new();
+        shard
+            .serving()
+            .for_each(|node| copies.entry(placement.copies.number_of(node)).or_default().push(node));
+        let copies =
+            copies.into_iter().map(|(number, nodes)| json!({ "copy": number + 1, "serving": nodes }));
         json!({
             "shard": shard.id.to_string(),
             "serving": nodes(true),
+            "copies": Vec::from_iter(copies),
             "building": nodes(false),
             "splitting": placement.splitting.contains(&shard.id),
         })
     };
     Ok(Json(placement.shards().iter().map(describe).collect()))
+}
+
+/// 202 while copies are being built or given up; 204 once every zone has the number that was asked for. With `auto`
+/// there is nothing to wait for.
+async fn set_copies(
+    State(server): State<Arc<Server>>,
+    Path(count): Path<String>,
+) -> Result<StatusCode, Problem> {
+    let count: CopyCount = count.parse()?;
+    server.node.order(&PlacementOrder::SetCopies(count), server.deadline(Instant::now(), None)).await?;
+    let is_done = count == CopyCount::Auto || server.confirmed_layout().await?.placement.has_wanted_copies();
+    Ok(if is_done { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED })
 }
 
 /// 202 while the halves are being built; 204 once they have taken over.

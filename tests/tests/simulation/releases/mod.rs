@@ -35,7 +35,11 @@ const BY_OBJECT: [&str; 2] = [
 
 pub async fn run(world: World, seed: u64) -> History {
     scenario::start_clock();
-    let cluster = Cluster::found(world, seed);
+    run_on(Cluster::found(world, seed)).await
+}
+
+/// As [`run`], for a cluster that has just been founded.
+pub async fn run_on(cluster: Cluster) -> History {
     let failure = storm_and_recover(&cluster).await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     History { failure: panic.or(failure), ..cluster.history.take() }

@@ -1,3 +1,5 @@
+mod copies;
+
 use hexad_model::Member;
 use proptest::prelude::*;
 
@@ -13,6 +15,7 @@ struct Model {
     full: BTreeSet<NodeId>,
     bytes_per_bucket: u64,
     voters_max: usize,
+    has_had_copies: bool,
 }
 
 const SHARD_BYTES_MAX: u64 = 1 << 20;
@@ -25,7 +28,7 @@ impl Model {
     fn with_voters(zone_sizes: &[usize], shards: Option<usize>, voters_max: usize) -> Self {
         let mut members = members(zone_sizes);
         crate::choose_voters(&mut members, voters_max);
-        let placement = initial_placement(&members, shards).unwrap();
+        let placement = initial_placement(&members, shards, Default::default()).unwrap();
         let founders = placement.members().iter().map(|member| member.id).collect();
         Self {
             placement,
@@ -34,6 +37,7 @@ impl Model {
             full: BTreeSet::new(),
             bytes_per_bucket: 1,
             voters_max,
+            has_had_copies: false,
         }
     }
 
@@ -104,7 +108,9 @@ impl Model {
                 serving.map(|replica| placement.member(replica.node).unwrap().zone.clone()).collect()
             };
             let zones = serving_zones(&next, shard);
-            assert_eq!(zones.len(), zones.iter().collect::<BTreeSet<_>>().len(), "one to a zone");
+            if !self.has_had_copies {
+                assert_eq!(zones.len(), zones.iter().collect::<BTreeSet<_>>().len(), "one to a zone");
+            }
             assert!(serving_zones(&self.placement, before).iter().all(|zone| zones.contains(zone)));
             for replica in shard.replicas.iter().filter(|replica| replica.serving) {
                 assert!(before.replicas.iter().any(|old| old.node == replica.node), "built before it serves");
