@@ -27,6 +27,15 @@ pub enum Observation {
     Dead,
 }
 
+/// What a new replica is for. Replicas share their sources' bandwidth, so those for durability are built first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// Its zone has no other.
+    Durability,
+    /// Another copy in its zone has the shard.
+    Throughput,
+}
+
 pub struct Review<'a> {
     /// A member that is missing counts as silent.
     pub observations: &'a BTreeMap<NodeId, Observation>,
@@ -49,8 +58,10 @@ impl Review<'_> {
         self.drop_leaving_zones(&mut draft);
         self.finish_splits(&mut draft);
         let copies = draft.nodes_by_copy();
-        for copy in &copies {
-            self.restore_replicas(&mut draft, copy);
+        for purpose in [Purpose::Durability, Purpose::Throughput] {
+            for copy in &copies {
+                self.restore_replicas(&mut draft, copy, purpose);
+            }
         }
         for copy in &copies {
             self.balance(&mut draft, copy);
@@ -190,7 +201,7 @@ impl Review<'_> {
     }
 
     /// Starts to build the replicas that `copy` lacks, or is about to. A node builds one at a time.
-    fn restore_replicas(&self, draft: &mut Draft, copy: &BTreeSet<NodeId>) {
+    fn restore_replicas(&self, draft: &mut Draft, copy: &BTreeSet<NodeId>, purpose: Purpose) {
         let holdings = draft.holdings();
         let building: BTreeSet<NodeId> = draft
             .shards
@@ -200,15 +211,25 @@ impl Review<'_> {
             .map(|replica| replica.node)
             .collect();
         let takers = self.takers(draft, copy);
+        let Some(zone) = takers.first().map(|&node| draft.zone_of(node).to_owned()) else { return };
         let mut idle = takers.clone();
         idle.retain(|node| !building.contains(node));
         idle.sort_by_key(|node| buckets(&holdings[node]));
 
         for (shard, replicas) in draft.shards.clone() {
-            let is_held = replicas
-                .iter()
-                .any(|replica| copy.contains(&replica.node) && !self.is_leaving(draft, replica.node));
-            if is_held || draft.splitting.contains(&shard) {
+            let staying = || replicas.iter().filter(|replica| !self.is_leaving(draft, replica.node));
+            if staying().any(|replica| copy.contains(&replica.node)) || draft.splitting.contains(&shard) {
+                continue;
+            }
+            let zones = draft.zones_of(staying());
+            let is_due = match purpose {
+                Purpose::Durability => !zones.contains(zone.as_str()),
+                Purpose::Throughput => {
+                    zones.contains(zone.as_str())
+                        && draft.zones_of(staying().filter(|it| it.serving)) == zones
+                }
+            };
+            if !is_due {
                 continue;
             }
             // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.

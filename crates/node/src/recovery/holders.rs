@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_log::recovery::Entries;
-use hexad_model::{BUCKETS, Commit, Error, Member, NodeId, Result, Shard, ShardId};
+use hexad_model::{BUCKETS, Commit, Copies, Error, Member, NodeId, Result, Shard, ShardId};
 
 use super::report::{Report, StoreReport};
 use crate::replicas::folders::Folder;
@@ -41,6 +41,7 @@ pub(super) struct Target<'a> {
     /// Whether the commit is known to have been made, rather than only not contradicted.
     pub is_confirmed: bool,
     pub members: &'a [Member],
+    pub copies: &'a Copies,
     pub reports: &'a BTreeMap<NodeId, Report>,
 }
 
@@ -89,7 +90,7 @@ impl Target<'_> {
         (usize::from(covered) == BUCKETS).then_some(holders)
     }
 
-    /// The replicas of one shard that are kept, at most one in each zone. If there is none, why each store falls short.
+    /// The replicas of one shard that are kept, at most one in each copy. If there is none, why each store falls short.
     fn holders_of(&self, shard: ShardId) -> Result<Vec<Holder>, Vec<String>> {
         let (mut holders, mut reasons): (Vec<(&Member, Holder)>, _) = (Vec::new(), Vec::new());
         for member in self.members {
@@ -112,7 +113,12 @@ impl Target<'_> {
             holders.truncate(1);
         }
         holders.sort_by_key(|&(member, ref holder)| (&member.zone, Reverse(holder.durable)));
-        holders.dedup_by_key(|(member, _)| &member.zone);
+        // A further copy is kept if that is easy. If it would need another log, it is better built anew.
+        let (mut zones, mut copies) = (BTreeSet::new(), BTreeSet::new());
+        holders.retain(|&(member, ref holder)| {
+            (zones.insert(&member.zone) || holder.bridges.is_empty())
+                && copies.insert((&member.zone, self.copies.number_of(member.id)))
+        });
         Ok(holders.into_iter().map(|(_, holder)| holder).collect())
     }
 

@@ -249,8 +249,16 @@ impl<'a> Survivors<'a> {
         let is_confirmed = log.is_none_or(|(voter, _)| {
             self.logs.iter().any(|it| it.0 == voter && cut.commit <= it.2.confirmed)
         });
-        let target =
-            Target { commit: cut.commit, log, is_confirmed, members: &members, reports: self.reports };
+        let mut copies = newest.placement.copies.clone();
+        copies.retain(|node| members.iter().any(|member| member.id == node));
+        let target = Target {
+            commit: cut.commit,
+            log,
+            is_confirmed,
+            members: &members,
+            copies: &copies,
+            reports: self.reports,
+        };
         let holders = target.holders(old.placement.shards())?;
         let shard = |holders: &[Holder]| Shard {
             id: holders[0].shard,
@@ -266,10 +274,8 @@ impl<'a> Survivors<'a> {
                 Hub { spread_from: hub.spread_from.filter(|&from| from <= cut.commit), ..hub },
             );
         }
-        // Each zone goes on with one replica of each shard, and builds those of its further copies anew.
-        let mut placement = Placement::new(members.clone(), shards);
-        placement.copies = newest.placement.copies.clone();
-        placement.copies.retain(|node| members.iter().any(|member| member.id == node));
+        let mut placement = Placement::new(members, shards);
+        placement.copies = copies;
         let layout = Layout {
             version: cut.commit + 1,
             placement: Arc::new(placement),

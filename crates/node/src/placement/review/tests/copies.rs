@@ -106,6 +106,19 @@ fn two_copies_in_one_zone_do_not_make_up_for_a_zone_that_leaves() {
     assert_eq!(model.buckets_of(5), 4096);
 }
 
+#[test]
+fn a_new_zone_gets_its_first_replica_before_any_zone_gets_a_further_one() {
+    let mut model = Model::new(&[2, 2], Some(1));
+    model.set_copies("2");
+    model.add(8, "z2");
+    model.add(9, "z2");
+    assert!(model.step());
+    let builders = model.placement.shards()[0].replicas.iter().filter(|replica| !replica.serving);
+    assert_eq!(Vec::from_iter(builders.map(|replica| replica.node)), [8]);
+    model.settle();
+    assert!(model.placement.has_wanted_copies());
+}
+
 proptest! {
     #[test]
     fn any_history_of_copies_keeps_every_zone_whole_and_comes_to_rest(
