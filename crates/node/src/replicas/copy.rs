@@ -24,6 +24,7 @@ pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_
     let _turn = shared.builds.acquire().await;
     let mut failures = Vec::new();
     for lender in lenders(shared, folder.shard) {
+        check_wanted(replica)?;
         let started = Instant::now();
         match copy_from(shared, replica, lender, folder, at_least).await {
             Ok(commit) => {
@@ -59,7 +60,7 @@ async fn copy_from(
     let shard = folder.shard;
     let lent = call(shared, lender, Borrow { shard, at_least }).await?;
     *replica.pin.lock() = Some(shared.log.pin(shard, lent.commit));
-    let fetched = fetch_checkpoint(shared, lender, folder, &lent).await;
+    let fetched = fetch_checkpoint(shared, replica, lender, folder, &lent).await;
     shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
     fetched?;
     // Opening checks the manifest, and that each file is the one that it lists.
@@ -68,7 +69,13 @@ async fn copy_from(
     shared.env.tasks.blocking(open).await
 }
 
-async fn fetch_checkpoint(shared: &Shared, lender: NodeId, folder: Folder, lent: &Lent) -> Result<()> {
+async fn fetch_checkpoint(
+    shared: &Shared,
+    replica: &Replica,
+    lender: NodeId,
+    folder: Folder,
+    lent: &Lent,
+) -> Result<()> {
     let disk = shared.env.disk.clone();
     let prepare = move || {
         disk.remove_dir(folder.unfinished_path())?;
@@ -83,13 +90,14 @@ async fn fetch_checkpoint(shared: &Shared, lender: NodeId, folder: Folder, lent:
         return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
     }
     for (name, len) in &lent.files {
-        fetch_file(shared, lender, folder, lent.loan, name, *len).await?;
+        fetch_file(shared, replica, lender, folder, lent.loan, name, *len).await?;
     }
     Ok(())
 }
 
 async fn fetch_file(
     shared: &Shared,
+    replica: &Replica,
     lender: NodeId,
     folder: Folder,
     loan: u64,
@@ -104,6 +112,7 @@ async fn fetch_file(
     let file = Arc::new(tasks.blocking(move || disk.create(created)).await?);
     let (mut offset, mut synced) = (0, 0);
     while offset < len {
+        check_wanted(replica)?;
         let chunk =
             call(shared, lender, ReadChunk { shard: folder.shard, loan, name: name.into(), offset }).await?;
         if chunk.is_empty() {
@@ -123,6 +132,14 @@ async fn fetch_file(
     }
     let disk = shared.env.disk.clone();
     tasks.blocking(move || verify_file(&disk, path, usize::MAX)).await
+}
+
+/// A replica that has been given up stops copying, and so leaves the lender's bandwidth to those that are needed.
+fn check_wanted(replica: &Replica) -> Result<()> {
+    if replica.role().is_wanted() {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!("shard {} is no longer assigned to this node", replica.shard)))
 }
 
 async fn call<M: Message>(shared: &Shared, lender: NodeId, message: M) -> Result<M::Reply> {
