@@ -20,6 +20,10 @@ use super::{Shared, upkeep};
 
 const CHUNK_BYTES: usize = 512 << 10;
 const LOANS_MAX: usize = 8;
+/// Borrowers share the lender's pace, so a crowd would all finish late while the shard's other replicas stood idle.
+/// Those that are turned away ask another, and the first to finish become lenders themselves. Two are allowed, so
+/// that a slow one cannot keep the rest waiting.
+const LOANS_PER_SHARD_MAX: usize = 2;
 const LOAN_IDLE_MAX: Duration = Duration::from_secs(20);
 
 /// Asks for a fresh checkpoint, in place of any that the caller has of this shard.
@@ -98,6 +102,8 @@ pub(super) fn serve(shared: &Arc<Shared>) {
 impl Lender {
     async fn lend(self: Arc<Self>, borrower: NodeId, Borrow { shard, at_least }: Borrow) -> Result<Lent> {
         let (shared, key) = (&self.shared, (borrower, shard));
+        // It is checked again below. Checking now spares a flush for a borrower that is turned away.
+        self.check_room(&self.loans.lock(), key)?;
         let store = shared.store_at(shard, at_least).await?;
         let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
         // The newer the checkpoint, the surer it is that the log still goes on from there.
@@ -110,12 +116,23 @@ impl Lender {
         let id = shared.env.random.u64();
         let lent = Lent { loan: id, commit: checkpoint.commit(), files: checkpoint.files() };
         let mut loans = self.loans.lock();
-        if loans.len() >= LOANS_MAX && !loans.contains_key(&key) {
-            return Err(Error::Overloaded(format!("node {} is lending all that it can", shared.env.node)));
-        }
+        self.check_room(&loans, key)?;
         loans.insert(key, Loan { id, checkpoint, last_read: Instant::now() });
         shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
         Ok(lent)
+    }
+
+    /// Fails if there are too many loans beside the one that `key` names.
+    fn check_room(&self, loans: &BTreeMap<(NodeId, ShardId), Loan>, key: (NodeId, ShardId)) -> Result<()> {
+        let others = || loans.keys().filter(|&&other| other != key);
+        if others().count() >= LOANS_MAX || others().filter(|it| it.1 == key.1).count() >= LOANS_PER_SHARD_MAX
+        {
+            return Err(Error::Overloaded(format!(
+                "node {} is lending all that it can",
+                self.shared.env.node
+            )));
+        }
+        Ok(())
     }
 
     async fn read(self: Arc<Self>, borrower: NodeId, request: ReadChunk) -> Result<Bytes> {
