@@ -55,7 +55,7 @@ pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) 
 pub(crate) fn send_ahead(session: &Session<'_>, shard: ShardId, file: &BuiltFile) {
     let cluster = session.cluster;
     let nodes = replicas(cluster, shard).into_iter().filter(|&node| !cluster.liveness.is_suspect(node));
-    send_to(cluster, nodes.collect(), async |node| upload(session, node, shard, file).await);
+    send_to(cluster, shard, nodes.collect(), async |node| upload(session, node, shard, file).await);
 }
 
 fn replicas(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
@@ -79,7 +79,7 @@ fn offer(
     let nodes = replicas(cluster, shard)
         .into_iter()
         .filter(|&node| to_suspects || !cluster.liveness.is_suspect(node));
-    let outcomes = send_to(cluster, nodes.filter(|_| !files.is_empty()).collect(), async |node| {
+    let outcomes = send_to(cluster, shard, nodes.filter(|_| !files.is_empty()).collect(), async |node| {
         let held = cluster.ask(node, &ListStaged { load: session.load, shard }).await?;
         for file in files.iter().filter(|file| !held.contains(&file.name)) {
             upload(session, node, shard, file).await?;
@@ -100,10 +100,12 @@ fn offer(
 /// Runs `send` for all of `nodes` at once. Those that are left behind must later copy their shard from a peer.
 fn send_to(
     cluster: &Cluster,
+    shard: ShardId,
     nodes: Vec<NodeId>,
     send: impl AsyncFn(NodeId) -> Result<()>,
 ) -> Vec<(NodeId, Result<()>)> {
-    let outcomes = cluster.runtime.block_on(without_stragglers(&cluster.layout().placement, &nodes, send));
+    let outcomes =
+        cluster.runtime.block_on(without_stragglers(&cluster.layout().placement, shard, &nodes, send));
     let left_behind = nodes.into_iter().filter(|node| outcomes.iter().all(|(ended, _)| ended != node));
     left_behind.for_each(|node| cluster.liveness.note_slow(node));
     outcomes
@@ -112,6 +114,7 @@ fn send_to(
 /// Waits for every zone, but not for a node that is far slower than another copy in its own zone.
 async fn without_stragglers(
     placement: &Placement,
+    shard: ShardId,
     nodes: &[NodeId],
     send: impl AsyncFn(NodeId) -> Result<()>,
 ) -> Vec<(NodeId, Result<()>)> {
@@ -119,9 +122,13 @@ async fn without_stragglers(
     let mut sending: FuturesUnordered<_> =
         nodes.iter().map(|&node| async move { (node, send(node).await) }).collect();
     let mut outcomes: Vec<(NodeId, Result<()>)> = Vec::new();
+    let is_serving = |node| placement.shard(shard).is_some_and(|it| it.serving().any(|other| other == node));
     let can_go_on = |outcomes: &[(NodeId, Result<()>)], node: NodeId| {
         outcomes.iter().any(|(ended, outcome)| {
-            *ended == node || (outcome.is_ok() && placement.zone_of(*ended) == placement.zone_of(node))
+            *ended == node
+                || (outcome.is_ok()
+                    && is_serving(*ended)
+                    && placement.zone_of(*ended) == placement.zone_of(node))
         })
     };
     while !nodes.iter().all(|&node| can_go_on(&outcomes, node)) {
@@ -166,7 +173,7 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
 
 #[cfg(test)]
 mod tests {
-    use hexad_model::{Member, Shard};
+    use hexad_model::{Member, Replica, Shard};
 
     use super::*;
 
@@ -180,13 +187,14 @@ mod tests {
             voter: false,
         };
         let members = (0..).zip(["a", "a", "b", "b", "c"]).map(member).collect();
-        let placement = Placement::new(members, vec![Shard { id: ShardId::ALL, replicas: Vec::new() }]);
+        let replicas = (0..5).map(|node| Replica { node, serving: true }).collect();
+        let placement = Placement::new(members, vec![Shard { id: ShardId::ALL, replicas }]);
         // Node 2 fails at once, which leaves zone b to node 3.
         let send = async |node: NodeId| {
             tokio::time::sleep(Duration::from_secs([1, 3600, 0, 100, 20][node as usize])).await;
             if node == 2 { Err(Error::Unavailable("it is down".into())) } else { Ok(()) }
         };
-        let outcomes = without_stragglers(&placement, &[0, 1, 2, 3, 4], send).await;
+        let outcomes = without_stragglers(&placement, ShardId::ALL, &[0, 1, 2, 3, 4], send).await;
         assert_eq!(Vec::from_iter(outcomes.iter().map(|(node, _)| *node)), [2, 0, 4, 3]);
     }
 }

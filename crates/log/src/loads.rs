@@ -106,6 +106,9 @@ pub struct Staged {
 
 impl Staged {
     /// Whether the files are with replicas in two zones, or in the only zone that the shard is kept in.
+    ///
+    /// A replica that is still being built may be given up, and gets past the load only by copying one that has. So it
+    /// counts only for a zone in which none serves, and at least one holder must be serving.
     pub fn is_durable(&self, placement: &Placement) -> bool {
         let Some(shard) = placement.shard(self.shard) else { return false };
         let zones = |counts: &dyn Fn(NodeId) -> bool| {
@@ -116,7 +119,12 @@ impl Staged {
                 .collect::<BTreeSet<_>>()
                 .len()
         };
-        zones(&|node| self.holders.contains(&node)) >= zones(&|_| true).clamp(1, 2)
+        let counts = |node: NodeId| {
+            shard.serving().any(|it| it == node)
+                || shard.serving().all(|it| placement.zone_of(it) != placement.zone_of(node))
+        };
+        zones(&|node| self.holders.contains(&node) && counts(node)) >= zones(&|_| true).clamp(1, 2)
+            && shard.serving().any(|node| self.holders.contains(&node))
     }
 }
 

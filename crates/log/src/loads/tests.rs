@@ -152,3 +152,18 @@ fn a_silent_load_expires_and_gives_up_the_hubs() {
     assert_eq!(machine.step(silent, LoadStep::Commit(vec![staged(&[1, 2])])), LoadOutcome::Aborted);
     assert!(matches!(machine.step(alive, LoadStep::StartTerms(SHARD)), LoadOutcome::Counters(..)));
 }
+
+#[test]
+fn files_are_durable_by_zones_and_not_on_the_word_of_a_replica_that_is_being_built() {
+    let members = Machine::new().layout.placement.members().to_vec();
+    let is_durable = |replicas: &[(NodeId, bool)], holders: &[NodeId]| {
+        let replicas = replicas.iter().map(|&(node, serving)| Replica { node, serving }).collect();
+        staged(holders).is_durable(&Placement::new(members.clone(), vec![Shard { id: SHARD, replicas }]))
+    };
+    assert!(!is_durable(&[(1, true), (4, true), (2, true)], &[1, 4]));
+    assert!(is_durable(&[(1, true), (4, true), (2, true)], &[4, 2]));
+    assert!(!is_durable(&[(1, true), (4, false), (2, true)], &[4, 2]));
+    assert!(!is_durable(&[(1, true), (4, false)], &[4]));
+    assert!(is_durable(&[(1, true), (2, false), (3, false)], &[1, 3]));
+    assert!(!is_durable(&[(1, true), (2, false), (3, false)], &[2, 3]));
+}
