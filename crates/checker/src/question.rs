@@ -56,6 +56,8 @@ pub enum Question {
     Shelf(Shelf),
     /// A join in that graph, from the objects' side: the items just before those with one tag.
     Tagged(Shelf, u32),
+    /// Each item of that graph and its note, both looked up again by their text. A term with two ids loses a row.
+    Respelled(Shelf),
 }
 
 /// Whose versions an answer gives.
@@ -80,7 +82,7 @@ impl Question {
             Point(_) | Sorted | Concatenated | Explosion => Scope::Base,
             Tally | Tickets => Scope::Draws,
             Job | Export => Scope::MainJob,
-            Self::Shelf(shelf) | Tagged(shelf, _) => Scope::Shelf(shelf),
+            Self::Shelf(shelf) | Tagged(shelf, _) | Respelled(shelf) => Scope::Shelf(shelf),
         }
     }
 
@@ -138,6 +140,11 @@ impl Question {
             Self::Tagged(shelf, tag) => {
                 format!("GRAPH <{}> {{ ?x :tag :tag-{tag} . ?a :next ?x; :note ?b }}", shelf.iri())
             }
+            Self::Respelled(shelf) => format!(
+                "GRAPH <{0}> {{ ?x :tag ?t }} BIND(STRAFTER(STR(?x), 'item-') AS ?n) BIND(IRI(CONCAT(STR(:item-), ?n)) AS ?a) \
+                 BIND(CONCAT('note ', ?n) AS ?b) GRAPH <{0}> {{ ?a :note ?b }}",
+                shelf.iri()
+            ),
             Self::Point(index) => {
                 format!("SELECT (COUNT(*) AS ?a) {{ <{}> ?p ?o }}", Lane::BASE.record(1, index).iri)
             }

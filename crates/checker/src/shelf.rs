@@ -19,6 +19,7 @@ pub const TRIPLES_PER_ITEM: u64 = 3;
 pub const SMALL_ITEMS: u64 = 400;
 /// The most items of a load that is sent as an ordinary write: 500 triples, with its receipt.
 const WRITTEN_LOAD_ITEMS: u64 = 166;
+const ITEMS_PER_TWINS: u64 = 100_000_000;
 const RELEASES_SUFFIX: &str = "-releases";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +27,8 @@ pub struct Shelf {
     pub serial: u64,
     /// The most that one step adds. A large shelf takes turns at a bulk load of so many, and a `DROP`.
     pub items: u64,
-    /// It is filled mostly by `hexad load --replace`, with loads of all sizes.
+    /// It is filled mostly by `hexad load --replace`, with loads of all sizes. Its items are not those of other shelves:
+    /// each version brings new ones, and so does the same version of its twin, whose serial differs only in the last bit.
     #[serde(default)]
     pub has_releases: bool,
 }
@@ -92,7 +94,10 @@ impl Shelf {
     }
 
     fn added(self, version: u64) -> Range<u64> {
-        let first = self.hash(1, version) % (2 * self.items);
+        let first = match self.has_releases {
+            true => (self.serial / 2) * ITEMS_PER_TWINS + version * self.items / 2,
+            false => self.hash(1, version) % (2 * self.items),
+        };
         // Half of the releases are small loads, which take another path through the nodes.
         let is_small = self.has_releases && self.hash(3, version).is_multiple_of(2);
         let most = if is_small { WRITTEN_LOAD_ITEMS } else { self.items };
@@ -130,6 +135,11 @@ impl Shelf {
     pub fn triples(self, version: u64) -> Digest {
         let (items, receipts) = self.contents(version);
         items.into_iter().flat_map(item_lines).chain(vec![receipt_line("_:"); receipts]).collect()
+    }
+
+    /// The rows of [`Question::Respelled`](crate::question::Question::Respelled).
+    pub fn notes(self, version: u64) -> Digest {
+        self.contents(version).0.iter().map(|item| format!("{NAMESPACE}item-{item},note {item},")).collect()
     }
 
     /// The rows of [`Question::Tagged`](crate::question::Question::Tagged).

@@ -72,7 +72,9 @@ impl Model {
             }
             Question::Explosion => single(BULK_RECORDS * BULK_RECORDS),
             Question::Tally | Question::Tickets | Question::Job | Question::Export => Digest::default(),
-            Question::Shelf(_) | Question::Tagged(..) => unreachable!("a shelf is its own model"),
+            Question::Shelf(_) | Question::Tagged(..) | Question::Respelled(_) => {
+                unreachable!("a shelf is its own model")
+            }
         }
     }
 

@@ -27,6 +27,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let rows = |version| {
             *known.entry((read.question, version)).or_insert_with(|| match read.question {
                 Question::Tagged(_, tag) => shelf.tagged(version, tag),
+                Question::Respelled(_) => shelf.notes(version),
                 _ => shelf.triples(version),
             })
         };

@@ -110,11 +110,7 @@ impl Also {
             Self::LateKeys => vec![|user| user.resend_late()],
             Self::Tokens => vec![|user| user.try_tokens()],
             Self::Rivals => vec![swap, swap, swap, |user| user.reuse_keys()],
-            Self::Releases => {
-                vec![|user| user.publish_releases(false), |user| user.publish_releases(true), |user| {
-                    user.read_releases()
-                }]
-            }
+            Self::Releases => vec![|user| user.publish_releases(), |user| user.read_releases()],
             Self::Cycles => vec![|user| user.ask_about_cycles()],
         }
     }

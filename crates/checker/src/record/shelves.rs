@@ -1,6 +1,7 @@
 //! The clients of [shelves](crate::shelf): the Graph Store Protocol, `CLEAR`, `DROP`, bulk loads and releases.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use rand::prelude::*;
@@ -16,10 +17,17 @@ const SHELVES_READ: usize = 4;
 const RELEASE_ITEMS: u64 = 5_000;
 
 impl Clients<'_> {
-    fn new_shelf(&self, items: u64, has_releases: bool) -> Shelf {
-        let shelf = Shelf { serial: self.serial.fetch_add(1, Relaxed), items, has_releases };
+    fn new_shelf(&self, items: u64) -> Shelf {
+        let shelf = Shelf { serial: self.serial.fetch_add(1, Relaxed), items, has_releases: false };
         self.shelves.lock().push(shelf);
         shelf
+    }
+
+    fn new_twins(&self) -> [Shelf; 2] {
+        let even = self.serial.fetch_add(3, Relaxed).next_multiple_of(2);
+        let twins = [even, even + 1].map(|serial| Shelf { serial, items: RELEASE_ITEMS, has_releases: true });
+        self.shelves.lock().extend(twins);
+        twins
     }
 
     /// Says whether the node gave the graph, or said that there is none.
@@ -40,7 +48,7 @@ impl Clients<'_> {
 impl User<'_> {
     pub(super) fn keep_small_shelves(&mut self) {
         while self.goes_on() {
-            let shelf = self.all.new_shelf(SMALL_ITEMS, false);
+            let shelf = self.all.new_shelf(SMALL_ITEMS);
             let mut resendable = Vec::new();
             for version in 1.. {
                 let (change, sent_at) = (Change::Shelve { shelf, version }, Instant::now());
@@ -58,7 +66,7 @@ impl User<'_> {
     pub(super) fn keep_large_shelves(&mut self) {
         self.all.wait_for_the_main_jobs_graph();
         while self.goes_on() {
-            let shelf = self.all.new_shelf(self.all.options.load_triples / TRIPLES_PER_ITEM, false);
+            let shelf = self.all.new_shelf(self.all.options.load_triples / TRIPLES_PER_ITEM);
             for version in 1.. {
                 let change = Change::Shelve { shelf, version };
                 let is_done = match shelf.deed(version) {
@@ -87,34 +95,42 @@ impl User<'_> {
         true
     }
 
-    /// Replaces graphs with `hexad load`. One load in ten is killed on the way, which leaves its graph in doubt.
-    /// If the cluster has tokens, `is_confined` makes it use one of the `write` role.
-    pub(super) fn publish_releases(&mut self, is_confined: bool) {
+    /// Replaces two graphs in step, so that both loads bring the same new terms at the same moment. If the cluster has
+    /// tokens, the second uses one of the `write` role, which makes its loads confined.
+    pub(super) fn publish_releases(&mut self) {
         let mut token = None;
-        while is_confined && self.all.options.token().is_some() && token.is_none() && self.goes_on() {
+        while self.all.options.token().is_some() && token.is_none() && self.goes_on() {
             token = self.all.create_token(&self.choose_node(), Role::Write).ok().map(|(_, token)| token);
         }
-        let mut usual = Duration::from_secs(1);
+        let mut rival = self.all.user(self.random.random(), None);
         while self.goes_on() {
-            let (shelf, mut version) = (self.all.new_shelf(RELEASE_ITEMS, true), 1);
-            while self.goes_on() {
-                let change = Change::Shelve { shelf, version };
-                if shelf.deed(version).is_load() {
-                    let is_cut = self.random.random_bool(0.1);
-                    let allowed =
-                        if is_cut { usual.mul_f64(self.random.random_range(0.3..1.0)) } else { PATIENCE };
-                    let (to, began) = (self.choose_node(), Instant::now());
-                    match load::load(self.all, &to, change, token.as_deref(), allowed)
-                        .expect("the binary ran before")
-                    {
-                        Ok(_) => usual = began.elapsed(),
-                        Err(failure) if failure.promises_no_change() => continue,
-                        Err(_) => break,
-                    }
-                } else if !self.settle(change, true) {
+            let [first, second] = self.all.new_twins();
+            for version in 1.. {
+                let are_done = thread::scope(|scope| {
+                    let other = scope.spawn(|| rival.publish(second, version, token.as_deref()));
+                    self.publish(first, version, None) & other.join().expect("clients do not panic")
+                });
+                if !are_done || !self.goes_on() {
                     break;
                 }
-                version += 1;
+            }
+        }
+    }
+
+    /// Says whether the step was acknowledged. One load in ten is killed if it takes long, which leaves it in doubt.
+    fn publish(&mut self, shelf: Shelf, version: u64, token: Option<&str>) -> bool {
+        let change = Change::Shelve { shelf, version };
+        if !shelf.deed(version).is_load() {
+            return self.settle(change, true);
+        }
+        loop {
+            let is_cut = self.random.random_bool(0.1);
+            let allowed =
+                if is_cut { Duration::from_millis(self.random.random_range(10..500)) } else { PATIENCE };
+            let reply = load::load(self.all, &self.choose_node(), change, token, allowed);
+            match reply.expect("the binary ran before") {
+                Err(failure) if failure.promises_no_change() && self.goes_on() => {}
+                reply => return reply.is_ok(),
             }
         }
     }
@@ -135,6 +151,7 @@ impl User<'_> {
             let Some(&shelf) = latest.choose(&mut self.random) else { continue };
             let question = match shelf.is_large() {
                 true => Question::Tagged(shelf, self.random.random_range(9..11)),
+                false if shelf.has_releases && self.random.random() => Question::Respelled(shelf),
                 false if self.random.random() => Question::Tagged(shelf, self.random.random_range(0..2)),
                 false => Question::Shelf(shelf),
             };

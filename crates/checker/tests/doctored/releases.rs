@@ -81,3 +81,20 @@ fn a_run_in_which_no_release_commits_fails() {
         [Promise::Evidence]
     );
 }
+
+#[test]
+fn a_term_that_is_not_found_by_its_text_is_caught() {
+    let respell = |missing: usize| {
+        release(false, |store| {
+            let row = |line: &String| {
+                let (item, note) = line.strip_prefix('<')?.split_once("> <urn:check:note> \"")?;
+                Some(format!("{item},{},", note.strip_suffix("\" .")?))
+            };
+            let rows = store.lines(GRAPH).iter().filter_map(row).skip(missing).collect();
+            let answer = Answer { commit: store.commit, numbers: Vec::new(), rows };
+            store.tell(Question::Respelled(GRAPH), Ok(answer));
+        })
+    };
+    assert_eq!(respell(0), []);
+    assert_eq!(respell(1), [Promise::Exact]);
+}
