@@ -61,9 +61,8 @@ pub(crate) async fn keep_lease(node: Arc<Node>) {
     loop {
         let layout = node.log().layout();
         if !layout.placement.member(node.env().node).is_some_and(|member| member.voter) {
-            if node.log().layout_at_least(layout.version + 1).await.is_err() {
-                sleep(RETRY_GAP).await;
-            }
+            // Not `layout_at_least`, which is for versions that exist, and would have every voter asked for this one.
+            let _ = node.log().watch_layout().wait_for(|next| next.version > layout.version).await;
             continue;
         }
         match timeout(RENEWAL_TIMEOUT, renew(&node)).await {
