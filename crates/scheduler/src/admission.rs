@@ -5,7 +5,8 @@
 //! up, and the first to be refused.
 //!
 //! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). So twice
-//! the delay is allowed until long queues have lasted for a while.
+//! the delay is allowed until long queues have lasted for a while. From then on only a quarter is, until they have
+//! gone: the cores serve no more for a long queue than for a short one, and those who are admitted wait much less.
 //!
 //! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
 //! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
@@ -85,13 +86,7 @@ impl Admission {
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
     /// One that `was_held_up` by an outage is part of no ordinary burst.
     pub fn admit(&self, estimate: &Estimate, backlog: Duration, was_held_up: bool) -> Result<()> {
-        let mut limit = estimate.delay_max;
-        if backlog <= limit {
-            return Ok(());
-        }
-        if !self.note_long_queue() && !was_held_up {
-            limit *= 2;
-        }
+        let limit = self.limit(estimate.delay_max, backlog, was_held_up);
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
         if backlog > limit && backlog > self.random.duration(limit, 2 * limit) {
@@ -103,13 +98,23 @@ impl Admission {
         Ok(())
     }
 
-    /// Returns whether queues have been long for as long as a burst may make a query wait.
-    fn note_long_queue(&self) -> bool {
+    /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
+    fn limit(&self, usual: Duration, backlog: Duration, was_held_up: bool) -> Duration {
+        let strict = usual / LEVEL_FACTOR;
+        if backlog <= strict {
+            return strict;
+        }
         let (now, mut spell) = (Instant::now(), self.long_queues.lock());
         let unbroken = spell.filter(|&(_, last)| now - last <= QUEUE_DELAY_MAX);
-        let first = unbroken.map_or(now, |(first, _)| first);
-        *spell = Some((first, now));
-        now - first >= 2 * QUEUE_DELAY_MAX
+        let is_standing = unbroken.is_some_and(|(first, last)| last - first >= 2 * QUEUE_DELAY_MAX);
+        if is_standing || backlog > usual {
+            *spell = Some((unbroken.map_or(now, |(first, _)| first), now));
+        }
+        match (is_standing, was_held_up) {
+            (true, _) => strict,
+            (false, true) => usual,
+            (false, false) => 2 * usual,
+        }
     }
 
     /// Learns from a query that took this much CPU time in the whole cluster.
@@ -131,11 +136,11 @@ fn a_burst_is_let_in_and_a_standing_queue_is_not() {
         let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
         let is_admitted = |was_held_up| admission.admit(&estimate, 2 * QUEUE_DELAY_MAX, was_held_up).is_ok();
         let mut admitted = Vec::new();
-        for _ in 0..4 {
+        for _ in 0..5 {
             admitted.push(is_admitted(false));
             tokio::time::sleep(QUEUE_DELAY_MAX * 3 / 4).await;
         }
-        assert_eq!(admitted, [true, true, true, false]);
+        assert_eq!(admitted, [true, true, true, true, false]);
         tokio::time::sleep(QUEUE_DELAY_MAX).await;
         assert_eq!([is_admitted(false), is_admitted(true)], [true, false]);
     });
