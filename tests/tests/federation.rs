@@ -297,6 +297,28 @@ fn an_endpoint_is_named_from_outside_its_group_or_the_query_is_refused() {
 }
 
 #[test]
+fn an_endpoint_that_its_group_has_ruled_out_is_not_called() {
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    let data =
+        format!("<a> <at> <{}/sparql> ; <n> 1 . <b> <at> <http://127.0.0.1:1/> ; a <Dead>", cluster.url(1));
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    for naming in [
+        "{ ?s <at> ?at FILTER NOT EXISTS { ?s a <Dead> } }",
+        "?s <at> ?at MINUS { ?s a <Dead> }",
+        "{ ?s <at> ?at OPTIONAL { ?s a ?kind } FILTER(!BOUND(?kind)) }",
+        "{ ?s <at> ?at BIND(STR(?at) AS ?text) FILTER(STRENDS(?text, 'sparql')) } OPTIONAL { ?s <x> ?x }",
+    ] {
+        let call = "SERVICE ?at { ?s <n> ?n }";
+        for query in
+            [format!("SELECT ?n {{ {naming} {call} }}"), format!("SELECT ?n {{ {call} {{ {naming} }} }}")]
+        {
+            assert_eq!(cluster.select(1, &query), [["1"]], "{query}");
+        }
+    }
+}
+
+#[test]
 fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
     let cluster =
         Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();

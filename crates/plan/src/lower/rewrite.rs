@@ -190,6 +190,13 @@ fn main_input(plan: &Plan) -> Option<(&Plan, VarSet)> {
 /// only if it has no use for what the operator binds.
 fn commutes_with_join(plan: &Plan, joined: &Plan) -> bool {
     let Some((input, read)) = main_input(plan) else { return false };
+    // A row that is removed must not have its endpoint called, since that call could fail the query.
+    if matches!(plan.kind, Kind::Filter { .. } | Kind::Minus { .. })
+        && input.vars.overlaps(&joined.mentions)
+        && input.vars.overlaps(&joined.open_endpoints())
+    {
+        return false;
+    }
     let uncertain = read.difference(&input.certain);
     // The endpoint of a `SERVICE` is of use to the joined plan even inside an `EXISTS` or a `MINUS`, which bind nothing.
     !uncertain.overlaps(&joined.mentions)
