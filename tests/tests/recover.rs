@@ -193,3 +193,27 @@ fn a_report_from_an_earlier_drill_is_refused_and_changes_nothing() {
     cluster.up();
     assert_eq!(writes(&cluster, 1), [0, 1]);
 }
+
+#[test]
+fn a_folder_in_another_nodes_place_is_refused_and_changes_nothing() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    let zone = cluster.status().remove(0).zone;
+    cluster.down();
+    let swap = || {
+        for (from, to) in [("node-1", "spare"), ("node-2", "node-1"), ("spare", "node-2")] {
+            fs::rename(cluster.dir().join(from), cluster.dir().join(to)).unwrap();
+        }
+    };
+    swap();
+
+    let before = contents(cluster.dir());
+    let refusal = recover(&cluster, &["--zone", &zone]).unwrap_err();
+    assert!(refusal.contains("node-1 holds the data of node 2"), "{refusal}");
+    assert!(contents(cluster.dir()) == before);
+
+    swap();
+    recover(&cluster, &["--zone", &zone]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 1), [0]);
+}

@@ -73,6 +73,10 @@ pub fn run(args: Args) -> Result<()> {
             inspect_folder(&path).with_context(|| format!("in {}; nothing was changed", path.display()))?,
         );
     }
+    // Otherwise --zone would recover from another zone's data, and set the zone's own aside as if it were lost.
+    if args.config.is_none() {
+        survivors.iter().try_for_each(|survivor| check_owner(survivor, &folder))?;
+    }
     ensure!(!survivors.is_empty(), "no such folder in {} holds a node's data", args.dir.display());
     if args.report {
         let reports: Vec<&Report> = survivors.iter().map(|survivor| &survivor.report).collect();
@@ -116,6 +120,18 @@ pub fn run(args: Args) -> Result<()> {
     }
     println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
     println!("It is now {}.", plan.epoch);
+    Ok(())
+}
+
+/// Fails unless the survivor's folder is in the place of the node that it belongs to.
+fn check_owner(survivor: &Survivor, folder: &Folder) -> Result<()> {
+    let owner = survivor.report.identity.node;
+    ensure!(
+        survivor.path == folder.data_dir(owner),
+        "{} holds the data of node {owner}, which belongs in {}. Is the right disk mounted? Nothing was changed",
+        survivor.path.display(),
+        folder.data_dir(owner).display()
+    );
     Ok(())
 }
 
