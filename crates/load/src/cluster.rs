@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hexad_model::{Commit, Epoch, Error, Layout, NodeId, Result, Shard, ShardId};
+use hexad_model::{Commit, Error, Layout, NodeId, Result, Shard, ShardId};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
-use hexad_node::load::{ADDRESSEE_HEADER, Call, GetEpoch, GetLayout, addressee};
+use hexad_node::load::{ADDRESSEE_HEADER, Call, GetHistory, GetLayout, History, addressee};
 use parking_lot::Mutex;
 use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -61,8 +61,8 @@ pub(crate) struct Cluster {
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
     pub liveness: Liveness,
-    /// The endpoint's. Only nodes of this epoch are listened to.
-    epoch: Epoch,
+    /// The endpoint's. Only nodes of this history are listened to.
+    history: History,
     layout: Mutex<Arc<Layout>>,
 }
 
@@ -78,15 +78,16 @@ impl Cluster {
         let endpoint = endpoint.trim_end_matches('/').to_owned();
         let mut requests = Requests { http: http.clone(), confined_to: None };
         let mut reply =
-            Reply::to(&endpoint, requests.call::<GetEpoch>(&endpoint, encode(&GetEpoch)?)).await?;
+            Reply::to(&endpoint, requests.call::<GetHistory>(&endpoint, encode(&GetHistory)?)).await?;
         if let (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, Some(graph)) = (reply.status, graph) {
             let graph = HeaderValue::from_bytes(graph.as_bytes()).expect("an IRI has no control characters");
             requests.confined_to = Some(graph);
-            reply = Reply::to(&endpoint, requests.call::<GetEpoch>(&endpoint, encode(&GetEpoch)?)).await?;
+            reply =
+                Reply::to(&endpoint, requests.call::<GetHistory>(&endpoint, encode(&GetHistory)?)).await?;
         }
-        let epoch = reply.decode::<GetEpoch>(&endpoint)?;
+        let history = reply.decode::<GetHistory>(&endpoint)?;
         let request = requests.call::<GetLayout>(&endpoint, encode(&GetLayout { at_least: 0 })?);
-        let reply = Reply::to(&endpoint, request.header(ADDRESSEE_HEADER, addressee(epoch, None))).await?;
+        let reply = Reply::to(&endpoint, request.header(ADDRESSEE_HEADER, addressee(history, None))).await?;
         Ok(Self {
             layout: Mutex::new(Arc::new(reply.decode::<GetLayout>(&endpoint)?)),
             endpoint,
@@ -94,7 +95,7 @@ impl Cluster {
             runtime: tokio::runtime::Handle::current(),
             stop: Arc::default(),
             liveness: Liveness::new(http),
-            epoch,
+            history,
         })
     }
 
@@ -200,7 +201,7 @@ impl Cluster {
 
     /// The value of [`ADDRESSEE_HEADER`] in a request to `node`.
     fn addressee(&self, node: NodeId) -> String {
-        addressee(self.epoch, Some(node).filter(|&node| node != ENDPOINT))
+        addressee(self.history, Some(node).filter(|&node| node != ENDPOINT))
     }
 
     pub fn url_of(&self, node: NodeId) -> Result<String> {

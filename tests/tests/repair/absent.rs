@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use hexad_node::load::{ADDRESSEE_HEADER, Call, GetHistory, ReadCommit, addressee};
 use hexad_tests::{Cluster, NodeId, wait_until};
 
 use crate::files_under;
@@ -96,4 +97,30 @@ fn three_nodes_name_the_command_that_goes_on_without_one_which_then_sets_aside_w
     for id in 1..=3 {
         assert_eq!(cluster.select(id, COUNT), [["<urn:kept>", "5"], ["<urn:new>", "3"]]);
     }
+}
+
+/// A loader keeps term ids from commits that a resumption may drop. If it went on, it would commit quads whose ids
+/// name no term, or another.
+#[test]
+fn a_load_that_began_before_a_resumption_is_not_listened_to_after_it() {
+    let cluster = Cluster::start(3);
+    let addressee_now = || {
+        let reply = cluster.request(2, "POST", GetHistory::PATH).bare_body(Vec::new()).send().ok();
+        addressee(postcard::from_bytes(&reply.body).unwrap(), None)
+    };
+    let call = |addressee: &str| {
+        let request = cluster.request(2, "POST", ReadCommit::PATH).header(ADDRESSEE_HEADER, addressee);
+        request.bare_body(Vec::new()).send()
+    };
+    let before = addressee_now();
+    call(&before).ok();
+
+    cluster.down();
+    [2, 3].into_iter().for_each(|id| cluster.restart(id));
+    let resume = ["cluster", "resume", "--without", "1", "--endpoint", cluster.url(2)];
+    wait_until("the cluster has resumed", || cluster.hexad(&resume).status.success());
+
+    wait_until("a new load is answered", || call(&addressee_now()).is_ok());
+    let refusal = call(&before);
+    assert!(refusal.status == 503 && refusal.text().contains("the call was for"), "{}", refusal.status);
 }

@@ -1,5 +1,6 @@
 //! What a loading client may ask of a node. Each call can be repeated, at any node that can answer it.
 
+use std::fmt;
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, Outcome, Record};
@@ -61,16 +62,41 @@ impl Call for GetLayout {
     }
 }
 
-/// The cluster and epoch that the node belongs to.
+/// One sequence of commits. A recovery or a resumption begins another, in which the same commit numbers, load ids
+/// and term ids may mean something else. So a client must not carry what it learned in one history into the next.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct History {
+    epoch: Epoch,
+    /// The digest of the resumptions in force.
+    resumptions: u128,
+}
+
+impl History {
+    /// The history that `node` is in now.
+    pub fn of(node: &Node) -> Self {
+        Self { epoch: node.identity().epoch, resumptions: node.env().net.resumptions() }
+    }
+}
+
+impl fmt::Display for History {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.resumptions {
+            0 => write!(f, "{}", self.epoch),
+            digest => write!(f, "{}, resumed as {digest:032x}", self.epoch),
+        }
+    }
+}
+
+/// The history that the node is in.
 #[derive(Serialize, Deserialize)]
-pub struct GetEpoch;
+pub struct GetHistory;
 
-impl Call for GetEpoch {
+impl Call for GetHistory {
     const PATH: &'static str = "/load/epoch";
-    type Reply = Epoch;
+    type Reply = History;
 
-    async fn answer(self, node: &Node) -> Result<Epoch> {
-        Ok(node.identity().epoch)
+    async fn answer(self, node: &Node) -> Result<History> {
+        Ok(History::of(node))
     }
 }
 
@@ -78,9 +104,9 @@ impl Call for GetEpoch {
 /// moved, another node may answer there, even one of another cluster.
 pub const ADDRESSEE_HEADER: &str = "hexad-addressee";
 
-/// The value of [`ADDRESSEE_HEADER`] for one node of `epoch`, or for any.
-pub fn addressee(epoch: Epoch, node: Option<NodeId>) -> String {
-    node.map_or_else(|| epoch.to_string(), |node| format!("node {node} of {epoch}"))
+/// The value of [`ADDRESSEE_HEADER`] for one node of `history`, or for any.
+pub fn addressee(history: History, node: Option<NodeId>) -> String {
+    node.map_or_else(|| history.to_string(), |node| format!("node {node} of {history}"))
 }
 
 /// A commit whose snapshot holds every write that was acknowledged before the call.

@@ -20,8 +20,8 @@ mod small;
 mod staging;
 
 pub use calls::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetEpoch, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit,
-    TermsOf, addressee,
+    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetLayout, History, IdsOf, ListStaged, QuadsAfter,
+    ReadCommit, TermsOf, addressee,
 };
 pub(crate) use confined::{KnownIdsCache, answer_peers};
 pub(crate) use janitor::{expire_abandoned, remove_ended};

@@ -11,8 +11,8 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetEpoch, GetLayout, IdsOf, ListStaged, QuadsAfter, ReadCommit,
-    TermsOf, Upload, WriteQuads, addressee,
+    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetLayout, History, IdsOf, ListStaged, QuadsAfter,
+    ReadCommit, TermsOf, Upload, WriteQuads, addressee,
 };
 use hexad_runtime::Pool;
 use http_body::Body as _;
@@ -33,7 +33,7 @@ type FilePath = Path<(LoadId, Bucket, Bucket, String)>;
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route(LoadRecord::PATH, post(answer::<LoadRecord>))
-        .route(GetEpoch::PATH, post(answer::<GetEpoch>))
+        .route(GetHistory::PATH, post(answer::<GetHistory>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
@@ -49,7 +49,7 @@ pub fn routes() -> Router<Arc<Server>> {
 pub fn confined_routes() -> Router<Arc<Server>> {
     let path = |path| format!("{}{path}", confined::PATH_PREFIX);
     Router::new()
-        .route(&path(GetEpoch::PATH), post(answer::<GetEpoch>))
+        .route(&path(GetHistory::PATH), post(answer::<GetHistory>))
         .route(&path(GetLayout::PATH), post(answer::<GetLayout>))
         .route(&path(IdsOf::PATH), post(answer::<IdsOf>))
         .route(&path(ListStaged::PATH), post(answer::<ListStaged>))
@@ -85,12 +85,12 @@ async fn write_confined(
     answer_with(&server, &headers, body, |write: WriteQuads| client.write(&server.node, write)).await
 }
 
-/// Refuses a call that was meant for another node, as if that node were down.
+/// Refuses a call that was meant for another node or [`History`], as if that node were down.
 fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
-    let (epoch, node) = (server.node.identity().epoch, server.node.env().node);
-    let own = addressee(epoch, Some(node));
+    let (history, node) = (History::of(&server.node), server.node.env().node);
+    let own = addressee(history, Some(node));
     match headers.get(ADDRESSEE_HEADER) {
-        Some(meant) if *meant != own && *meant != addressee(epoch, None) => {
+        Some(meant) if *meant != own && *meant != addressee(history, None) => {
             Err(Error::Unavailable(format!("this is {own}, and the call was for {meant:?}")))
         }
         _ => Ok(()),
