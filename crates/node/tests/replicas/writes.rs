@@ -71,6 +71,25 @@ fn writes_go_round_a_paused_replica() {
 }
 
 #[test]
+fn writers_do_not_wait_for_one_replica_that_stays_behind() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let triples = |numbers: std::ops::Range<u32>| -> Vec<_> {
+            numbers.map(|number| [format!("<s{number}"), "<p".into(), "<o".into()]).collect()
+        };
+        // Node 4 is the nearest replica of its shard for node 1. It now takes seconds to apply a large commit.
+        world.disk(4).slow_down(Some(Duration::from_secs(30)));
+        for round in 0..60 {
+            cluster.insert(2, &triples(1000 * round..1000 * round + 400)).await.unwrap();
+            let start = Instant::now();
+            cluster.insert(1, &triples(1000 * round + 500..1000 * round + 504)).await.unwrap();
+            assert!(start.elapsed() < Duration::from_secs(1), "write {round} took {:?}", start.elapsed());
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
+
+#[test]
 fn look_ups_through_relays_go_round_any_node_and_name_a_shard_that_is_lost() {
     for_each_seed(async |world| {
         let cluster =

@@ -96,6 +96,34 @@ fn the_runs_of_many_loads_are_no_backlog_of_flushes_and_are_merged_as_a_tree() {
 }
 
 #[test]
+fn the_runs_of_loads_with_no_write_between_them_are_merged_as_a_tree() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = open(&env);
+        for commit in 1..=100 {
+            let mut quads = Quads::default();
+            quads.apply(&numbered_commit(commit, 200));
+            store.adopt(commit, &stage(&env, &quads, &[]), None).unwrap();
+        }
+        assert!(store.is_compaction_urgent() && store.flush_backlog() == 0);
+
+        let (loaded_bytes, mut seen) = (store.disk_bytes(), BTreeMap::from_iter(store.checkpoint().files()));
+        store.set_horizon(100);
+        while store.compact_step().unwrap() {
+            seen.extend(store.checkpoint().files());
+        }
+        let written_bytes = seen.values().sum::<u64>() - loaded_bytes;
+        assert!(written_bytes < 3 * store.disk_bytes(), "{written_bytes} for {}", store.disk_bytes());
+
+        for commit in 101..=130 {
+            store.apply(commit, &numbered_commit(commit, 10)).unwrap();
+            store.flush().unwrap();
+        }
+        assert!(store.flush_backlog() > 0);
+    });
+}
+
+#[test]
 fn deleted_and_cleared_quads_give_their_space_back() {
     sim::run(0, async |world| {
         let store = open(&world.start(1));
