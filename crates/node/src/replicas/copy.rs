@@ -50,7 +50,8 @@ fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     lenders
 }
 
-async fn copy_from(
+/// Fills `folder`, under its unfinished name, from `lender`, and returns the commit that it then holds.
+pub(super) async fn copy_from(
     shared: &Shared,
     replica: &Replica,
     lender: NodeId,

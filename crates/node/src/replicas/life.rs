@@ -162,13 +162,21 @@ async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result
             split::derive_at(shared, replica, whole, fresh, at, layout).await
         }
         (Role::HalfOf(whole), _) => split::derive(shared, replica, whole, fresh).await,
-        _ => copy::copy(shared, replica, fresh, at_least).await,
+        _ => match copy::copy(shared, replica, fresh, at_least).await {
+            Err(error) => match split::last_source_elsewhere(shared, replica.shard, at_least).await {
+                Some((lender, whole)) => {
+                    split::derive_from_peer(shared, replica, lender, whole, fresh, at_least).await
+                }
+                None => Err(error),
+            },
+            copied => copied,
+        },
     };
     shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))
 }
 
 impl Shared {
-    fn new_folder(&self, shard: ShardId) -> Folder {
+    pub(super) fn new_folder(&self, shard: ShardId) -> Folder {
         Folder { shard, generation: self.next_generation.fetch_add(1, Relaxed) }
     }
 

@@ -93,6 +93,42 @@ fn an_only_replica_whose_disk_is_from_before_its_split_is_derived_again() {
     });
 }
 
+#[test]
+fn an_only_replica_that_moved_after_its_split_is_derived_from_the_parent_on_another_node() {
+    for_each_seed(async |world| {
+        let config = TestConfig { zones: 1, shards: Some(1), ..TestConfig::new(3) };
+        let cluster = TestCluster::start_with(world, config).await;
+        // Enough to trim the log, so that an empty half cannot follow it from the start.
+        for number in 0..300 {
+            write(&cluster, 1, &format!("{}{number}", "early".repeat(40))).await.unwrap();
+        }
+        sleep(LONG).await;
+        let shard = cluster.layout().placement.shards()[0].clone();
+        let holder = shard.replicas[0].node;
+        let copy = world.disk(holder).image();
+        cluster.node(1).order(&PlacementOrder::Split(shard.id), Instant::now() + LONG).await.unwrap();
+        let new_holder = || {
+            let layout = cluster.layout();
+            layout.placement.shards().iter().flat_map(|half| half.serving()).find(|&node| node != holder)
+        };
+        cluster.wait_until("a half has moved", || new_holder().is_some()).await;
+        for number in 0..5 {
+            write(&cluster, 1, &format!("late{number}")).await.unwrap();
+        }
+
+        let emptied = new_holder().unwrap();
+        [holder, emptied].into_iter().for_each(|id| world.crash(id));
+        world.disk(holder).restore(&copy);
+        world.disk(emptied).wipe();
+        cluster.restart(holder).await.unwrap();
+        cluster.restart(emptied).await.unwrap();
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 305);
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p <o>").await, 305);
+        assert!(!world.disk(emptied).files().iter().any(|file| file.contains(".part")));
+    });
+}
+
 /// Once node 1 has given up its vote, node 4 cannot until the second zone has given up one of its two.
 #[test]
 fn a_zone_whose_last_voter_is_dead_is_retired_without_waiting_for_dead_after() {
