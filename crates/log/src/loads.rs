@@ -107,24 +107,21 @@ pub struct Staged {
 impl Staged {
     /// Whether the files are with replicas in two zones, or in the only zone that the shard is kept in.
     ///
-    /// A replica that is still being built may be given up, and gets past the load only by copying one that has. So it
-    /// counts only for a zone in which none serves, and at least one holder must be serving.
+    /// The same must hold of the serving replicas by themselves. One that is still being built may be called off,
+    /// and its files then go with it.
     pub fn is_durable(&self, placement: &Placement) -> bool {
         let Some(shard) = placement.shard(self.shard) else { return false };
-        let zones = |counts: &dyn Fn(NodeId) -> bool| {
-            let members = shard.replicas.iter().filter_map(|replica| placement.member(replica.node));
-            members
-                .filter(|member| counts(member.id))
-                .map(|member| &member.zone)
-                .collect::<BTreeSet<_>>()
-                .len()
+        let zones = |nodes: &[NodeId]| {
+            let members = nodes.iter().filter_map(|&node| placement.member(node));
+            members.map(|member| &member.zone).collect::<BTreeSet<_>>().len()
         };
-        let counts = |node: NodeId| {
-            shard.serving().any(|it| it == node)
-                || shard.serving().all(|it| placement.zone_of(it) != placement.zone_of(node))
+        let is_durable_among = |mut nodes: Vec<NodeId>| {
+            let needed = zones(&nodes).clamp(1, 2);
+            nodes.retain(|node| self.holders.contains(node));
+            zones(&nodes) >= needed
         };
-        zones(&|node| self.holders.contains(&node) && counts(node)) >= zones(&|_| true).clamp(1, 2)
-            && shard.serving().any(|node| self.holders.contains(&node))
+        is_durable_among(shard.replicas.iter().map(|replica| replica.node).collect())
+            && is_durable_among(shard.serving().collect())
     }
 }
 

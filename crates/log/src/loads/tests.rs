@@ -138,6 +138,20 @@ fn a_commit_waits_for_replicas_in_two_zones_and_for_spreading_hubs() {
 }
 
 #[test]
+fn a_replica_that_is_still_being_built_does_not_stand_in_for_a_serving_one() {
+    let members = Machine::new().layout.placement.members().to_vec();
+    let is_durable = |serving: &[NodeId], building: NodeId, holders: &[NodeId]| {
+        let nodes = serving.iter().copied().chain([building]);
+        let replicas = nodes.map(|node| Replica { node, serving: node != building }).collect();
+        staged(holders).is_durable(&Placement::new(members.clone(), vec![Shard { id: SHARD, replicas }]))
+    };
+    assert!(!is_durable(&[1], 4, &[4]) && is_durable(&[1], 4, &[1]));
+    assert!(!is_durable(&[1, 2, 3], 4, &[2, 4]) && is_durable(&[1, 2, 3], 4, &[2, 3]));
+    // After a recovery only one zone serves, and a load need not wait for the others' copies to be done.
+    assert!(!is_durable(&[1], 2, &[1]) && is_durable(&[1], 2, &[1, 2]));
+}
+
+#[test]
 fn a_silent_load_expires_and_gives_up_the_hubs() {
     let mut machine = Machine::new();
     let (silent, alive) = (machine.open(), machine.open());
