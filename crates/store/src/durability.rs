@@ -224,6 +224,9 @@ impl ShardStore {
             lineage,
         };
         on_disk.maybe_listed.extend(numbers);
+        if let Some(hook) = self.before_sync.as_ref().filter(|_| durable > on_disk.manifest.durable) {
+            hook(&manifest.lineage)?;
+        }
         manifest.write(&self.disk, &self.dir)?;
 
         let arranging = self.arranging.lock();

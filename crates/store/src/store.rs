@@ -55,6 +55,8 @@ pub(crate) struct State {
     clears_charge: Reservation,
 }
 
+type BeforeSync = Box<dyn Fn(&Lineage) -> Result<()> + Send + Sync>;
+
 /// One replica of one shard. Every method may be called from any thread, and those that return a `Result`
 /// may block on the disk, except [`ShardStore::snapshot`].
 ///
@@ -66,6 +68,7 @@ pub struct ShardStore {
     pub(crate) memory: Memory,
     pub(crate) cache: Cache,
     pub(crate) next_run_number: AtomicU64,
+    pub(crate) before_sync: Option<BeforeSync>,
     /// Merges under way, largest first.
     pub(crate) jobs: Mutex<Vec<Job>>,
     pub(crate) applying: Mutex<()>,
@@ -142,6 +145,7 @@ impl ShardStore {
             memory: env.memory.clone(),
             cache: cache.clone(),
             next_run_number: manifest.next_run_number.into(),
+            before_sync: None,
             jobs: Mutex::default(),
             applying: Mutex::default(),
             flushing: Mutex::default(),
@@ -149,6 +153,11 @@ impl ShardStore {
             arranging: Mutex::default(),
             state: Mutex::new(state),
         })
+    }
+
+    /// Has `hook` called before any further commits become durable, with their lineage. If it fails, they do not.
+    pub fn before_sync(self, hook: impl Fn(&Lineage) -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { before_sync: Some(Box::new(hook)), ..self }
     }
 
     pub fn shard(&self) -> ShardId {

@@ -54,8 +54,40 @@ pub(crate) struct Layouts {
     history: Mutex<History>,
     /// The newest version that it has heard of, and from whom.
     rumour: watch::Sender<(Commit, Option<NodeId>)>,
-    /// What is on the disk.
-    saved: tokio::sync::Mutex<Arc<Layout>>,
+    file: Arc<LayoutFile>,
+}
+
+/// The layout on the disk.
+struct LayoutFile {
+    disk: Disk,
+    /// Held while the file is written, so only by threads that may block.
+    writing: Mutex<()>,
+    saved: Mutex<Arc<Layout>>,
+}
+
+impl LayoutFile {
+    fn saved(&self) -> Arc<Layout> {
+        self.saved.lock().clone()
+    }
+
+    /// Writes `layout`, unless the file is as new. This blocks.
+    fn save(&self, layout: Arc<Layout>) -> Result<()> {
+        let _writing = self.writing.lock();
+        if layout.version > self.saved().version {
+            write_checked(&self.disk, LAYOUT_FILE, &layout)?;
+            *self.saved.lock() = layout;
+        }
+        Ok(())
+    }
+
+    /// Writes the file again if it is damaged. This blocks.
+    fn scrub(&self) {
+        let _writing = self.writing.lock();
+        if let Err(error @ Error::Corrupt(_)) = read_checked::<Layout>(&self.disk, LAYOUT_FILE) {
+            tracing::error!("{error}; writing it again");
+            let _ = write_checked(&self.disk, LAYOUT_FILE, &self.saved());
+        }
+    }
 }
 
 struct History {
@@ -87,7 +119,11 @@ impl Layouts {
             history: Mutex::new(History { changes: VecDeque::new(), voters: voters(&layout) }),
             current: watch::Sender::new(layout.clone()),
             rumour: watch::Sender::default(),
-            saved: tokio::sync::Mutex::new(layout),
+            file: Arc::new(LayoutFile {
+                disk: env.disk.clone(),
+                writing: Mutex::default(),
+                saved: Mutex::new(layout),
+            }),
         })
     }
 
@@ -204,8 +240,8 @@ impl Layouts {
     }
 
     /// Whether the current layout differs from the saved one only in replicas and loads.
-    async fn is_saved_in_essence(&self) -> bool {
-        let (saved, layout) = (self.saved.lock().await, self.current());
+    fn is_saved_in_essence(&self) -> bool {
+        let (saved, layout) = (self.file.saved(), self.current());
         layout.placement.shards().len() == saved.placement.shards().len()
             && layout.hubs == saved.hubs
             && layout.tokens == saved.tokens
@@ -214,16 +250,16 @@ impl Layouts {
 
     /// Puts the current layout on the disk, unless it is there.
     pub async fn save(&self) -> Result<()> {
-        let mut saved = self.saved.lock().await;
-        let (disk, layout) = (self.env.disk.clone(), self.current());
-        if layout.version != saved.version {
-            *saved = self
-                .env
-                .tasks
-                .blocking(move || write_checked(&disk, LAYOUT_FILE, &layout).map(|()| layout))
-                .await?;
+        let (file, layout) = (self.file.clone(), self.current());
+        if layout.version == file.saved().version {
+            return Ok(());
         }
-        Ok(())
+        self.env.tasks.blocking(move || file.save(layout)).await
+    }
+
+    /// Puts the current layout on the disk, unless that has `version` or a later one. This blocks.
+    pub fn save_unless_at(&self, version: Commit) -> Result<()> {
+        if self.file.saved().version >= version { Ok(()) } else { self.file.save(self.current()) }
     }
 }
 
@@ -266,11 +302,10 @@ async fn chase_rumours(shared: Arc<Shared>) {
 async fn keep_saved(shared: Arc<Shared>) {
     let mut layouts = shared.layouts.watch();
     loop {
-        // Replicas and loads change in bursts, so those changes are saved together. They do have to be saved: a
-        // recovery without a log trusts a layout only if it is as new as the stores.
+        // Replicas and loads change in bursts, so those changes are saved together. A store that syncs in the
+        // meantime has the layout saved at once.
         let due = Instant::now() + SAVE_DELAY_MAX;
-        while shared.layouts.is_saved_in_essence().await && timeout_at(due, layouts.changed()).await.is_ok() {
-        }
+        while shared.layouts.is_saved_in_essence() && timeout_at(due, layouts.changed()).await.is_ok() {}
         match shared.layouts.save().await {
             Ok(()) => drop(layouts.changed().await),
             Err(error) => {
@@ -286,14 +321,7 @@ async fn scrub(shared: Arc<Shared>) {
     loop {
         sleep(SCRUB_INTERVAL).await;
         shared.incarnations.scrub().await;
-        let saved = shared.layouts.saved.lock().await;
-        let (disk, layout) = (shared.env.disk.clone(), saved.clone());
-        let mend = move || {
-            if let Err(error @ Error::Corrupt(_)) = read_checked::<Layout>(&disk, LAYOUT_FILE) {
-                tracing::error!("{error}; writing it again");
-                let _ = write_checked(&disk, LAYOUT_FILE, &layout);
-            }
-        };
-        shared.env.tasks.blocking(mend).await;
+        let file = shared.layouts.file.clone();
+        shared.env.tasks.blocking(move || file.scrub()).await;
     }
 }

@@ -151,6 +151,14 @@ impl Log {
         self.0.layouts.at_least(version).await
     }
 
+    /// Syncs the current layout, unless the disk already has `version` or a later one. This blocks.
+    ///
+    /// A recovery without a log can use a store only together with a layout that is as new. So this must come before
+    /// a store syncs commits that are later than a change of layout.
+    pub fn sync_layout(&self, version: Commit) -> Result<()> {
+        self.0.layouts.save_unless_at(version)
+    }
+
     /// Says that `node` has the layout of this version, which is fetched from there if it is newer.
     pub fn hear_of_layout(&self, version: Commit, node: NodeId) {
         self.0.layouts.hear_of(version, node);

@@ -99,9 +99,11 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Tick, Trimmed> {
         loop {
             let batch = self.upstream.fetch(&self.shared, self.after).await?;
+            // The layout of these commits must be at hand when a store syncs them, since it is synced first.
+            let layout_version = batch.news.layout_version.min(batch.through);
             // Cutting a wider slice down needs to know which objects were hubs.
             let needs_hubs = batch.slices.iter().any(|slice| !self.range.covers(slice.shard));
-            let version = if needs_hubs { batch.news.layout_version } else { 0 };
+            let version = if needs_hubs { batch.news.layout_version } else { layout_version };
             let Ok(layout) = self.shared.layouts.at_least(version).await else { continue };
             let events = match narrow::events_for(self.range, &batch.slices, &layout.hubs) {
                 Ok(events) => events.ok_or(Trimmed)?,
@@ -114,7 +116,7 @@ impl Feed {
             return Ok(Tick {
                 through: batch.through,
                 events,
-                layout_version: batch.news.layout_version.min(batch.through),
+                layout_version,
                 is_current: batch.is_current(),
                 terms: batch.terms,
             });

@@ -66,8 +66,13 @@ pub(super) async fn copy_from(
     fetched?;
     // Opening checks the manifest, and that each file is the one that it lists.
     let (env, cache) = (shared.env.clone(), shared.cache.clone());
-    let open = move || ShardStore::open(&env, &folder.unfinished_path(), shard, &cache).map(|_| lent.commit);
-    shared.env.tasks.blocking(open).await
+    let open =
+        move || ShardStore::open(&env, &folder.unfinished_path(), shard, &cache).map(|it| it.lineage());
+    let layout_version = shared.env.tasks.blocking(open).await?.layout_version;
+    // That layout is synced before the folder gets its name.
+    shared.log.hear_of_layout(layout_version, lender);
+    shared.log.layout_at_least(layout_version).await?;
+    Ok(lent.commit)
 }
 
 async fn fetch_checkpoint(

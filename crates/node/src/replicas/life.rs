@@ -188,15 +188,21 @@ impl Shared {
     }
 
     async fn open(&self, folder: Folder) -> Result<Arc<ShardStore>> {
-        let (env, cache) = (self.env.clone(), self.cache.clone());
-        self.env.retry_io(move |_| folder.open(&env, &cache).map(Arc::new)).await
+        let (env, cache, log) = (self.env.clone(), self.cache.clone(), self.log.clone());
+        let open = move |_: &_| {
+            let (store, log) = (folder.open(&env, &cache)?, log.clone());
+            Ok(Arc::new(store.before_sync(move |lineage| log.sync_layout(lineage.layout_version))))
+        };
+        self.env.retry_io(open).await
     }
 
     /// Gives an unfinished folder its real name if it was `built`, and otherwise removes it.
     async fn finish(&self, folder: Folder, built: Result<()>) -> Result<()> {
-        let disk = self.env.disk.clone();
+        let (disk, log) = (self.env.disk.clone(), self.log.clone());
         let finish = move || {
-            let finished = built.and_then(|()| folder.finish(&disk));
+            // No store on the disk may be newer than the layout there.
+            let finished =
+                built.and_then(|()| log.sync_layout(Commit::MAX)).and_then(|()| folder.finish(&disk));
             finished.or_else(|error| disk.remove_dir(folder.unfinished_path()).and(Err(error)))
         };
         self.env.tasks.blocking(finish).await

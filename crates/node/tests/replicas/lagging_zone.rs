@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use hexad_log::LoadRecord;
 use hexad_model::{NodeId, Result};
+use hexad_node::load::Call;
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{PlacementOrder, ReplicaState};
@@ -135,6 +137,28 @@ fn a_shard_that_splits_is_kept_whole_while_its_zone_lags() {
 
         recover(&cluster, &ZONE);
         assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
+    });
+}
+
+/// Opening a load changes the layout in a way that is not saved at once. The survivor has no log to find it in.
+#[test]
+fn a_store_that_syncs_just_after_a_change_of_layout_can_be_recovered_without_a_log() {
+    for_each_seed(async |world| {
+        let mut config = forgetful(TestConfig::new(4));
+        config.settings.flush_interval = Duration::from_millis(20);
+        config.settings.voters_max = 3;
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 4, ..config }).await;
+        write(&cluster, 0..3).await;
+        let layout = cluster.layout();
+        let survivor = layout.placement.members().iter().find(|it| !it.voter).unwrap().id;
+
+        LoadRecord::Open { token: 1 }.answer(&cluster.node(1)).await.unwrap();
+        let commit = cluster.insert(1, &Vec::from_iter(written(3..4))).await.unwrap();
+        while cluster.node(survivor).status().replicas.iter().any(|it| it.durable < commit) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(recover(&cluster, &[survivor]).keeps_everything());
+        assert_eq!(start_and_read(&cluster, &[survivor]).await, written(0..4));
     });
 }
 
