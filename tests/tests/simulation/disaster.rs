@@ -96,6 +96,7 @@ impl Disaster<'_> {
         cluster.ids().into_iter().for_each(|id| world.crash(id));
         world.heal();
 
+        let undamaged = Vec::from_iter(survivors.iter().map(|&id| (id, world.disk(id).image())));
         let is_damaged = random.chance(0.4);
         let mut is_store_damaged = false;
         if is_damaged {
@@ -114,7 +115,18 @@ impl Disaster<'_> {
         tracing::info!(?remains, is_deposed, "the zone is all that is left");
         let mut plan = match planned {
             Ok(plan) => plan,
-            Err(error) => return self.judge_refusal(&remains, &error),
+            Err(error) => {
+                self.judge_refusal(&remains, &error)?;
+                // The damage must be all that is to blame, so the same folders without it have to keep every synced write.
+                undamaged.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+                return match reports(world, &survivors).and_then(|it| plan_for(&name, &it)) {
+                    Ok(plan) if plan.commit >= must_keep => Ok(()),
+                    other => Err(format!(
+                        "damage was blamed for a refusal, but without it the plan is {:?}",
+                        other.map(|plan| plan.commit)
+                    )),
+                };
+            }
         };
         let cut_short = random.choose(&survivors).map(|&id| (id, random.below(200)));
         if apply(world, &plan, &survivors, cut_short).is_err() {

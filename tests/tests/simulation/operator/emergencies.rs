@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hexad_model::{Commit, Error, NodeId};
+use hexad_model::{BUCKETS, Commit, Error, NodeId};
 use hexad_node::recovery::{Plan, Report};
 use hexad_node::{Node, ReplicaState, ResumeOptions};
 use hexad_runtime::sim::DiskImage;
@@ -194,14 +194,20 @@ impl Operator<'_> {
 
     /// The newest commit that these nodes have synced in a replica of every shard.
     fn synced_by(&self, ids: &[NodeId]) -> Commit {
-        let mut by_shard = BTreeMap::new();
+        let (mut by_shard, mut retired) = (BTreeMap::new(), BTreeMap::new());
         for node in ids.iter().filter_map(|&id| self.cluster.node(id).ok()) {
-            for replica in node.status().replicas.iter().filter(|it| it.state != ReplicaState::Retired) {
-                let durable = by_shard.entry(replica.shard).or_default();
+            for replica in node.status().replicas {
+                let shards =
+                    if replica.state == ReplicaState::Retired { &mut retired } else { &mut by_shard };
+                let durable: &mut Commit = shards.entry(replica.shard).or_default();
                 *durable = replica.durable.max(*durable);
             }
         }
-        by_shard.into_values().min().unwrap_or(0)
+        // A zone that is being retired has given some shards away, and has them only up to where they left.
+        let given_away = (0..BUCKETS as u16).filter(|&bucket| !by_shard.keys().any(|it| it.contains(bucket)));
+        let left_at =
+            |bucket| retired.iter().filter(|it| it.0.contains(bucket)).map(|it| *it.1).max().unwrap_or(0);
+        given_away.map(left_at).chain(by_shard.values().copied()).min().unwrap_or(0)
     }
 
     fn write_reports(&self, ids: &[NodeId]) -> Result<Vec<Report>, String> {

@@ -6,11 +6,13 @@
 mod loader;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use hexad_log::LoadId;
+use hexad_log::recovery::Entries;
 use hexad_model::{Commit, Error, Term};
 use hexad_node::recovery::Plan;
 use hexad_runtime::sim::World;
@@ -129,6 +131,7 @@ async fn lose_zones_and_recover(cluster: &Cluster) -> Result<(), String> {
 
     let plan = disaster::reports(world, &survivors).and_then(|reports| Plan::new(&reports));
     let plan = plan.map_err(|error| format!("a recovery was refused: {error}"))?;
+    let kept = Kept::read(cluster, &plan).map_err(|error| format!("a disk is unreadable: {error}"))?;
     disaster::apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
     cluster.count(
         if plan.keeps_everything() { "recoveries of everything" } else { "recoveries rolled back" },
@@ -138,17 +141,54 @@ async fn lose_zones_and_recover(cluster: &Cluster) -> Result<(), String> {
     cluster.ids().into_iter().for_each(|id| cluster.start(id));
     let loads = loads.take();
     for graph in ["g0", "g1"] {
-        check_graph(cluster, &Term::iri(&format!("{BASE}{graph}")), &loads, plan.commit).await?;
+        check_graph(cluster, &Term::iri(&format!("{BASE}{graph}")), &loads, &kept).await?;
     }
     Ok(())
 }
 
-/// The graph must be what the last load up to `kept` made it, or what a load of unknown fate would have.
+/// The history that a recovery keeps.
+#[derive(Debug)]
+struct Kept {
+    /// Up to this commit, it is the history that the clients were told of.
+    agreed: Commit,
+    /// The loads that commit after that, in order, in the last entries of a deposed leader. The cluster has given
+    /// those numbers to other commits, and no survivor can know it.
+    later_loads: Vec<LoadId>,
+}
+
+impl Kept {
+    /// Reads the logs of all nodes, the lost ones included, before the plan is applied.
+    fn read(cluster: &Cluster, plan: &Plan) -> Result<Self, Error> {
+        let mut logs = BTreeMap::new();
+        for id in cluster.ids() {
+            let report = hexad_log::recovery::inspect(&cluster.world.start(id).disk);
+            cluster.world.kill(id);
+            logs.extend(report?.entries.map(|entries| (id, entries)));
+        }
+        let is_overruled = |log: &&Entries| {
+            let term = log.terms.term_at(plan.commit);
+            // If the other log no longer holds that commit, its oldest entry speaks for it.
+            logs.values().any(|it| {
+                it.committed >= plan.commit && it.terms.term_at(plan.commit.max(it.trimmed_through)) > term
+            })
+        };
+        let Some(log) = logs.get(&plan.voter()).filter(|_| plan.replays_log()).filter(is_overruled) else {
+            return Ok(Self { agreed: plan.commit, later_loads: Vec::new() });
+        };
+        let agreed = log.committed.min(plan.commit);
+        let adoptions = log.adoptions.iter().filter(|it| (agreed + 1..=plan.commit).contains(&it.commit));
+        // A load adopts its dictionaries earlier, which changes no graph.
+        let commits = adoptions.filter(|it| it.files.iter().any(|file| !file.starts_with("terms")));
+        Ok(Self { agreed, later_loads: commits.map(|it| it.load).collect() })
+    }
+}
+
+/// The graph must be what the last load that is `kept` made it, or what a load of unknown fate would have.
 async fn check_graph(
     cluster: &Cluster,
     graph: &Term,
     loads: &[Rc<Load<'_>>],
-    kept: Commit,
+    kept: &Kept,
 ) -> Result<(), String> {
     let rows_of = |load: &Rc<Load<'_>>| -> Vec<String> {
         let rows =
@@ -156,10 +196,14 @@ async fn check_graph(
         rows.collect::<BTreeSet<_>>().into_iter().collect()
     };
     let loads = || loads.iter().filter(|load| load.graph == *graph);
-    let last =
-        loads().filter(|load| load.commit().is_some_and(|it| it <= kept)).max_by_key(|load| load.commit());
+    let last = loads()
+        .filter(|load| load.commit().is_some_and(|it| it <= kept.agreed))
+        .max_by_key(|load| load.commit());
     let mut possible = vec![last.map(rows_of).unwrap_or_default()];
     possible.extend(loads().filter(|load| !load.has_ended()).map(rows_of));
+    if let Some(later) = kept.later_loads.iter().rev().find_map(|&id| loads().find(|load| load.id == id)) {
+        possible = vec![rows_of(later)];
+    }
 
     let objects: BTreeSet<_> =
         loads().flat_map(|load| &load.triples).map(|it| it[2].as_ref().to_rdf().to_string()).collect();
@@ -177,7 +221,7 @@ async fn check_graph(
         possible.retain(|release| *release == rows);
         if possible.is_empty() {
             return Err(format!(
-                "after a recovery to commit {kept}, `{text:.80}` gives no whole release: {rows:?}"
+                "after a recovery of {kept:?}, `{text:.80}` gives no whole release: {rows:?}"
             ));
         }
     }
