@@ -274,6 +274,16 @@ impl Shared {
         }
     }
 
+    /// Takes a leader that a majority has confirmed in place of `known`, which was heard of before they were asked.
+    ///
+    /// That one can have had a higher term: a lone voter leads before its term is synced, and may then lose it.
+    pub fn correct_leader(&self, known: Option<(NodeId, u64)>, confirmed: News) {
+        let mut heard = self.leader.lock();
+        if let Some(leader) = confirmed.leader.filter(|_| *heard == known) {
+            *heard = Some((leader, confirmed.term));
+        }
+    }
+
     pub fn hear_from(&self, node: NodeId, news: News) {
         self.hear(news);
         self.layouts.hear_of(news.layout_version, node);

@@ -26,7 +26,7 @@ use super::detour::Confirm;
 use super::outage::{self, NO_LEADER, Standing};
 use crate::record::ReadPoint;
 use crate::state::majority;
-use crate::voter::messages::{Probe, ProbeReply, Surveying};
+use crate::voter::messages::{News, Probe, ProbeReply, Surveying};
 
 const ROUNDS_MAX: usize = 3;
 /// The other voters are asked too if the usual ones take this long.
@@ -133,7 +133,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
 
 async fn round(shared: &Shared) -> Result<ReadPoint> {
     let (started, incarnations) = (Instant::now(), &shared.incarnations);
-    let caller = incarnations.own();
+    let (caller, known_leader) = (incarnations.own(), shared.leader());
     // Any answer will do, however old, since all came after the start.
     let mut latest: BTreeMap<NodeId, Answer> = BTreeMap::new();
     let mut awaited: Vec<NodeId> = Vec::new();
@@ -168,12 +168,13 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
                     Ok(Ok(reply)) => incarnations.is_current(voter, &reply.incarnations),
                     _ => true,
                 });
-                if let Some((point, confirmers)) = confirmed(&latest) {
+                if let Some((news, confirmers)) = confirmed(&latest) {
+                    shared.correct_leader(known_leader, news);
                     incarnations.establish(caller);
                     *shared.reader.usual.lock() = confirmers;
                     *shared.reader.detour.lock() = None;
                     shared.contact.lock().note_confirmed(started);
-                    return Ok(point);
+                    return Ok(ReadPoint { commit: news.commit, layout_version: news.layout_version });
                 }
             }
             Some((voter, reply)) = detours.next() => {
@@ -211,8 +212,8 @@ fn go_between(shared: &Shared, latest: &BTreeMap<NodeId, Answer>, tried: &[NodeI
     untried.min_by_key(|&voter| zone_of(voter) == zone_of(me))
 }
 
-/// The leader's commit, and the majority that confirms it.
-fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(ReadPoint, Vec<NodeId>)> {
+/// The leader's news, and the majority that confirms its commit.
+fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(News, Vec<NodeId>)> {
     latest.iter().find_map(|(&leader, reply)| {
         let Ok(Ok(ProbeReply { news, leads: Some(voters), .. })) = reply else { return None };
         let backs =
@@ -220,8 +221,7 @@ fn confirmed(latest: &BTreeMap<NodeId, Answer>) -> Option<(ReadPoint, Vec<NodeId
         let mut backers: Vec<NodeId> = voters.iter().copied().filter(backs).collect();
         backers.sort_by_key(|&voter| voter != leader);
         backers.truncate(majority(voters.len()));
-        let point = ReadPoint { commit: news.commit, layout_version: news.layout_version };
-        (backers.len() == majority(voters.len())).then_some((point, backers))
+        (backers.len() == majority(voters.len())).then_some((*news, backers))
     })
 }
 
