@@ -44,7 +44,7 @@ impl Node {
         env.retry_io(crate::recovery::make_final).await?;
         let log_config = LogConfig {
             known_commit: identity.known_commit,
-            is_folder_new: !identity.has_joined,
+            is_folder_new: !identity.has_joined && !identity.is_original,
             // Until the node has heard of its zone's recovery point.
             keep_entries_after: 0,
             ..LogConfig::new(identity.founding.placement()?)

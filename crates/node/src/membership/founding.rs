@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use hexad_model::{Epoch, Error, NodeId, RandomId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use super::{Bootstrap, Founding, Identity};
 use crate::initial_placement;
 
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(30);
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An error names no more nodes than this.
 const NAMED_NODES_MAX: usize = 10;
 
@@ -27,6 +29,16 @@ impl Message for Found {
     const NAME: &'static str = "node.found";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Epoch;
+}
+
+/// Tells a node with an empty folder of a cluster that is about to be founded.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Announce(pub Epoch);
+
+impl Message for Announce {
+    const NAME: &'static str = "node.announce";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
+    type Reply = ();
 }
 
 fn already_founded(node: NodeId, epoch: Epoch) -> Error {
@@ -109,7 +121,10 @@ impl Bootstrap {
         let shards = initial_placement(&config.founders, config.shards, config.copies)?.shards().len();
         let founding = Founding { members: config.founders.clone(), shards, copies: config.copies };
         let epoch = Epoch::first(RandomId(self.env().random.u128()));
-        self.claim(Identity::new(config, epoch, founding, 0)).await?;
+        // A node that misses this still joins. Its folder is only treated with more caution until it has.
+        let announce = |seed| timeout(ANNOUNCE_TIMEOUT, self.env().net.call(seed, Announce(epoch)));
+        join_all(self.other_seeds().into_iter().map(announce)).await;
+        self.claim(Identity { is_original: true, ..Identity::new(config, epoch, founding, 0) }).await?;
         tracing::info!("founded {epoch}");
         Ok(epoch)
     }

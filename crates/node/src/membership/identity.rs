@@ -50,6 +50,9 @@ pub struct Identity {
     pub known_commit: Commit,
     /// Whether the commit log has confirmed, in this epoch, that the node is a member.
     pub has_joined: bool,
+    /// Whether this folder was in place when the cluster was founded. However empty it is, it then cannot be standing
+    /// in for a disk that holds commits.
+    pub is_original: bool,
     /// After a recovery, the other nodes that the configuration listed when this folder first started. It does not
     /// wait to hear from them.
     pub given_up: Vec<NodeId>,
@@ -74,6 +77,7 @@ impl Identity {
             zone: config.me.zone.clone(),
             known_commit,
             has_joined: false,
+            is_original: false,
             given_up: Vec::new(),
             founding,
         }
@@ -147,6 +151,7 @@ impl Identity {
             &self.zone,
             self.known_commit,
             self.has_joined,
+            self.is_original,
             &self.given_up,
             &self.founding,
         );
@@ -217,7 +222,7 @@ impl Identity {
 
     /// What the folder's identity becomes when a recovery has rewritten it.
     pub(crate) fn recovered_into(self, epoch: Epoch) -> Self {
-        Self { epoch, known_commit: 0, has_joined: false, ..self }
+        Self { epoch, known_commit: 0, has_joined: false, is_original: false, ..self }
     }
 }
 

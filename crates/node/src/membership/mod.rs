@@ -24,13 +24,13 @@ use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
 use hexad_log::Log;
-use hexad_model::{Error, Layout, Result};
+use hexad_model::{Epoch, Error, Layout, Result};
 use hexad_runtime::Env;
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::discovery::{AskAddress, AskFounding, AskPresence, Census};
-use self::founding::Found;
+use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
 pub use self::identity::{Founding, Identity};
 pub(crate) use self::resumption::{FILE as RESUMPTIONS_FILE, Resumption, read as read_resumptions};
@@ -49,6 +49,8 @@ struct Shared {
     identity: SetOnce<Identity>,
     /// Held while the empty folder is being given an identity, whether by founding or by joining.
     claiming: Mutex<()>,
+    /// The cluster that this process was last told is about to be founded.
+    announced: parking_lot::Mutex<Option<Epoch>>,
     /// Set once the node runs.
     log: OnceLock<Log>,
     /// Why the node cannot start yet.
@@ -73,6 +75,7 @@ impl Bootstrap {
             started: Instant::now(),
             identity: SetOnce::new(),
             claiming: Mutex::default(),
+            announced: parking_lot::Mutex::default(),
             log: OnceLock::new(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
@@ -145,6 +148,11 @@ impl Bootstrap {
             ready(Ok(layout.and_then(|it| Some(it.placement.member(from)?.peer_address.clone()))))
         });
         let this = self.clone();
+        net.handle(move |_, Announce(epoch)| {
+            *this.0.announced.lock() = Some(epoch);
+            ready(Ok(()))
+        });
+        let this = self.clone();
         net.handle(move |_, Found| {
             let this = this.clone();
             async move { this.found_here().await }
@@ -176,7 +184,9 @@ impl Bootstrap {
         let founding = self.ask_founding(member, epoch).await?;
         let _claiming = self.0.claiming.lock().await;
         if self.0.identity.get().is_none() {
-            self.claim(Identity::new(&self.0.config, epoch, founding, census.newest_commit(epoch))).await?;
+            let identity = Identity::new(&self.0.config, epoch, founding, census.newest_commit(epoch));
+            let is_original = *self.0.announced.lock() == Some(epoch);
+            self.claim(Identity { is_original, ..identity }).await?;
             tracing::info!(through = member, "joining {epoch}");
         }
         Ok(())

@@ -54,15 +54,16 @@ impl Bootstrap {
                 }
             }
         };
-        node.arrival.get_or_init(|| arrival);
         let mut identity = node.identity().clone();
         if !identity.has_joined {
             (identity.known_commit, identity.has_joined) = (arrival.commit, true);
             while let Err(error) = self.save(identity.clone()).await {
                 tracing::warn!(%error, "cannot note that this node has joined");
-                sleep(LOG_TIMEOUT).await;
+                sleep(self.discovery_pause()).await;
             }
         }
+        // Only now may it be given a vote. Before, a restart would make it look like a voter that has lost its disk.
+        node.arrival.get_or_init(|| arrival);
         self.scrub_identity(identity).await
     }
 

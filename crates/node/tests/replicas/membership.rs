@@ -323,6 +323,61 @@ fn a_voter_that_lagged_does_not_go_on_with_two_whose_disks_are_unmounted() {
 }
 
 #[test]
+fn a_founder_that_never_got_an_entry_is_not_taken_for_one_that_has_lost_its_disk() {
+    for_each_seed(async |world| {
+        let config = TestConfig::new(3);
+        let nodes = [1, 2, 3].map(|id| Bootstrap::new(world.start(id), config.node(id)));
+        let _starting =
+            nodes.clone().map(|node| node.env().tasks.clone().spawn(async move { node.start().await }));
+        sleep(Duration::from_secs(1)).await;
+        nodes[0].found().await.unwrap();
+        while !world.disk(3).files().iter().any(|file| file == "identity.copy") {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let only_identity = world.disk(3).image();
+        sleep(LONG).await;
+
+        // Node 3 is as if it had been down since its first moment, and node 2 loses its disk.
+        (1..=3).for_each(|id| world.crash(id));
+        world.disk(3).restore(&only_identity);
+        world.disk(2).wipe();
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 3, "first").await.unwrap();
+    });
+}
+
+#[test]
+fn a_new_node_gets_no_vote_before_its_folder_says_that_it_has_joined() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
+        let node = cluster.restart(2).await.unwrap();
+        world.disk(2).fail_syncs(true);
+        sleep(LONG).await;
+        assert!(!node.status().can_vote && cluster.layout().placement.voters().count() == 1);
+        world.disk(2).fail_syncs(false);
+        cluster.wait_until("it votes", || cluster.layout().placement.voters().count() == 2).await;
+    });
+}
+
+#[test]
+fn a_node_that_heard_of_a_term_which_the_only_voter_then_lost_can_still_write() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { zones: 1, ..TestConfig::new(2) };
+        config.settings.voters_max = 1;
+        let cluster = TestCluster::start_with(world, config).await;
+        world.crash(1);
+        cluster.restart(1).await.unwrap();
+        world.disk(1).fail_syncs(true);
+        write(&cluster, 2, "unsynced").await.unwrap_err();
+        world.crash(1);
+        world.disk(1).fail_syncs(false);
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        write(&cluster, 2, "later").await.unwrap();
+    });
+}
+
+#[test]
 fn a_write_on_one_voter_is_kept_when_the_other_two_come_back_as_older_copies() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 3).await;
