@@ -226,6 +226,11 @@ impl Log {
         &self.0
     }
 
+    /// Why this node's voter cannot write to its disk, if it has one that cannot.
+    pub fn disk_problem(&self) -> Option<String> {
+        self.0.voter.lock().as_ref()?.view.borrow().disk_problem.clone()
+    }
+
     pub fn status(&self) -> LogStatus {
         let (leader, voter) = (self.0.leader(), self.0.voter().ok());
         let is_in_touch = self.0.contact.lock().is_in_touch();

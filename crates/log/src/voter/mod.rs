@@ -92,6 +92,8 @@ pub(crate) struct View {
     pub is_alone: bool,
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
+    /// Why it cannot write its log.
+    pub disk_problem: Option<String>,
     pub problem: Option<String>,
     /// Why it will not vote, if its last conclusive survey found that commits may be missing.
     pub missing_commits: Option<String>,
@@ -353,6 +355,7 @@ impl Voter {
                 && (hears_leader || self.leader.is_some())
                 && self.syncs.busy_ticks() < FRESH_TICKS
                 && raft.raft_log.committed >= self.abstention.leader_commit,
+            disk_problem: self.disk_problem(),
             problem: self.disk_problem().or_else(|| self.abstention.problem.clone()),
             missing_commits: self.abstention.problem.clone().filter(|_| !self.abstention.is_over()),
         };

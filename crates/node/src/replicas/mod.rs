@@ -162,7 +162,8 @@ impl Replicas {
     /// How long a writer should wait for this shard's sake. An error if it cannot take writes at all.
     pub(crate) fn writers_pause(&self, shard: ShardId) -> Result<Duration> {
         let Some(replica) = self.0.replica(shard) else { return Ok(Duration::ZERO) };
-        if let Some(problem) = replica.problem() {
+        // The log is on the same disk, and often meets its failure before the replica's next flush does.
+        if let Some(problem) = replica.problem().or_else(|| self.0.log.disk_problem()) {
             return Err(self.0.cannot_serve(shard, problem));
         }
         let backlog = replica.store().map_or(0, |store| store.flush_backlog()) as u32;
