@@ -118,6 +118,34 @@ With [incarnations](incarnations.md), 5,600 new seeds were run over the six test
 An earlier run of the cold starts from 202000 found 202156, and 202786, in which the same race left two voters of three.
 All these seeds pass now, but so they would after any change of timing. The evidence is that each cause has a test of its own, in `crates/node/tests/replicas/membership.rs`.
 
+### Seeds 500000 to 510000
+
+These were run at e5fb20b, and 26 that failed were traced. All 26 pass with the changes below on top of that commit. But the changes shift the timing, so the evidence is
+in the tests of each cause. Those of the first four rows were seen to fail without their fixes.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 502233, 504474, 508023 | A layout that differed only in replicas or loads was saved up to 250 ms late, and a store synced in between. A zone without a log then had no layout for its newest commit. In 502233 it went back 34 commits, to a shard from before a split. In the other two, that hid the real reason for a refusal. | A store has the layout synced before its own manifest. Saving it before each commit is applied would have been simpler, but would stop reads on a full disk. |
+| 500305, 501746, 504046, 504157, 505572, 507613, 508123, 508131, 508472 | All end alike, and those that we traced began so: a founding voter was down from the cluster's first second, before any entry reached it, and later another zone lost a disk. Both counted as emptied, so the log waited for `hexad recover`. | The coordinator announces the cluster's id before it founds it. A folder that heard this is the original, and never counts as emptied. We rejected "it knew of no commit when it joined", which is also true of a stand-in that joins through a member that lags. |
+| 500448 | The same, with a new node that got a vote while its disk could not note that it had joined. | It can have a vote only after that note. |
+| 503167 | A lone voter led in a term that it never synced, and restarted into a lower one. Nodes that had heard of the higher term put it on every write, which the leader ignored for ever. | A leader that a majority confirms replaces the one that was known before. |
+| 506516 | In a cluster of one zone, a load committed with its files only on a replica that was being built. That was called off, and the acknowledged load was gone. | The serving replicas must hold the files by themselves, in two zones if they span two. |
+
+With the new timing, `full_or_failing_disks_refuse_writes_serve_reads_and_recover` failed too. Two nodes had met their full disks in the log but not yet in their replicas, and the leader had
+not heard of it, so a write was left in doubt. A replica now refuses writes as soon as its node's log cannot be written.
+
+In three cases the judge was wrong, and has been replaced:
+
+- **502603, 506298, 508730.** The surviving zone was being retired and had given a shard away. The judge took the least commit of the shards that were left, and so demanded writes that the zone
+  did not hold. The command had warned of the loss. A shard that has left now counts up to where it left.
+- **509777.** The graph was a whole release. The survivor, a deposed leader, held that load's commit as entry 476, and the client had been told 493 by the next leader. No survivor can know that.
+  The judge now reads the logs, and *requires* the release that such entries commit. So a recovery from a deposed leader can bring in a load that was later aborted, as it can any write that was in doubt.
+- **502535, 503069, 507494, 507819, 509673.** A shard's only real store was damaged, and beside it lay one that had never synced a commit. The judge demanded a recovery to commit 0, which would drop every write.
+  It now accepts the refusal there. In return every refusal must pass a new check: with the damage undone, the same folders must give a plan that keeps every synced write.
+
+**Not mended: 501417 and 508996.** In a cluster of one zone, a shard moves to a node that runs on a stand-in folder, and splits there. The operator then puts that node's own disk back, which takes away the only replica.
+Queries that need it fail explicitly. In 508996 another node still held the shard from before the split, but a half is derived only from a parent on the same disk. These two pass now by timing alone.
+
 ## Can it fail?
 
 `tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:
