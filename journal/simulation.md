@@ -143,8 +143,14 @@ In three cases the judge was wrong, and has been replaced:
 - **502535, 503069, 507494, 507819, 509673.** A shard's only real store was damaged, and beside it lay one that had never synced a commit. The judge demanded a recovery to commit 0, which would drop every write.
   It now accepts the refusal there. In return every refusal must pass a new check: with the damage undone, the same folders must give a plan that keeps every synced write.
 
-**Not mended: 501417 and 508996.** In a cluster of one zone, a shard moves to a node that runs on a stand-in folder, and splits there. The operator then puts that node's own disk back, which takes away the only replica.
-Queries that need it fail explicitly. In 508996 another node still held the shard from before the split, but a half is derived only from a parent on the same disk. These two pass now by timing alone.
+**501417 and 508996.** In a cluster of one zone, a shard moves to a node that runs on a stand-in folder, and splits there. The operator then puts that node's own disk back, which takes away the only replica.
+In both seeds the first node still held the shard from before the split, but a half was derived only from a parent on the same disk. An only replica that no peer can lend now asks every member for a parent, copies it,
+cuts its half out, and follows the log from there. With that change on e5fb20b, both seeds reach the same point and pass by this path. The operator has still removed an only copy. If the parent has been deleted by then,
+or the log has been trimmed past it, the shard stays out of service, and queries that need it fail explicitly.
+
+**Another way to mend the founders' case** was tried: every founding voter writes the founding commit for itself, and none votes until all have it. The nine seeds passed with it too, though with another timing.
+It needs no message and no field in the identity, but one voter's full disk holds the founding up. It would also close a gap that the announcement leaves, and that is **not mended**: a founder that restarts between
+the announcement and joining is not marked as the original. If it then goes down again before its first entry, and another zone loses a disk, the log waits for `hexad recover`. No seed has shown that.
 
 ## Can it fail?
 
