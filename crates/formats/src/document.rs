@@ -196,8 +196,22 @@ impl Document {
 /// Whether a block ends inside a statement. Only a document's last block can end without a line break.
 fn is_cut_off(block: &[u8]) -> bool {
     let last_line = &block[memchr::memrchr2(b'\n', b'\r', block).map_or(0, |line_break| line_break + 1)..];
-    !last_line.trim_ascii_end().ends_with(b".")
-        && NQuadsParser::new().for_slice(last_line).any(|quad| quad.is_err())
+    !ends_with_final_dot(last_line) && NQuadsParser::new().for_slice(last_line).any(|quad| quad.is_err())
+}
+
+/// Whether a line ends with a dot that is not inside an IRI or a string.
+fn ends_with_final_dot(line: &[u8]) -> bool {
+    let (mut bytes, mut closer) = (line.iter(), None);
+    while let Some(&byte) = bytes.next() {
+        match (closer, byte) {
+            (None, b'<') => closer = Some(b'>'),
+            (None, b'"') => closer = Some(b'"'),
+            (Some(b'"'), b'\\') => _ = bytes.next(),
+            _ if closer == Some(byte) => closer = None,
+            _ => {}
+        }
+    }
+    closer.is_none() && line.trim_ascii_end().ends_with(b".")
 }
 
 /// Puts a document's prefix before the labels of its blank nodes, and escapes all but their ASCII letters, digits

@@ -11,6 +11,7 @@ use hexad_model::{Error, Result};
 use json_event_parser::{JsonEvent, SliceJsonParser};
 use oxiri::Iri;
 
+use super::departures::Departures;
 use super::pieces::{DEPTH_MAX, Piece};
 use crate::RemoteContext;
 use crate::meter::Meter;
@@ -42,12 +43,12 @@ pub(super) struct Cost {
 }
 
 /// Unlike the usual trees of JSON, it keeps keys that are repeated, as the library does.
-enum Json {
+pub(super) enum Json {
     String(String),
     Array(Vec<Json>),
     Object(Vec<(String, Json)>),
-    /// A number, a boolean or null, and the length of its text.
-    Other(usize),
+    /// A number, a boolean or null, and the text of a number.
+    Other(String),
 }
 
 impl Json {
@@ -82,8 +83,8 @@ impl Json {
                 Self::Object(members)
             }
             JsonEvent::String(text) => Self::String(text.into_owned()),
-            JsonEvent::Number(text) => Self::Other(text.len()),
-            _ => Self::Other(0),
+            JsonEvent::Number(text) => Self::Other(text.into_owned()),
+            _ => Self::Other(String::new()),
         })
     }
 }
@@ -126,6 +127,7 @@ struct Term {
 struct Contexts<'a, 'm> {
     remote: &'a mut RemoteContexts,
     meter: &'a mut Meter<'m>,
+    departures: &'a mut Departures,
     /// The memory for the trees of the piece and of the remote contexts so far.
     tree_bytes: usize,
     terms: HashMap<String, Term>,
@@ -176,7 +178,7 @@ impl Contexts<'_, '_> {
                     applications = applications.saturating_add(more);
                 }
             }
-            Json::Other(bytes) => self.text_bytes += bytes,
+            Json::Other(text) => self.text_bytes += text.len(),
         }
         Ok(applications)
     }
@@ -199,6 +201,7 @@ impl Contexts<'_, '_> {
         self.url_bytes = self.url_bytes.max(document.url.len());
         let unreadable = |problem| Error::Invalid(format!("the context {url} is not JSON: {problem}"));
         let tree = Json::parse(&document.text).map_err(unreadable)?;
+        self.departures.note(&tree, false);
         // Contexts may refer to each other.
         self.applications_of_remote.insert(url.clone(), 0);
         let applications = self.find(&tree, Iri::parse(document.url.clone()).ok().as_ref(), depth + 1)?;
@@ -214,7 +217,7 @@ impl Contexts<'_, '_> {
         base: Option<&Iri<String>>,
         depth: usize,
     ) -> Result<usize> {
-        self.count(name, &Json::Other(0));
+        self.count(name, &Json::Other(String::new()));
         let mut applications = 0_usize;
         self.note_string(name, name);
         match definition {
@@ -249,7 +252,7 @@ impl Contexts<'_, '_> {
         self.text_bytes += key.len();
         match value {
             Json::String(text) => self.text_bytes += text.len(),
-            Json::Other(bytes) => self.text_bytes += bytes,
+            Json::Other(text) => self.text_bytes += text.len(),
             Json::Array(items) => items.iter().for_each(|item| self.count("", item)),
             Json::Object(members) => members.iter().for_each(|(key, value)| self.count(key, value)),
         }
@@ -378,11 +381,12 @@ impl Data {
     }
 }
 
-/// Also fetches the remote contexts that the piece names.
+/// Also fetches the remote contexts that the piece names, and checks the piece for `departures`.
 pub(super) fn of(
     piece: &Piece,
     base: Option<&Iri<String>>,
     remote: &mut RemoteContexts,
+    departures: &mut Departures,
     meter: &mut Meter<'_>,
 ) -> Result<Cost> {
     let tree_bytes = TREE_BYTES_PER_BYTE * piece.text.len();
@@ -392,6 +396,7 @@ pub(super) fn of(
     let mut contexts = Contexts {
         remote,
         meter,
+        departures,
         tree_bytes,
         terms: HashMap::new(),
         applications_of_remote: HashMap::new(),
@@ -401,6 +406,8 @@ pub(super) fn of(
         relative_bytes: 0,
     };
     let mut data = Data { applications: contexts.find(&tree, base, 0)?, ..Data::default() };
+    contexts.departures.note(&tree, false);
+    contexts.departures.check_piece(&tree).map_err(|problem| piece.error(problem))?;
     let mut known = HashMap::new();
     for name in contexts.terms.keys() {
         let too_deep = || {

@@ -7,6 +7,7 @@
 //! The specification drops a triple with an invalid IRI without a word. Here that is an error, as in the other syntaxes.
 
 mod cost;
+mod departures;
 mod pieces;
 
 use std::io::Read;
@@ -18,6 +19,7 @@ use oxjsonld::{JsonLdParser, JsonLdRemoteDocument};
 use oxrdf::{BlankNodeRef, Quad};
 
 use self::cost::RemoteContexts;
+use self::departures::Departures;
 use self::pieces::Piece;
 use crate::document::{check_quad, parts_of};
 use crate::meter::Meter;
@@ -26,11 +28,13 @@ pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, mut meter: Meter<
     let mut remote = RemoteContexts::default();
     let (mut has_quads, mut is_plain_json) = (false, false);
     pieces::cut(text, &mut meter, |piece, meter| {
-        let cost = cost::of(piece, base.as_ref(), &mut remote, meter)?;
+        let mut departures = Departures::default();
+        base.iter().for_each(|base| departures.note_base(base));
+        let cost = cost::of(piece, base.as_ref(), &mut remote, &mut departures, meter)?;
         meter.work(cost.work_bytes)?;
         meter.hold_briefly(cost.memory_bytes)?;
         is_plain_json |= cost.is_plain_json;
-        has_quads |= parse(piece, base.as_ref(), &remote, meter)?;
+        has_quads |= parse(piece, base.as_ref(), &remote, &departures, meter)?;
         Ok(cost.context_bytes)
     })?;
     if is_plain_json && !has_quads {
@@ -47,6 +51,7 @@ fn parse(
     piece: &Piece,
     base: Option<&Iri<String>>,
     remote: &RemoteContexts,
+    departures: &Departures,
     meter: &mut Meter<'_>,
 ) -> Result<bool> {
     // The library's lenient mode shows the invalid terms. But it also gives what is under a key that no context maps,
@@ -63,6 +68,7 @@ fn parse(
     for_each_quad(JsonLdParser::new(), piece, base, remote, |quad| {
         let (triple, graph) = parts_of(quad);
         has_quads = true;
+        departures.check_quad(quad).map_err(|problem| piece.error(problem))?;
         match check_quad(triple, graph) {
             Ok(()) => meter.emit(triple, graph),
             Err(_) if has_left_out => Ok(()),

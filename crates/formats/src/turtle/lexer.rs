@@ -4,6 +4,7 @@ use std::io::Read;
 
 use hexad_model::{Error, Result, is_xml_name_part, is_xml_name_start};
 
+use super::structure::StructureWatch;
 use crate::document::BYTE_ORDER_MARK;
 use crate::meter::Meter;
 
@@ -73,14 +74,23 @@ pub(super) struct Lexer<'a, R> {
     pub token: Token,
     pub text: String,
     pub position: Position,
+    /// Where the current token begins in the buffer.
+    token_start: usize,
+    /// Whether the current token begins its line or its statement.
+    is_first: bool,
+    /// Only a lenient reader has one.
+    pub watch: Option<StructureWatch>,
 }
 
 impl<'a, R: Read> Lexer<'a, R> {
     /// Starts at the first token.
-    pub fn new(reader: R, meter: Meter<'a>) -> Result<Self> {
+    pub fn new(reader: R, has_graphs: bool, meter: Meter<'a>) -> Result<Self> {
         let position = Position { line: 1, column: 1 };
         let mut lexer = Self {
             reader,
+            watch: meter.is_lenient().then(|| StructureWatch::new(has_graphs)),
+            token_start: 0,
+            is_first: true,
             meter,
             buffer: Vec::new(),
             counted_bytes: 0,
@@ -101,6 +111,10 @@ impl<'a, R: Read> Lexer<'a, R> {
 
     /// Moves to the next token. Bad syntax is a token too, so that the parser can go on after it.
     pub fn advance(&mut self) -> Result<()> {
+        if let Some(watch) = &mut self.watch {
+            watch.pass(self.token, &self.buffer[self.token_start..self.offset], self.is_first);
+            self.is_first = false;
+        }
         self.skip_space()?;
         self.position = self.next_position;
         loop {
@@ -121,9 +135,15 @@ impl<'a, R: Read> Lexer<'a, R> {
             } else {
                 self.next_position.pass(bytes);
             }
-            (self.token, self.offset) = (token, self.offset + length);
+            (self.token, self.token_start, self.offset) = (token, self.offset, self.offset + length);
             return Ok(());
         }
+    }
+
+    /// Makes the current token the first of a statement.
+    pub fn begin_statement(&mut self) {
+        self.is_first = true;
+        self.watch.as_mut().map(StructureWatch::take);
     }
 
     fn skip_space(&mut self) -> Result<()> {
@@ -137,9 +157,9 @@ impl<'a, R: Read> Lexer<'a, R> {
                 }
                 Some(b'\n') => {
                     self.next_position = Position { line: self.next_position.line + 1, column: 0 };
-                    is_in_comment = false;
+                    (is_in_comment, self.is_first) = (false, true);
                 }
-                Some(b'\r') => is_in_comment = false,
+                Some(b'\r') => (is_in_comment, self.is_first) = (false, true),
                 Some(b'#') => is_in_comment = true,
                 Some(b' ' | b'\t') => {}
                 Some(_) if is_in_comment => {}

@@ -8,6 +8,7 @@
 //! An error that could change the meaning of what follows, as in a directive or a graph's braces, always ends the reading.
 
 mod lexer;
+mod structure;
 
 use std::collections::HashMap;
 use std::fmt::Write;
@@ -19,6 +20,7 @@ use oxrdf::NamedNodeRef;
 use oxrdf::vocab::{rdf, xsd};
 
 use self::lexer::{Lexer, Position, Token};
+use self::structure::StructureWatch;
 use crate::meter::Meter;
 use crate::plain::is_plain_iri;
 
@@ -106,7 +108,7 @@ pub(crate) fn read(
 ) -> Result<()> {
     let mut parser = Parser {
         held_back: meter.is_lenient().then(TermList::default),
-        lexer: Lexer::new(text, meter)?,
+        lexer: Lexer::new(text, has_graphs, meter)?,
         has_graphs,
         base,
         prefixes: HashMap::new(),
@@ -120,6 +122,7 @@ pub(crate) fn read(
     };
     while parser.lexer.token != Token::End || parser.graph.is_some() {
         if !parser.directive()? {
+            parser.lexer.begin_statement();
             let (start, first) = (parser.lexer.position, parser.lexer.token);
             parser.statement().or_else(|error| parser.skip_statement(start, first, error))?;
         }
@@ -410,10 +413,13 @@ impl<R: Read> Parser<'_, R> {
         make_room(&mut self.lexer.meter, &mut self.longest_node_bytes, node_bytes)
     }
 
-    /// Marks `node` as invalid, or fails if the reader is not lenient.
+    /// Marks `node` as invalid, or fails if the reader is not lenient or the token may have swallowed a directive.
     fn note_problem(&mut self, problem: Option<Error>) -> Result<()> {
+        let may_go_on = |watch: &StructureWatch| !watch.hides_structure(self.lexer.text.as_bytes());
         match problem {
-            Some(problem) if self.held_back.is_none() => return Err(self.lexer.position.error(problem)),
+            Some(problem) if !self.lexer.watch.as_ref().is_some_and(may_go_on) => {
+                return Err(self.lexer.position.error(problem));
+            }
             problem => self.node.problem = problem.map(|problem| problem.to_string()),
         }
         Ok(())
@@ -469,7 +475,7 @@ impl<R: Read> Parser<'_, R> {
             // The document is cut off, or skipping would lose a graph's name or a directive. A closing brace outside
             // any graph means that the triples before it were taken for those of the default graph.
             let is_brace = self.is_at(b'{') || self.has_graphs && self.is_at(b'}');
-            if self.lexer.token == Token::End || is_brace || self.may_be_in_directive(first) {
+            if self.lexer.token == Token::End || is_brace || first == Token::AtWord {
                 return Err(error);
             }
             self.lexer.advance()?;
@@ -481,24 +487,11 @@ impl<R: Read> Parser<'_, R> {
             _ => message.clone(),
         };
         self.take(b'.')?;
-        if self.is_at(b'{') {
-            // What was skipped may have been this graph's name.
+        if self.is_at(b'{') || self.lexer.watch.as_mut().is_some_and(StructureWatch::take) {
+            // What was skipped may have been this graph's name, or held a directive.
             return Err(error);
         }
         self.lexer.meter.leave_out(Position { line: *line, column: *column }.error(message))
-    }
-
-    /// Whether the current token of a bad statement that began with `first` shows a directive, even a misspelt one.
-    fn may_be_in_directive(&self, first: Token) -> bool {
-        let text = &self.lexer.text;
-        match (first, self.lexer.token) {
-            (Token::AtWord, _) => true,
-            (Token::Word, Token::PrefixedName { colon }) => colon + 1 == text.len(),
-            (_, Token::AtWord | Token::Word) => {
-                ["prefix", "base"].iter().any(|it| it.eq_ignore_ascii_case(text))
-            }
-            _ => false,
-        }
     }
 
     fn is_at(&self, punctuation: u8) -> bool {

@@ -2,7 +2,7 @@
 
 use oxrdfio::{JsonLdProfileSet, RdfFormat, RdfParser};
 
-use crate::{BASE, canonical, read};
+use crate::{BASE, canonical, read, read_leniently};
 
 pub const JSON_LD: RdfFormat = RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() };
 
@@ -91,5 +91,33 @@ fn a_document_that_is_cut_off_is_refused_and_one_that_is_edited_gives_valid_term
             edited[position] = *byte;
             let _ = read(JSON_LD, edited);
         }
+    }
+}
+
+#[test]
+fn what_the_library_would_read_wrongly_is_refused() {
+    let type_map = |node: &str| {
+        let context = r#"{"@vocab": "e:", "is": "@type", "m": {"@container": "@type"}, "T": {"@context": {"p": "f:p"}}}"#;
+        format!(r#"{{"@context": {context}, "m": {{"T": {node}}}}}"#)
+    };
+    for (text, reason) in [
+        (r#"{"@context": {"@base": "http://a/b/../c/"}, "@id": "../../s", "e:p": 1}"#.into(), "a base"),
+        (r#"{"@id": "//a/b/../s", "e:p": 1}"#.into(), "begins with //"),
+        (r#"{"e:p": 100000000000000000001}"#.into(), "21 digits"),
+        (r#"{"e:p": -0.015e22}"#.into(), "21 digits"),
+        (type_map(r#"{"q": {"p": 1}}"#), "type map"),
+        (type_map(r#"[{"is": "p"}]"#), "type map"),
+    ] {
+        for refusal in [read(JSON_LD, &text).unwrap_err(), read_leniently(JSON_LD, &text).unwrap_err()] {
+            assert!(refusal.to_string().contains(reason), "{text}: {refusal}");
+        }
+    }
+    for (text, expected) in [
+        (r#"{"@context": {"@base": "../c/"}, "@id": "./s", "e:p": "//a/../b"}"#.into(), "<http://b/c/s>"),
+        (r#"{"e:p": 99999999999999999999}"#.into(), r#""99999999999999999999""#),
+        (r#"{"e:p": 1e21, "unmapped": 1e20}"#.into(), "1.0E21"),
+        (type_map(r#"{"p": [1, {"@id": "e:o"}]}"#), "<f:p> <e:o>"),
+    ] {
+        assert!(read(JSON_LD, &text).unwrap().concat().contains(expected), "{text}");
     }
 }

@@ -34,7 +34,13 @@ fn a_bad_line_of_n_triples_costs_only_itself() {
 
 #[test]
 fn n_triples_that_are_cut_off_inside_a_line_are_refused() {
-    for rest in [&b"<e:s> <e:p>"[..], b"<e:s> <e:p> \"cu", b"<e:s> <e:p> \"\xc3"] {
+    for rest in [
+        &b"<e:s> <e:p>"[..],
+        b"<e:s> <e:p> \"cu",
+        b"<e:s> <e:p> \"\xc3",
+        b"<e:s> <http://www.",
+        b"<e:s> <e:p> \"A \\\" sentence.",
+    ] {
         assert!(read_leniently(RdfFormat::NTriples, [b"<e:s> <e:p> <e:1> .\n", rest].concat()).is_err());
     }
     check(RdfFormat::NTriples, "<e:s> <e:p> <e:1> .\n<e:s> <e:p> <e:a b> .", 1, &[2]);
@@ -82,9 +88,27 @@ fn an_error_that_could_change_what_follows_is_never_passed_over() {
         "PREFIX : <e:> PREFX : <f:> :s :p 1 . :s :p 2 .",
         "@prefix : <e:> . GRAPH :g. { :s :p :o }",
         "@bse <http://e/> . <s> <p> <o> .",
+        "BSE <http://e/> <s> <p> 1 . <s> <p> 2 .",
+        "<s> <p> 1 \nBSE <http://e/> <s> <p> 1 . <s> <p> 2 .",
+        "<s> <p> 'no dot' \n@base <http://e/> . <s> <p> 2 .",
+        "@prefix : <e:> . :s :p 'no dot' @prefix : <f:> . :s :p 2 .",
+        "PREFIX x: <e:>\nPREFIXx: <f:>\nx:s x:p 1 . x:s x:p 2 .",
+        "<s> <p> 'open . @base <http://e/> .\n<s> <p> 2 .",
+        "<s> <p> <open . @base <http://e/> .\n<s> <p> 2 .",
+        "PREFIX x: <e:> <s> <p> '''open .\nPREFIX x: <f:>\n<s> <p> '''x . x:s x:p 2 .",
+        "<e:g> { <s> <p> 'open . } <e:h> { <s> <p> 1 .\n<s> <p> 2 . }",
     ] {
         assert!(read_leniently(RdfFormat::TriG, text).is_err(), "{text}");
     }
+}
+
+#[test]
+fn text_that_only_resembles_a_directive_costs_no_more_than_its_statement() {
+    let text = "BASE <e:> <e:s> <e:p> <e:1> .
+        <e:s> <e:p> 'the base', <e:{a}/{b}> ;
+            a <e:C> ; label <e:o> .
+        <e:s> <e:p> <e:2> .";
+    check(RdfFormat::TriG, text, 2, &[2, 3]);
 }
 
 #[test]

@@ -1,0 +1,190 @@
+//! Refuses the documents for which the library would give other triples than the specification does.
+//!
+//! Contexts are not processed here, so what any context of a piece says of a term is taken to hold in all of it.
+//! That may refuse a document which the library would read correctly, but never the other way round.
+
+use std::collections::HashSet;
+
+use hexad_model::TermParts;
+use oxrdf::{Quad, TermRef};
+
+use super::cost::Json;
+use crate::document::parts_of;
+
+/// What the contexts and the data of one piece hold that the library may read wrongly.
+#[derive(Default)]
+pub(super) struct Departures {
+    /// The terms whose container is `@type`.
+    type_maps: HashSet<String>,
+    /// The terms that have a context of their own.
+    scoped_terms: HashSet<String>,
+    type_aliases: HashSet<String>,
+    base_with_dots: Option<String>,
+    has_host_with_dots: bool,
+    has_number_of_21_digits: bool,
+}
+
+impl Departures {
+    /// Notes the IRI against which references may be resolved.
+    pub fn note_base(&mut self, base: &str) {
+        let folder = before_query(base).rsplit_once('/').map_or("", |(folder, _)| folder);
+        if has_dot_segment(folder) {
+            self.base_with_dots = Some(base.to_owned());
+        }
+    }
+
+    /// Notes all of a piece, or of a remote context.
+    pub fn note(&mut self, json: &Json, is_in_context: bool) {
+        match json {
+            Json::String(text) => self.note_reference(text),
+            Json::Other(text) => self.has_number_of_21_digits |= is_whole_with_21_digits(text),
+            Json::Array(items) => items.iter().for_each(|item| self.note(item, is_in_context)),
+            Json::Object(members) => {
+                for (key, value) in members {
+                    if is_in_context {
+                        self.note_definition(key, value);
+                    }
+                    self.note_reference(key);
+                    self.note(value, is_in_context || key == "@context");
+                }
+            }
+        }
+    }
+
+    fn note_reference(&mut self, text: &str) {
+        self.has_host_with_dots |= text.starts_with("//") && has_dot_segment(text);
+    }
+
+    fn note_definition(&mut self, name: &str, definition: &Json) {
+        match definition {
+            // The library does remove the dot segments of a base that is only a path.
+            Json::String(base) if name == "@base" && (base.contains(':') || base.starts_with("//")) => {
+                self.note_base(base);
+            }
+            Json::Object(members) => {
+                for (key, value) in members {
+                    let terms = match key.as_str() {
+                        "@container" if says_type(value) => &mut self.type_maps,
+                        "@id" if says_type(value) => &mut self.type_aliases,
+                        "@context" => &mut self.scoped_terms,
+                        _ => continue,
+                    };
+                    terms.insert(name.to_owned());
+                }
+            }
+            _ if says_type(definition) => _ = self.type_aliases.insert(name.to_owned()),
+            _ => {}
+        }
+    }
+
+    /// Checks a piece, once it and its remote contexts have been noted.
+    pub fn check_piece(&self, piece: &Json) -> Result<(), String> {
+        if let Some(base) = &self.base_with_dots {
+            return Err(format!(
+                "in JSON-LD, hexad needs a base without . and .. segments, unlike {base:.200}"
+            ));
+        }
+        if self.type_maps.is_empty() { Ok(()) } else { self.check_type_maps(piece, false) }
+    }
+
+    /// The library treats a type map's key as one more `@type` of the node. So the key's context does not reach nested
+    /// nodes, and does not come before the node's own context and types.
+    fn check_type_maps(&self, json: &Json, is_type_map: bool) -> Result<(), String> {
+        match json {
+            Json::Array(items) => items.iter().try_for_each(|item| self.check_type_maps(item, false)),
+            Json::Object(members) => {
+                for (key, value) in members.iter().filter(|(key, _)| key != "@context") {
+                    if is_type_map && self.scoped_terms.contains(key) && !self.is_flat(value) {
+                        return Err(format!(
+                            "hexad cannot apply the context of {key:.200}, as a type map's key, to a node that has \
+                             nested nodes, types or a context; expand the document first"
+                        ));
+                    }
+                    self.check_type_maps(value, self.type_maps.contains(key))?;
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether these nodes have only values and references, and neither types nor a context.
+    fn is_flat(&self, nodes: &Json) -> bool {
+        match nodes {
+            Json::Array(items) => items.iter().all(|item| self.is_flat(item)),
+            Json::Object(members) => members.iter().all(|(key, value)| {
+                key != "@context" && key != "@type" && !self.type_aliases.contains(key) && is_leaf(value)
+            }),
+            _ => true,
+        }
+    }
+
+    /// Checks a quad that the library gave. Only here is it known whether a string was an IRI, or a number a literal.
+    pub fn check_quad(&self, quad: &Quad) -> Result<(), String> {
+        if self.has_host_with_dots
+            && let Some(iri) = iris_of(quad).find(|iri| has_dot_segment(iri))
+        {
+            return Err(format!(
+                "in JSON-LD, hexad needs a reference that begins with // to have no . or .. segment, unlike {iri:.200}"
+            ));
+        }
+        match quad.object.as_ref() {
+            TermRef::Literal(literal) if self.has_number_of_21_digits && literal.value().ends_with("E20") => {
+                Err(format!(
+                    "in JSON-LD, hexad needs a whole number of 21 digits, such as {:.200}, to be a string with a @type",
+                    literal.value()
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn iris_of(quad: &Quad) -> impl Iterator<Item = &str> {
+    let (triple, graph) = parts_of(quad);
+    triple.into_iter().chain(graph).filter_map(|term| match term {
+        TermParts::Iri(iri) | TermParts::Typed { datatype: iri, .. } => Some(iri),
+        _ => None,
+    })
+}
+
+fn says_type(json: &Json) -> bool {
+    match json {
+        Json::String(text) => text == "@type",
+        Json::Array(items) => items.iter().any(says_type),
+        _ => false,
+    }
+}
+
+/// Whether these are values or bare references, which a type's context reaches even if it does not propagate.
+fn is_leaf(json: &Json) -> bool {
+    match json {
+        Json::Array(items) => items.iter().all(is_leaf),
+        Json::Object(members) => {
+            members.iter().any(|(key, _)| key == "@value") || members.iter().all(|(key, _)| key == "@id")
+        }
+        _ => true,
+    }
+}
+
+fn before_query(iri: &str) -> &str {
+    &iri[..iri.find(['?', '#']).unwrap_or(iri.len())]
+}
+
+fn has_dot_segment(iri: &str) -> bool {
+    let iri = before_query(iri);
+    let after_scheme = iri.split_once(':').filter(|(scheme, _)| !scheme.contains('/'));
+    after_scheme.map_or(iri, |(_, rest)| rest).split('/').any(|segment| matches!(segment, "." | ".."))
+}
+
+/// The specification makes a whole number below 10^21 an integer, and the library only one below 10^20.
+/// No double of that size has a fraction.
+fn is_whole_with_21_digits(number: &str) -> bool {
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let mantissa = mantissa.trim_start_matches('-');
+    let point = mantissa.find('.').unwrap_or(mantissa.len());
+    let Some(zeros) = mantissa.bytes().filter(|&byte| byte != b'.').position(|byte| byte != b'0') else {
+        return false;
+    };
+    exponent.parse::<i64>() == Ok(21 + zeros as i64 - point as i64)
+}
