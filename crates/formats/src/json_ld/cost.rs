@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
-use json_event_parser::{JsonEvent, SliceJsonParser};
+use json_event_parser::{JsonEvent, SliceJsonParser, WriterJsonSerializer};
 use oxiri::Iri;
 
 use super::departures::Departures;
@@ -47,7 +47,7 @@ pub(super) enum Json {
     String(String),
     Array(Vec<Json>),
     Object(Vec<(String, Json)>),
-    /// A number, a boolean or null, and the text of a number.
+    /// A number, a boolean or null, as it is written.
     Other(String),
 }
 
@@ -84,8 +84,30 @@ impl Json {
             }
             JsonEvent::String(text) => Self::String(text.into_owned()),
             JsonEvent::Number(text) => Self::Other(text.into_owned()),
-            _ => Self::Other(String::new()),
+            JsonEvent::Boolean(value) => Self::Other(value.to_string()),
+            _ => Self::Other("null".into()),
         })
+    }
+
+    fn write(&self, out: &mut WriterJsonSerializer<Vec<u8>>) -> std::io::Result<()> {
+        match self {
+            Self::String(text) => out.serialize_event(JsonEvent::String(text.into())),
+            // A number's text is written unchanged, so this serves for booleans and null too.
+            Self::Other(text) => out.serialize_event(JsonEvent::Number(text.into())),
+            Self::Array(items) => {
+                out.serialize_event(JsonEvent::StartArray)?;
+                items.iter().try_for_each(|item| item.write(out))?;
+                out.serialize_event(JsonEvent::EndArray)
+            }
+            Self::Object(members) => {
+                out.serialize_event(JsonEvent::StartObject)?;
+                for (key, value) in members {
+                    out.serialize_event(JsonEvent::ObjectKey(key.into()))?;
+                    value.write(out)?;
+                }
+                out.serialize_event(JsonEvent::EndObject)
+            }
+        }
     }
 }
 
@@ -381,9 +403,9 @@ impl Data {
     }
 }
 
-/// Also fetches the remote contexts that the piece names, and checks the piece for `departures`.
+/// Also fetches the remote contexts that the piece names, checks the piece for `departures`, and removes its unmapped keys.
 pub(super) fn of(
-    piece: &Piece,
+    piece: &mut Piece,
     base: Option<&Iri<String>>,
     remote: &mut RemoteContexts,
     departures: &mut Departures,
@@ -391,7 +413,7 @@ pub(super) fn of(
 ) -> Result<Cost> {
     let tree_bytes = TREE_BYTES_PER_BYTE * piece.text.len();
     meter.hold_briefly(tree_bytes)?;
-    let tree = Json::parse(&piece.text).map_err(|problem| piece.error(problem))?;
+    let mut tree = Json::parse(&piece.text).map_err(|problem| piece.error(problem))?;
     let base_bytes = base.map_or(0, |base| base.as_str().len());
     let mut contexts = Contexts {
         remote,
@@ -418,6 +440,11 @@ pub(super) fn of(
         expand(&contexts.terms, name, 0, &mut known).ok_or_else(too_deep)?;
     }
     data.add(&tree, Place::default(), &contexts.terms, &known);
+    if contexts.departures.keys.remove_unmapped(&mut tree) {
+        let mut text = WriterJsonSerializer::new(Vec::new());
+        tree.write(&mut text)?;
+        piece.text = text.finish()?;
+    }
 
     // On the way to any value, at most two contexts are applied for each level, and a few for remote ones.
     let nested_applications = data.applications.min(2 * data.depth + REMOTE_DEPTH_MAX);

@@ -9,11 +9,13 @@ use hexad_model::TermParts;
 use oxrdf::{Quad, TermRef};
 
 use super::cost::Json;
+use super::unmapped::Keys;
 use crate::document::parts_of;
 
 /// What the contexts and the data of one piece hold that the library may read wrongly.
 #[derive(Default)]
 pub(super) struct Departures {
+    pub keys: Keys,
     /// The terms whose container is `@type`.
     type_maps: HashSet<String>,
     /// The terms that have a context of their own.
@@ -56,6 +58,7 @@ impl Departures {
     }
 
     fn note_definition(&mut self, name: &str, definition: &Json) {
+        self.keys.define(name, definition);
         match definition {
             // The library does remove the dot segments of a base that is only a path.
             Json::String(base) if name == "@base" && (base.contains(':') || base.starts_with("//")) => {

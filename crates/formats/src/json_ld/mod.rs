@@ -9,6 +9,7 @@
 mod cost;
 mod departures;
 mod pieces;
+mod unmapped;
 
 use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -58,11 +59,18 @@ fn parse(
     // which is not part of the graph. So it only finds the problems, and the strict mode then gives the quads.
     let mut has_left_out = false;
     for_each_quad(JsonLdParser::new().lenient(), piece, base, remote, |quad| match check_written(quad) {
-        Err(problem) if quad.predicate.as_str().contains(':') => {
+        _ if !quad.predicate.as_str().contains(':') => {
+            departures
+                .keys
+                .check_unmapped(quad.predicate.as_str())
+                .map_err(|problem| piece.error(problem))?;
+            meter.work(quad.predicate.as_str().len())
+        }
+        Err(problem) => {
             has_left_out = true;
             meter.leave_out(piece.error(problem))
         }
-        _ => meter.work(quad.predicate.as_str().len()),
+        Ok(()) => meter.work(quad.predicate.as_str().len()),
     })?;
     let mut has_quads = has_left_out;
     for_each_quad(JsonLdParser::new(), piece, base, remote, |quad| {

@@ -170,7 +170,7 @@ struct Cutter<F> {
     take_piece: F,
 }
 
-impl<F: FnMut(&Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
+impl<F: FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
     /// Reads the members of an array. Whenever more than `kept_bytes` are pending they are given out, and then it is
     /// true that they were.
     fn read_array(
@@ -219,9 +219,9 @@ impl<F: FnMut(&Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
                 true => &[b"{", &self.header.text, comma, br#""@graph":["#, &members.text, b"]}"],
                 false => &[b"[", &members.text, b"]"],
             };
-            let piece = Piece { text: parts.concat(), lines: members.lines };
+            let mut piece = Piece { text: parts.concat(), lines: members.lines };
             // Each piece has its contexts processed again, so it should be no smaller than they are.
-            self.piece_bytes = PIECE_BYTES.max((self.take_piece)(&piece, meter)? / 4);
+            self.piece_bytes = PIECE_BYTES.max((self.take_piece)(&mut piece, meter)? / 4);
             meter.release(Members::COPIES * members.text.len());
         }
         Ok(())
@@ -249,9 +249,9 @@ impl<F: FnMut(&Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
             can_be_cut &= matches!(key, Key::Context | Key::Id);
         }
         if self.pending.is_empty() {
-            let piece =
+            let mut piece =
                 Piece { text: [b"{", &*self.header.text, b"}"].concat(), lines: [first_line, tokens.line] };
-            return (self.take_piece)(&piece, meter).map(drop);
+            return (self.take_piece)(&mut piece, meter).map(drop);
         }
         if !can_be_cut {
             self.piece_bytes = usize::MAX;
@@ -264,7 +264,7 @@ impl<F: FnMut(&Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
 pub(super) fn cut(
     reader: impl Read,
     meter: &mut Meter<'_>,
-    take_piece: impl FnMut(&Piece, &mut Meter<'_>) -> Result<usize>,
+    take_piece: impl FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>,
 ) -> Result<()> {
     let parser = LowLevelJsonParser::new().with_max_stack_size(DEPTH_MAX);
     let mut tokens = Tokenizer {

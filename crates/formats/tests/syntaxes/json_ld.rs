@@ -121,3 +121,20 @@ fn what_the_library_would_read_wrongly_is_refused() {
         assert!(read(JSON_LD, &text).unwrap().concat().contains(expected), "{text}");
     }
 }
+
+#[test]
+fn a_key_that_no_context_maps_adds_nothing_and_moves_nothing() {
+    for text in [
+        r#"{"@id": "e:s", "e:p": "x", "u": {"@id": "e:o", "@type": "e:T"}}"#,
+        r#"{"@id": "e:s", "e:p": "x", "u": {"@list": [true, null]}}"#,
+        r#"{"version": 1, "@graph": [{"@id": "e:s", "e:p": "x"}]}"#,
+        r#"{"e:q": null, "@graph": [{"@id": "e:s", "e:p": "x"}]}"#,
+        r#"{"@context": {"p": {"@id": "e:p", "@container": "@index"}}, "@id": "e:s", "p": {"u": "x"}, "u": 1}"#,
+    ] {
+        assert_eq!(read(JSON_LD, text).unwrap(), [r#"<e:s> <e:p> "x""#], "{text}");
+    }
+    let literal = r#"{"e:p": {"@type": "@json", "@value": {"u": [true, null]}}, "u": 1}"#;
+    assert!(read(JSON_LD, literal).unwrap()[0].contains(r#"{\"u\":[true,null]}"#));
+    let partly_mapped = r#"{"e:p": {"@context": {"@vocab": "e:"}, "u": 1}, "u": {"@type": "e:T"}}"#;
+    assert!(read(JSON_LD, partly_mapped).unwrap_err().to_string().contains("only in a part"));
+}
