@@ -22,7 +22,10 @@ pub(crate) fn ids_of<'a>(
     let mut call = IdsOf { shard, at, terms: TermList::default() };
     while let Some(term) = terms.next() {
         call.terms.push(term);
-        if call.terms.size_bytes() >= BATCH_BYTES || terms.peek().is_none() {
+        if call.terms.size_bytes() >= BATCH_BYTES
+            || call.terms.len() == IdsOf::TERMS_MAX
+            || terms.peek().is_none()
+        {
             ids.extend(cluster.ask_shard(shard, &call)?);
             call.terms.clear();
         }

@@ -159,6 +159,12 @@ impl ShardCounters {
         Self { shard, values: places.map(|(kind, bucket)| value(kind, bucket)).collect() }
     }
 
+    /// Whether it has exactly one number for each place. One that a client sent may have any amount.
+    pub fn is_well_formed(&self) -> bool {
+        usize::from(self.shard.end) <= hexad_model::BUCKETS
+            && self.values.len() == (self.shard.start..self.shard.end).len() * TermKind::ALL.len()
+    }
+
     /// The greatest of the numbers.
     pub fn max(&self) -> u64 {
         self.values.iter().copied().max().unwrap_or(0)

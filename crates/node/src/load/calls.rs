@@ -23,6 +23,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const PATH: &'static str;
     /// After this long the client asks another node.
     const TIMEOUT: Duration = Duration::from_secs(5);
+    /// The memory for each byte of a call: itself, what it is decoded into, and the answer.
+    const BYTES_PER_CALL_BYTE: usize = 3;
     /// The memory that answering takes, beside the call itself.
     const WORKING_BYTES: usize = 0;
     type Reply: Serialize + DeserializeOwned + Send;
@@ -32,6 +34,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
 
 impl Call for LoadRecord {
     const PATH: &'static str = "/load/log";
+    /// An empty name is one byte long, and is decoded into a whole `String`.
+    const BYTES_PER_CALL_BYTE: usize = 32;
     type Reply = LoadOutcome;
 
     async fn answer(self, node: &Node) -> Result<LoadOutcome> {
@@ -167,12 +171,19 @@ impl Call for QuadsAfter {
 pub struct IdsOf {
     pub shard: ShardId,
     pub at: Commit,
+    #[serde(deserialize_with = "super::decode::terms_to_look_up")]
     pub terms: TermList,
+}
+
+impl IdsOf {
+    /// The most terms that one call may have.
+    pub const TERMS_MAX: usize = 8192;
 }
 
 impl Call for IdsOf {
     const PATH: &'static str = "/load/ids";
     const TIMEOUT: Duration = Duration::from_secs(15);
+    const WORKING_BYTES: usize = 128 * Self::TERMS_MAX;
     type Reply = Vec<Option<Id>>;
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {

@@ -15,6 +15,7 @@
 
 mod calls;
 pub mod confined;
+mod decode;
 mod janitor;
 mod small;
 mod staging;

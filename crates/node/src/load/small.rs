@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Call;
+use super::decode::at_most;
 use crate::{Node, WriteRequest};
 
 /// Inserts quads in one commit. Repeating it gives the same commit, and changes nothing more.
@@ -19,8 +20,10 @@ pub struct WriteQuads {
     pub key: u128,
     /// The graph that is cleared first.
     pub replaced_graph: Option<Term>,
+    #[serde(deserialize_with = "at_most::<_, _, { 4 * WriteQuads::QUADS_MAX }>")]
     pub terms: Vec<Term>,
     /// The positions in `terms` of each triple, and of its graph unless that is the default one.
+    #[serde(deserialize_with = "at_most::<_, _, { WriteQuads::QUADS_MAX }>")]
     pub quads: Vec<([u32; 3], Option<u32>)>,
 }
 
@@ -38,9 +41,6 @@ impl WriteQuads {
     }
 
     fn into_request(self, deadline: Instant) -> Result<WriteRequest> {
-        if self.quads.len() > Self::QUADS_MAX || self.terms.len() > 4 * Self::QUADS_MAX {
-            return Err(Error::Invalid("too many quads for one write".into()));
-        }
         let mut request = WriteRequest::new(deadline);
         request.key = Some(IdempotencyKey::new(format!("load {:032x}", self.key), 0));
         let mut id_of = |term: &Term| check_term(term.as_ref()).map(|()| request.terms.id(term.as_ref()));

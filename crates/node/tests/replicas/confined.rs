@@ -108,6 +108,11 @@ fn a_confined_client_cannot_reach_other_loads_or_graphs() {
         assert_refused(
             own.step(LoadStep::ReserveIds(ShardCounters::new(ShardId::ALL, |_, _| 1 << 30))).await,
         );
+        // A step goes into every voter's log, so it may be no larger than an honest one.
+        let no_shard = ShardId { start: 0, end: u16::MAX };
+        assert_refused(own.step(LoadStep::ReserveIds(ShardCounters::new(no_shard, |_, _| 0))).await);
+        let long_name = (format!("terms{}", "a".repeat(1 << 16)), Vec::new());
+        assert_refused(own.step(LoadStep::AdoptTerms(staged(&[&long_name]))).await);
         own.step(LoadStep::PinHubs(vec![other_graph])).await.unwrap();
         assert_eq!(cluster.layout().hubs.iter().len(), 0);
 

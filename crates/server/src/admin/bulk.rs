@@ -22,9 +22,6 @@ use tokio::time::timeout;
 use crate::access::Client;
 use crate::{Problem, Server};
 
-/// Memory for each byte of a call: itself, what it is decoded into, and the answer.
-const BYTES_PER_CALL_BYTE: usize = 3;
-
 const FILES_PATH: &str = "/load/files/{load}/{start}/{end}/{name}";
 /// The load, the start and the end of the shard, and the file's name.
 type FilePath = Path<(LoadId, Bucket, Bucket, String)>;
@@ -114,7 +111,7 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
     check_addressee(server, headers)?;
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {
-        let needed_bytes = size_bytes.saturating_mul(BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
+        let needed_bytes = size_bytes.saturating_mul(C::BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
         let memory = &server.node.env().memory;
         let pool = if needed_bytes <= memory.limit(Pool::Client) / 2 { Pool::Client } else { Pool::Query };
         let _room = memory.reserve(pool, needed_bytes).await?;

@@ -38,7 +38,8 @@ impl ListKind {
 
     pub(super) fn of_name(name: &str) -> Result<Self> {
         let mut kinds = Order::ALL.into_iter().map(Self::Triples).chain([Self::Terms]);
-        let kind = kinds.find(|kind| name.starts_with(&kind.prefix()));
+        let kind = kinds
+            .find(|kind| name.strip_prefix(&kind.prefix()).is_some_and(|hash| hash.len() == 2 * HASH_BYTES));
         kind.ok_or_else(|| Error::Invalid(format!("{name:.100?} is not the name of a list")))
     }
 }

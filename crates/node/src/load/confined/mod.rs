@@ -150,7 +150,11 @@ fn needs_admin() -> Error {
 async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> Result<LoadStep> {
     Ok(match step {
         LoadStep::KeepAlive | LoadStep::StartTerms(_) | LoadStep::Abort => step,
-        LoadStep::ReserveIds(ref counts) if counts.max() <= TERMS_PER_BUCKET_MAX => step,
+        LoadStep::ReserveIds(ref counts)
+            if counts.is_well_formed() && counts.max() <= TERMS_PER_BUCKET_MAX =>
+        {
+            step
+        }
         LoadStep::ClearAtCommit(cleared) if cleared == graph => step,
         // A term is a hub for ever and in every graph. The replicas find the true ones from their own counts.
         LoadStep::PinHubs(_) => LoadStep::PinHubs(Vec::new()),
