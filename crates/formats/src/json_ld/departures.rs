@@ -18,6 +18,12 @@ pub(super) struct Departures {
     pub keys: Keys,
     /// The terms whose container is `@type`.
     type_maps: HashSet<String>,
+    /// Likewise for `@id`, `@list` and `@graph`.
+    id_maps: HashSet<String>,
+    list_terms: HashSet<String>,
+    graph_terms: HashSet<String>,
+    /// A term that is reversed either outside its own context or inside it.
+    self_reversing_term: Option<String>,
     /// The terms that have a context of their own.
     scoped_terms: HashSet<String>,
     type_aliases: HashSet<String>,
@@ -64,18 +70,26 @@ impl Departures {
             Json::String(base) if name == "@base" && (base.contains(':') || base.starts_with("//")) => {
                 self.note_base(base);
             }
-            Json::Object(members) => {
-                for (key, value) in members {
-                    let terms = match key.as_str() {
-                        "@container" if says_type(value) => &mut self.type_maps,
-                        "@id" if says_type(value) => &mut self.type_aliases,
-                        "@context" => &mut self.scoped_terms,
-                        _ => continue,
-                    };
-                    terms.insert(name.to_owned());
+            Json::Object(_) => {
+                let says = |key, keyword| member(definition, key).is_some_and(|it| names(it, keyword));
+                let context = member(definition, "@context");
+                for (terms, belongs) in [
+                    (&mut self.type_maps, says("@container", "@type")),
+                    (&mut self.id_maps, says("@container", "@id")),
+                    (&mut self.list_terms, says("@container", "@list")),
+                    (&mut self.graph_terms, says("@container", "@graph")),
+                    (&mut self.type_aliases, says("@id", "@type")),
+                    (&mut self.scoped_terms, context.is_some()),
+                ] {
+                    terms.extend(belongs.then(|| name.to_owned()));
+                }
+                let is_reversed = |definition| member(definition, "@reverse").is_some();
+                let mut inner = context.into_iter().flat_map(items).filter_map(|it| member(it, name));
+                if inner.any(|inner| is_reversed(inner) != is_reversed(definition)) {
+                    self.self_reversing_term = Some(name.to_owned());
                 }
             }
-            _ if says_type(definition) => _ = self.type_aliases.insert(name.to_owned()),
+            _ if names(definition, "@type") => _ = self.type_aliases.insert(name.to_owned()),
             _ => {}
         }
     }
@@ -87,23 +101,51 @@ impl Departures {
                 "in JSON-LD, hexad needs a base without . and .. segments, unlike {base:.200}"
             ));
         }
-        if self.type_maps.is_empty() { Ok(()) } else { self.check_type_maps(piece, false) }
+        if let Some(term) = &self.self_reversing_term {
+            return Err(format!(
+                "hexad cannot follow a term whose own context reverses it, as {term:.200} does"
+            ));
+        }
+        self.check_containers(piece, false)
     }
 
-    /// The library treats a type map's key as one more `@type` of the node. So the key's context does not reach nested
-    /// nodes, and does not come before the node's own context and types.
-    fn check_type_maps(&self, json: &Json, is_type_map: bool) -> Result<(), String> {
+    /// Refuses a value that does not have the shape of its term's container, where the library misreads that.
+    fn check_shape(&self, term: &str, value: &Json) -> Result<(), String> {
+        let is_object = |json: &Json| matches!(json, Json::Object(_));
+        let is_scalar = |json: &Json| matches!(json, Json::String(_) | Json::Other(_)) && !is_null(json);
+        let shape = match value {
+            Json::Array(items)
+                if items.iter().any(is_object)
+                    && (self.id_maps.contains(term) || self.type_maps.contains(term)) =>
+            {
+                "a map, and not an array of nodes"
+            }
+            _ if self.list_terms.contains(term)
+                && (member(value, "@set").is_some() || member(value, "@value").is_some_and(is_null)) =>
+            {
+                "a list, and not a @set or a null @value"
+            }
+            _ if self.graph_terms.contains(term) && items(value).iter().any(is_scalar) => "made of nodes",
+            _ => return Ok(()),
+        };
+        Err(format!("because of its @container, hexad needs the value of {term:.200} to be {shape}"))
+    }
+
+    fn check_containers(&self, json: &Json, is_type_map: bool) -> Result<(), String> {
         match json {
-            Json::Array(items) => items.iter().try_for_each(|item| self.check_type_maps(item, false)),
+            Json::Array(items) => items.iter().try_for_each(|item| self.check_containers(item, false)),
             Json::Object(members) => {
                 for (key, value) in members.iter().filter(|(key, _)| key != "@context") {
+                    self.check_shape(key, value)?;
+                    // The library treats a type map's key as one more `@type` of the node. So the key's context
+                    // does not reach nested nodes, and does not come before the node's own context and types.
                     if is_type_map && self.scoped_terms.contains(key) && !self.is_flat(value) {
                         return Err(format!(
                             "hexad cannot apply the context of {key:.200}, as a type map's key, to a node that has \
                              nested nodes, types or a context; expand the document first"
                         ));
                     }
-                    self.check_type_maps(value, self.type_maps.contains(key))?;
+                    self.check_containers(value, self.type_maps.contains(key))?;
                 }
                 Ok(())
             }
@@ -151,12 +193,22 @@ fn iris_of(quad: &Quad) -> impl Iterator<Item = &str> {
     })
 }
 
-fn says_type(json: &Json) -> bool {
-    match json {
-        Json::String(text) => text == "@type",
-        Json::Array(items) => items.iter().any(says_type),
-        _ => false,
-    }
+/// The items of an array, or any other value alone.
+fn items(json: &Json) -> &[Json] {
+    if let Json::Array(items) = json { items } else { std::slice::from_ref(json) }
+}
+
+fn member<'a>(json: &'a Json, name: &str) -> Option<&'a Json> {
+    let Json::Object(members) = json else { return None };
+    members.iter().find(|(key, _)| key == name).map(|(_, value)| value)
+}
+
+fn names(json: &Json, keyword: &str) -> bool {
+    items(json).iter().any(|item| matches!(item, Json::String(text) if text == keyword))
+}
+
+fn is_null(json: &Json) -> bool {
+    matches!(json, Json::Other(text) if text == "null")
 }
 
 /// Whether these are values or bare references, which a type's context reaches even if it does not propagate.

@@ -100,6 +100,9 @@ fn what_the_library_would_read_wrongly_is_refused() {
         let context = r#"{"@vocab": "e:", "is": "@type", "m": {"@container": "@type"}, "T": {"@context": {"p": "f:p"}}}"#;
         format!(r#"{{"@context": {context}, "m": {{"T": {node}}}}}"#)
     };
+    let container = |kind: &str, value: &str| {
+        format!(r#"{{"@context": {{"p": {{"@id": "e:p", "@container": "{kind}"}}}}, "p": {value}}}"#)
+    };
     for (text, reason) in [
         (r#"{"@context": {"@base": "http://a/b/../c/"}, "@id": "../../s", "e:p": 1}"#.into(), "a base"),
         (r#"{"@id": "//a/b/../s", "e:p": 1}"#.into(), "begins with //"),
@@ -107,12 +110,18 @@ fn what_the_library_would_read_wrongly_is_refused() {
         (r#"{"e:p": -0.015e22}"#.into(), "21 digits"),
         (type_map(r#"{"q": {"p": 1}}"#), "type map"),
         (type_map(r#"[{"is": "p"}]"#), "type map"),
+        (container("@id", r#"[{"@id": "e:o", "e:q": {"e:r": 1}}]"#), "a map"),
+        (container("@type", r#"[{"@id": "e:o"}]"#), "a map"),
+        (container("@list", r#"{"@set": [1]}"#), "a list"),
+        (container("@graph", "1"), "nodes"),
+        (r#"{"@context": {"p": {"@reverse": "e:p", "@context": {"p": "e:p"}}}, "p": {}}"#.into(), "reverses"),
     ] {
         for refusal in [read(JSON_LD, &text).unwrap_err(), read_leniently(JSON_LD, &text).unwrap_err()] {
             assert!(refusal.to_string().contains(reason), "{text}: {refusal}");
         }
     }
     for (text, expected) in [
+        (container("@id", r#"{"e:o": [{"e:q": 1}]}"#), "<e:o> <e:q>"),
         (r#"{"@context": {"@base": "../c/"}, "@id": "./s", "e:p": "//a/../b"}"#.into(), "<http://b/c/s>"),
         (r#"{"e:p": 99999999999999999999}"#.into(), r#""99999999999999999999""#),
         (r#"{"e:p": 1e21, "unmapped": 1e20}"#.into(), "1.0E21"),

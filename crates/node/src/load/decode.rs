@@ -57,31 +57,3 @@ pub(super) fn terms_to_look_up<'de, D: Deserializer<'de>>(decoder: D) -> Result<
     }
     Ok(terms)
 }
-
-#[cfg(test)]
-mod tests {
-    use hexad_model::{ShardId, Term};
-    use serde::Serialize;
-    use serde::de::DeserializeOwned;
-
-    use super::*;
-    use crate::load::WriteQuads;
-
-    fn decodes<T: DeserializeOwned>(call: impl Serialize) -> bool {
-        postcard::from_bytes::<T>(&postcard::to_stdvec(&call).unwrap()).is_ok()
-    }
-
-    #[test]
-    fn a_call_that_would_grow_as_it_is_decoded_or_answered_is_refused() {
-        let lookup = |ends: Vec<u32>| decodes::<IdsOf>((ShardId { start: 0, end: 1 }, 0_u64, "<a:<b:", ends));
-        assert!(lookup(vec![3, 6]) && lookup(vec![0; IdsOf::TERMS_MAX]));
-        assert!(!lookup(vec![6, 0, 6]) && !lookup(vec![7]) && !lookup(vec![0; IdsOf::TERMS_MAX + 1]));
-
-        let write = |terms, quads| {
-            let (terms, quads) = (vec![Term::iri(""); terms], vec![([0; 3], None); quads]);
-            decodes::<WriteQuads>(WriteQuads { key: 0, replaced_graph: None, terms, quads })
-        };
-        assert!(write(4 * WriteQuads::QUADS_MAX, WriteQuads::QUADS_MAX));
-        assert!(!write(4 * WriteQuads::QUADS_MAX + 1, 1) && !write(1, WriteQuads::QUADS_MAX + 1));
-    }
-}

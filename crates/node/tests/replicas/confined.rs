@@ -7,7 +7,7 @@ use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged
 use hexad_model::{Error, Id, Order, Result, ShardId, Term, TermKind, TermRef};
 use hexad_node::Node;
 use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
-use hexad_node::load::{Call, WriteQuads};
+use hexad_node::load::{Call, IdsOf, WriteQuads};
 use hexad_node::testing::{TestCluster, count_rows};
 use tokio::time::Instant;
 
@@ -202,4 +202,22 @@ fn a_confined_client_can_store_only_valid_triples_of_terms_that_exist() {
         assert_eq!(count_rows(&node, "GRAPH <urn:own> { ?s ?p ?o }").await, 1);
         assert_eq!(count_rows(&node, "{ ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } }").await, 1);
     });
+}
+
+fn decodes<T: Call>(call: impl serde::Serialize) -> bool {
+    postcard::from_bytes::<T>(&postcard::to_stdvec(&call).unwrap()).is_ok()
+}
+
+#[test]
+fn a_call_that_would_grow_as_it_is_decoded_or_answered_is_refused() {
+    let lookup = |ends: Vec<u32>| decodes::<IdsOf>((ShardId { start: 0, end: 1 }, 0_u64, "<a:<b:", ends));
+    assert!(lookup(vec![3, 6]) && lookup(vec![0; IdsOf::TERMS_MAX]));
+    assert!(!lookup(vec![6, 0, 6]) && !lookup(vec![7]) && !lookup(vec![0; IdsOf::TERMS_MAX + 1]));
+
+    let write = |terms, quads| {
+        let (terms, quads) = (vec![Term::iri(""); terms], vec![([0; 3], None); quads]);
+        decodes::<WriteQuads>(WriteQuads { key: 0, replaced_graph: None, terms, quads })
+    };
+    assert!(write(4 * WriteQuads::QUADS_MAX, WriteQuads::QUADS_MAX));
+    assert!(!write(4 * WriteQuads::QUADS_MAX + 1, 1) && !write(1, WriteQuads::QUADS_MAX + 1));
 }
