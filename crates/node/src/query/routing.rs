@@ -53,6 +53,8 @@ struct ReplicaRank {
     last_failure: Option<usize>,
     is_down: bool,
     zones_last_failure: Option<usize>,
+    /// It is in another zone, where several nodes are down. The rest of them may only not have been tried yet.
+    is_in_doubtful_zone: bool,
     cost: Duration,
     is_in_other_zone: bool,
     tie_break: u64,
@@ -71,6 +73,9 @@ impl<'a> Router<'a> {
         if let Some(first_at_home) = failed_zones.iter().position(|&zone| zone == Some(self.own_zone)) {
             failed_zones.remove(first_at_home);
         }
+        let down = troubled.iter().filter(|(_, condition)| condition.is_down);
+        let zones_of_down: Vec<_> = down.map(|(&node, _)| placement.zone_of(node)).collect();
+        let is_doubtful = |zone| zone != Some(self.own_zone) && zones_of_down.iter().filter(|&&it| it == zone).count() > 1;
         let rank = |node: NodeId, (preferred_zone, preferred_copy): (&str, CopyNumber)| {
             let (zone, Condition { is_down, latency, .. }) = (placement.zone_of(node), condition(node));
             let (copy, is_in_other_zone) = (placement.copies.number_of(node), zone != Some(preferred_zone));
@@ -79,6 +84,7 @@ impl<'a> Router<'a> {
                 last_failure: self.failures.iter().position(|failure| failure.node == node),
                 is_down,
                 zones_last_failure: failed_zones.iter().rposition(|&failed| failed == zone),
+                is_in_doubtful_zone: is_doubtful(zone),
                 cost: if is_preferred { latency } else { 2 * latency + STEERING_MARGIN },
                 is_in_other_zone,
                 tie_break: self.tie_break(zone.unwrap_or_default(), copy),
@@ -234,6 +240,16 @@ mod tests {
             assert_eq!(routes(), [vec![7, 10]].into());
             peers.blame(10);
             assert_eq!(routes(), [vec![7, 4], vec![7, 16]].into());
+        });
+    }
+
+    #[test]
+    fn a_query_keeps_out_of_another_zone_where_several_nodes_are_down() {
+        sim::run(1, async |world| {
+            let (placement, peers) = (placement(), start(&world, 7));
+            [1, 5, 8].into_iter().for_each(|node| peers.blame(node));
+            let routes = (0..16).map(|lot| router(&peers, lot).choose(&placement).unwrap().replicas);
+            assert_eq!(BTreeSet::from_iter(routes), [vec![3, 4, 7]].into());
         });
     }
 
