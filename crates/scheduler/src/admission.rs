@@ -5,7 +5,7 @@
 //! up, and the first to be refused.
 //!
 //! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). So twice
-//! the delay is allowed until long queues have lasted for a while. From then on only a quarter is, until they have
+//! the delay is allowed until long queues have lasted for a while. From then on only half is, until they have
 //! gone: the cores serve no more for a long queue than for a short one, and those who are admitted wait much less.
 //!
 //! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
@@ -84,9 +84,9 @@ impl Admission {
     }
 
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
-    /// One that `was_held_up` by an outage is part of no ordinary burst.
-    pub fn admit(&self, estimate: &Estimate, backlog: Duration, was_held_up: bool) -> Result<()> {
-        let limit = self.limit(estimate.delay_max, backlog, was_held_up);
+    /// The surge that `follows_fault` is no ordinary burst, and gets no extra allowance.
+    pub fn admit(&self, estimate: &Estimate, backlog: Duration, follows_fault: bool) -> Result<()> {
+        let limit = self.limit(estimate.delay_max, backlog, follows_fault);
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
         if backlog > limit && backlog > self.random.duration(limit, 2 * limit) {
@@ -99,8 +99,8 @@ impl Admission {
     }
 
     /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
-    fn limit(&self, usual: Duration, backlog: Duration, was_held_up: bool) -> Duration {
-        let strict = usual / LEVEL_FACTOR;
+    fn limit(&self, usual: Duration, backlog: Duration, follows_fault: bool) -> Duration {
+        let strict = usual / 2;
         if backlog <= strict {
             return strict;
         }
@@ -110,7 +110,7 @@ impl Admission {
         if is_standing || backlog > usual {
             *spell = Some((unbroken.map_or(now, |(first, _)| first), now));
         }
-        match (is_standing, was_held_up) {
+        match (is_standing, follows_fault) {
             (true, _) => strict,
             (false, true) => usual,
             (false, false) => 2 * usual,
@@ -134,7 +134,8 @@ fn a_burst_is_let_in_and_a_standing_queue_is_not() {
     hexad_runtime::sim::run(0, async |world| {
         let admission = Admission::new(&world.start(1));
         let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
-        let is_admitted = |was_held_up| admission.admit(&estimate, 2 * QUEUE_DELAY_MAX, was_held_up).is_ok();
+        let is_admitted =
+            |follows_fault| admission.admit(&estimate, 2 * QUEUE_DELAY_MAX, follows_fault).is_ok();
         let mut admitted = Vec::new();
         for _ in 0..5 {
             admitted.push(is_admitted(false));

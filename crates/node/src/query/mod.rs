@@ -178,7 +178,7 @@ impl Node {
         let route = router.choose(&layout.placement)?;
         let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
         admission
-            .admit(&estimate, backlog, !backoff.is_zero())
+            .admit(&estimate, backlog, route.avoids_faults || !backoff.is_zero())
             .map_err(|refusal| router.explain_refusal(&layout.placement, refusal))?;
         retry_budget.deposit();
 

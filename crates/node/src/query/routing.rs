@@ -44,6 +44,8 @@ pub(super) struct Route {
     pub replicas: Vec<NodeId>,
     /// The longest queueing delay among them and the entry node.
     pub backlog: Duration,
+    /// Whether any node is known to be down.
+    pub avoids_faults: bool,
 }
 
 /// The least is the best. The fields are in order of importance.
@@ -75,7 +77,8 @@ impl<'a> Router<'a> {
         }
         let down = troubled.iter().filter(|(_, condition)| condition.is_down);
         let zones_of_down: Vec<_> = down.map(|(&node, _)| placement.zone_of(node)).collect();
-        let is_doubtful = |zone| zone != Some(self.own_zone) && zones_of_down.iter().filter(|&&it| it == zone).count() > 1;
+        let is_doubtful =
+            |zone| zone != Some(self.own_zone) && zones_of_down.iter().filter(|&&it| it == zone).count() > 1;
         let rank = |node: NodeId, (preferred_zone, preferred_copy): (&str, CopyNumber)| {
             let (zone, Condition { is_down, latency, .. }) = (placement.zone_of(node), condition(node));
             let (copy, is_in_other_zone) = (placement.copies.number_of(node), zone != Some(preferred_zone));
@@ -102,7 +105,11 @@ impl<'a> Router<'a> {
         });
         let replicas: Vec<NodeId> = replicas.collect::<Result<_>>()?;
         let backlogs = replicas.iter().chain([&self.me]).map(|&node| condition(node).backlog);
-        Ok(Route { backlog: backlogs.max().unwrap_or_default(), replicas })
+        Ok(Route {
+            backlog: backlogs.max().unwrap_or_default(),
+            replicas,
+            avoids_faults: !zones_of_down.is_empty(),
+        })
     }
 
     /// If this node is backed up, gives a shard whose replicas stand for their copies, and has them pinged. Most
