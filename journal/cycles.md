@@ -52,6 +52,8 @@ The choice for each row was measured on the benchmark's graph of 5 million tripl
   tallies, for every node, its neighbours in the list. The 4-cycle of the power-law graph fell from 451 ms to 33, and its 5-cycle from 5.5 s to 1.3. Commit `7a7b463` has the join without tallies.
 - **The first rule took the multiway join too readily.** It compared the edges with a binary plan of the cycle alone. For `?a :journal ?j; :mentions ?c . ?b :journal ?j; :mentions ?c`, with `?a` narrowed by other patterns,
   the multiway join took 577 ms of CPU where a hash join of the two stars took 73. Two things were missing: the rest of the group, and that numbering a node costs more than loading an edge. That query has its hash join back.
+- **The fuzzer hardly reached the multiway join.** Its scrambled plans drew each of the rule's thresholds separately, and a small graph passed them all in 8 of 360 queries on seven shards,
+  so the test's check that the join was taken failed now and then. Scrambled plans now take it half the time, if the edges fit.
 
 ## Left as it is
 

@@ -109,6 +109,19 @@ fn cycles_and_cliques_are_exact() {
 }
 
 #[test]
+fn a_triangle_and_a_clique_get_a_multiway_join_on_many_shards() {
+    let cluster =
+        start(Cluster::builder().nodes(4).flag("--zones=1").flag("--shards=8"), &skewed_graph(3_000));
+    for pattern in ["?a <p> ?b . ?b <p> ?c . ?c <p> ?a", "?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d"] {
+        let stages = stages(&cluster, &format!("SELECT (COUNT(*) AS ?n) {{ {pattern} }}"));
+        assert!(
+            stages.iter().any(|stage| stage["steps"].to_string().contains("multiway join")),
+            "{stages:?}"
+        );
+    }
+}
+
+#[test]
 fn the_size_of_a_cycle_is_estimated_from_a_sample() {
     let cluster = start(Cluster::builder().nodes(1), &skewed_graph(3_000));
     let query = "SELECT * { ?a <p> ?b, ?c, ?d . ?b <p> ?c, ?d . ?c <p> ?d }";

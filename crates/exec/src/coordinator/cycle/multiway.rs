@@ -28,6 +28,8 @@ const ROWS_PER_CAPPED_ROW: f64 = 32.0;
 const EDGE_STEPS: f64 = 50.0;
 const TASK_STEPS: f64 = 2e6;
 const TASKS_PER_SHARD_MAX: usize = 16;
+/// How often scrambled plans take a multiway join whatever it costs.
+const SCRAMBLED_CHANCE: f64 = 0.5;
 
 /// The patterns that are joined at once, by their positions in the group.
 pub(in crate::coordinator) struct Cycles {
@@ -68,6 +70,11 @@ impl Coordinator<'_> {
             cycles.rows * Tries::EDGE_BYTES_MAX as f64 + cycles.nodes * Numbering::NODE_BYTES_MAX as f64,
         ) {
             return Ok(None);
+        }
+        // Scrambling each threshold below is not enough: a small graph passes them all about one time in fifty.
+        let engine = &self.context.engine;
+        if engine.budget.limits.scramble_plans && engine.env.random.chance(SCRAMBLED_CHANCE) {
+            return Ok(Some(cycles));
         }
         let steps = order::steps(atoms, self.shards());
         let (binary_rows, load_rows) =
