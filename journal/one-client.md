@@ -44,8 +44,9 @@ its product with the rows, until the next operator had read them, in every task 
 joined rows where they can spill. Besides, one query gets what it would merely like only up to 45% of the pool, and a need that fails is
 a 429 only if others are to blame. The differential fuzzer's nodes are back at 256 MiB.
 
-The blame is a judgement in one case. If a query holds more than 45% of the pool, and the rest is held by requests' texts or updates, it gets a
-422, although that memory may not be its own request's.
+At first a query that held more than 45% of the pool got a 422 whenever the rest was held by requests' texts or updates, because nothing said
+whose they were. A flood of long regular expressions showed that to be wrong. Now a query knows what its own request holds, and asks whether it would fit beside
+only the caches and the scans. The blame is still a judgement in one case: the scans of all queries count against one that holds more than 45%.
 
 ## Attacking it again
 

@@ -74,8 +74,6 @@ pub(crate) struct Budget {
     pub env: Env,
     pub limits: Limits,
     long_shares: AtomicUsize,
-    /// The memory that all attempts hold. The pool also counts long requests, updates and scans.
-    held_bytes: AtomicUsize,
     spilled_bytes: AtomicU64,
     spill_files: AtomicUsize,
     /// How many there are, and their sum.
@@ -91,7 +89,6 @@ impl Budget {
             env: env.clone(),
             limits,
             long_shares: AtomicUsize::new(0),
-            held_bytes: AtomicUsize::new(0),
             spilled_bytes: AtomicU64::new(0),
             spill_files: AtomicUsize::new(0),
             forecasts: Mutex::default(),
@@ -250,9 +247,10 @@ impl Share {
     pub fn refusal(&self, more_bytes: usize, what: &str) -> Error {
         let (memory, held_bytes) = (&self.budget.env.memory, self.held_bytes.load(Relaxed));
         let limit = memory.limit(Pool::Query);
-        let rivals_bytes = self.budget.held_bytes.load(Relaxed).saturating_sub(held_bytes);
-        let fits_alone = memory.used(Pool::Query) + more_bytes <= limit + rivals_bytes;
         let own_bytes = held_bytes + self.request_bytes.load(Relaxed);
+        // What others hold does not enter into it: that takes many forms, and changes while it is being read.
+        let fits_alone = own_bytes + memory.overhead_bytes(Pool::Query) + more_bytes <= limit;
+        // The overhead includes the scans of other queries, so it is not held against an attempt that takes little.
         let is_modest =
             !self.exceeds_own_part(more_bytes) && own_bytes + more_bytes <= limit / 100 * SHORT_PERCENT;
         if fits_alone || is_modest {
@@ -336,7 +334,6 @@ impl Grant {
         if is_resized && bytes != before {
             // The addition wraps around, which makes it a subtraction if the grant has shrunk.
             self.share.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
-            self.share.budget.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
         }
         is_resized
     }
@@ -446,6 +443,27 @@ mod tests {
                 budget.share().grant().reserve_required(bytes, "a test"),
                 Err(Error::Overloaded(_))
             ));
+        });
+    }
+
+    #[test]
+    fn the_text_of_another_request_is_to_blame_but_not_its_own_text_or_its_scans() {
+        sim::run(0, async |world| {
+            let budget = budget(&world.start(1));
+            let (memory, limit) = (&budget.env.memory, budget.env.memory.limit(Pool::Query));
+            let refusal =
+                |share: Arc<Share>| share.grant().reserve_required(limit / 2, "a test").unwrap_err();
+
+            let text = memory.try_reserve(Pool::Query, limit / 5 * 3).unwrap();
+            assert!(matches!(refusal(budget.share()), Error::Overloaded(_)));
+            let owner = budget.share();
+            owner.add_request_bytes(text.bytes());
+            assert!(matches!(refusal(owner), Error::OverBudget(_)));
+            drop(text);
+
+            let mut scans = memory.overhead(Pool::Query);
+            scans.force_grow(limit / 5 * 3);
+            assert!(matches!(refusal(budget.share()), Error::OverBudget(_)));
         });
     }
 

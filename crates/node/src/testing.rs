@@ -276,6 +276,7 @@ pub async fn try_count_rows(node: &Node, pattern: &str) -> Result<usize> {
         client: "test".into(),
         at: None,
         overlay: None,
+        held_bytes: 0,
     };
     Ok(node.query(request, || Ok(Count(0))).await?.sink.0)
 }

@@ -46,6 +46,7 @@ async fn stream(node: &Node, count: Option<&AtomicUsize>) -> Result<()> {
         client: "test".into(),
         at: None,
         overlay: None,
+        held_bytes: 0,
     };
     node.query(request, || Ok(Client(count))).await.map(drop)
 }

@@ -54,6 +54,7 @@ async fn count_paths(node: &Node, client: &str, start: &str, hops: u32) -> Resul
         client: client.into(),
         at: None,
         overlay: None,
+        held_bytes: 0,
     };
     let answer = node.query(request, || Ok(RowCount(0))).await?;
     assert_eq!(answer.sink.0, 1, "the count is not {paths}");

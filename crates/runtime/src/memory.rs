@@ -59,6 +59,8 @@ impl Pool {
 struct Account {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    /// The part of `used_bytes` that is [overhead](Memory::overhead).
+    overhead_bytes: AtomicUsize,
     refusals: AtomicUsize,
     /// Callers of `reserve` that wait, so that a release need not lock when there are none.
     waiters: AtomicUsize,
@@ -79,6 +81,7 @@ impl Memory {
         let accounts = Pool::ALL.map(|pool| Account {
             limit_bytes: pool.limit_bytes(pooled_bytes),
             used_bytes: AtomicUsize::new(0),
+            overhead_bytes: AtomicUsize::new(0),
             refusals: AtomicUsize::new(0),
             waiters: AtomicUsize::new(0),
             released: Notify::new(),
@@ -105,7 +108,17 @@ impl Memory {
 
     /// A reservation of nothing, to be grown.
     pub fn empty(&self, pool: Pool) -> Reservation {
-        Reservation { memory: self.clone(), pool, bytes: 0 }
+        Reservation { memory: self.clone(), pool, bytes: 0, is_overhead: false }
+    }
+
+    /// Like [`Self::empty`], for memory that is not counted against any one request, such as a cache or a scan's buffers.
+    pub fn overhead(&self, pool: Pool) -> Reservation {
+        Reservation { memory: self.clone(), pool, bytes: 0, is_overhead: true }
+    }
+
+    /// What all the reservations from [`Self::overhead`] hold.
+    pub fn overhead_bytes(&self, pool: Pool) -> usize {
+        self.account(pool).overhead_bytes.load(SeqCst)
     }
 
     pub fn try_reserve(&self, pool: Pool, bytes: usize) -> Option<Reservation> {
@@ -162,6 +175,7 @@ pub struct Reservation {
     memory: Memory,
     pool: Pool,
     bytes: usize,
+    is_overhead: bool,
 }
 
 impl Reservation {
@@ -176,7 +190,7 @@ impl Reservation {
         let grow = |used: usize| used.checked_add(bytes).filter(|&total| total <= account.limit_bytes);
         let grown = bytes == 0 || account.used_bytes.fetch_update(SeqCst, SeqCst, grow).is_ok();
         if grown {
-            self.bytes += bytes;
+            self.note_growth(bytes);
         } else {
             account.refusals.fetch_add(1, SeqCst);
         }
@@ -187,7 +201,14 @@ impl Reservation {
     /// refuses everybody until it is back under.
     pub fn force_grow(&mut self, bytes: usize) {
         self.memory.account(self.pool).used_bytes.fetch_add(bytes, SeqCst);
+        self.note_growth(bytes);
+    }
+
+    fn note_growth(&mut self, bytes: usize) {
         self.bytes += bytes;
+        if self.is_overhead {
+            self.memory.account(self.pool).overhead_bytes.fetch_add(bytes, SeqCst);
+        }
     }
 
     /// Gives `bytes` back, or all that it holds if that is less.
@@ -199,6 +220,9 @@ impl Reservation {
         self.bytes -= bytes;
         let account = self.memory.account(self.pool);
         account.used_bytes.fetch_sub(bytes, SeqCst);
+        if self.is_overhead {
+            account.overhead_bytes.fetch_sub(bytes, SeqCst);
+        }
         if account.waiters.load(SeqCst) > 0 {
             account.released.notify_waiters();
         }

@@ -84,6 +84,7 @@ impl Question {
             client: job.client.clone(),
             at: None,
             overlay: None,
+            held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
         };
         let (may_gzip, hang_up) = (Gzip::is_accepted(&head.headers), head.extensions.get().cloned());
         Ok(Self {

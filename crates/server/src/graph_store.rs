@@ -250,6 +250,7 @@ impl Operation<'_> {
             client: self.job.client.clone(),
             at: None,
             overlay: None,
+            held_bytes: 0,
         };
         Ok(self.server.node.query(request, || Ok(AnyRow(false))).await?.sink.0)
     }

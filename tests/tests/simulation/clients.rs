@@ -82,6 +82,7 @@ pub async fn read(cluster: &Cluster, text: &str, id: NodeId) -> bool {
         client: "reader".into(),
         at: None,
         overlay: None,
+        held_bytes: 0,
     };
     let exchange = exchange(cluster, id, async move |node| {
         node.query(request, || Ok(Rows(Vec::new()))).await.map(|answer| (answer.commit, answer.sink.0))

@@ -39,7 +39,7 @@ impl Weighter<Term, (Id, Commit)> for TermWeight {
 impl Cache {
     pub fn new(env: &Env) -> Self {
         let bytes = env.memory.limit(Pool::Query) / MEMORY_PARTS;
-        let mut reservation = env.memory.empty(Pool::Query);
+        let mut reservation = env.memory.overhead(Pool::Query);
         reservation.force_grow(bytes);
         Self {
             ids: quick_cache::sync::Cache::with_weighter(256, bytes as u64, TermWeight),

@@ -83,6 +83,8 @@ pub struct Attempt<'a> {
     pub on_stall: Box<dyn Fn(Stall) + Send + Sync>,
     pub union_default_graph: bool,
     pub overlay: Option<&'a SharedOverlay>,
+    /// How much of this node's query memory the request holds already, for its text and syntax tree.
+    pub request_bytes: usize,
     pub explain: Explain,
     pub now_unix_ms: i64,
 }
@@ -190,6 +192,10 @@ struct Coordinator<'a> {
 
 impl<'a> Coordinator<'a> {
     fn new(context: Context, attempt: Attempt<'a>, ending: Ending) -> Self {
+        // The attempts that read one overlay have one share, which has counted their request already.
+        if attempt.overlay.is_none() {
+            context.state.share.add_request_bytes(attempt.request_bytes);
+        }
         let layout = attempt.layout.clone();
         let overlay =
             attempt.overlay.map_or_else(Vec::new, |overlay| overlay.slices(&layout, attempt.commit));

@@ -177,6 +177,7 @@ impl Query<'_> {
             on_stall: Box::new(move |stall| _ = stalls.try_send((number, stall))),
             union_default_graph: self.request.union_default_graph,
             overlay: self.request.overlay.as_deref(),
+            request_bytes: self.request.held_bytes,
             explain: self.request.explain,
             now_unix_ms,
         };

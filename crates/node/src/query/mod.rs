@@ -47,6 +47,8 @@ pub struct QueryRequest {
     /// The snapshot to read, if not the latest.
     pub at: Option<ReadPoint>,
     pub overlay: Option<Arc<SharedOverlay>>,
+    /// How much of this node's query memory the request holds already, for its text and syntax tree.
+    pub held_bytes: usize,
 }
 
 pub struct Answer<S> {

@@ -110,6 +110,7 @@ impl<'a> View<'a> {
             client: format!("{} (updates)", self.request.client),
             at: Some(self.at),
             overlay: self.overlay.clone(),
+            held_bytes: self.request.held_bytes,
         };
         Ok(self.node.query(request, new_sink).await?.sink)
     }

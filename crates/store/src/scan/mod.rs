@@ -182,7 +182,7 @@ impl Scan {
             + self.surplus.size_bytes()
             + self.buffers.size_bytes();
         if self.charge.is_some() || bytes > UNCHARGED_BYTES_MAX {
-            let charge = self.charge.get_or_insert_with(|| self.request.view.memory.empty(Pool::Query));
+            let charge = self.charge.get_or_insert_with(|| self.request.view.memory.overhead(Pool::Query));
             charge.shrink(charge.bytes().saturating_sub(bytes));
             charge.force_grow(bytes - charge.bytes());
         }
