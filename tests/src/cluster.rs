@@ -1,7 +1,7 @@
 //! A local cluster that ends with its value, even if the test panics; and with the test's process, even if
 //! that is killed.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
@@ -43,7 +43,9 @@ impl Port {
         let start = std::process::id() as usize * 31 % PORTS.len();
         let free = PORTS.cycle().skip(start).take(PORTS.len()).find_map(|number| {
             let held = TcpListener::bind(("127.255.255.254", number)).ok()?;
-            TcpListener::bind(("127.0.0.1", number)).ok().map(|_| Self { number, _held: held })
+            // Listening is no way to find out whether it is free: a process that another test is just starting
+            // would inherit that socket, and keep the port from our nodes until it has executed its program.
+            TcpStream::connect(("127.0.0.1", number)).is_err().then_some(Self { number, _held: held })
         });
         free.expect("a free port")
     }
