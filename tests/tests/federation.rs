@@ -335,6 +335,11 @@ fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
         ("SERVICE @ { SELECT ?s { ?s <p> ?k } GROUP BY ?s HAVING(COUNT(*) = 1) }", &["1", "3"]),
         ("SERVICE @ { SELECT ?k { ?s <p> ?k } LIMIT 1 }", &["1", "3", "5"]),
         ("SELECT ?s { SERVICE @ { ?s <p> ?k } } LIMIT 1", &["1", "3"]),
+        ("SERVICE @ { SELECT DISTINCT ?n { { VALUES ?n { 1 } } UNION {} } }", &["1", "3", "5"]),
+        (
+            "SELECT ?s { SERVICE @ { SELECT DISTINCT ?s { ?s ?p ?k } } } GROUP BY ?s HAVING(COUNT(*) = 1)",
+            &["1", "3", "5"],
+        ),
     ] {
         assert_eq!(cluster.select(1, &query(test)).concat(), numbers, "{test}");
     }
@@ -344,6 +349,15 @@ fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
         ("SERVICE @ { ?t <p> ?k FILTER NOT EXISTS { ?t <n> ?n } }", "?n"),
         ("SERVICE @ { ?t <p> ?k OPTIONAL { ?t <n> ?n } }", "?n"),
         ("SERVICE @ { SELECT ?s { ?s <p> ?k } LIMIT 1 }", "?s"),
+        ("SELECT ?n { SERVICE @ { SELECT DISTINCT ?n { { VALUES ?n { 1 } } UNION {} } } } OFFSET 1", "?n"),
+        (
+            "SELECT ?n { SERVICE @ { SELECT DISTINCT ?n { { VALUES ?n { 1 } } UNION {} } } } GROUP BY ?n HAVING(COUNT(*) = 2)",
+            "?n",
+        ),
+        (
+            "SERVICE @ { SELECT ?n { ?t <n> ?n { SELECT DISTINCT ?n { { ?u <n> ?n } UNION {} } } } GROUP BY ?n HAVING(COUNT(*) = 2) }",
+            "?n",
+        ),
         ("?s <p> ?k OPTIONAL { SERVICE @ { ?t <n> ?m FILTER(?m > ?n) } } FILTER(BOUND(?t))", "?n"),
     ] {
         let reply = cluster.query(1, &query(test));

@@ -172,6 +172,9 @@ pub struct Service {
     /// Inside `EXISTS`: the variables for which joining the endpoint's solutions with a value is not the same as
     /// putting that value in the pattern, such as one that only a filter reads. Only the join can be asked for.
     pub substituted_only: VarSet,
+    /// Inside `EXISTS`: the variables for which the join gives the right solutions, but may repeat them. A `DISTINCT` at
+    /// the endpoint tells apart a solution that leaves such a variable unbound from one that has the row's value.
+    pub miscounted_by_join: VarSet,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -186,10 +186,13 @@ impl Coordinator<'_> {
         vars: &VarSet,
         required: &RequiredProperties,
     ) -> Result<Fragment> {
-        if let Some(var) = service.substituted_only.intersection(&required.outer).iter().next() {
+        let miscounted = service.miscounted_by_join.iter().filter(|_| required.counted);
+        if let Some(var) =
+            service.substituted_only.with(miscounted).intersection(&required.outer).iter().next()
+        {
             return Err(Error::Invalid(format!(
                 "?{} comes from outside an EXISTS, and a SERVICE inside that can be sent its value only to match \
-                 triples: move the FILTER, BIND, OPTIONAL, MINUS or LIMIT that depends on it out of the SERVICE",
+                 triples: move the FILTER, BIND, OPTIONAL, MINUS, DISTINCT or LIMIT that depends on it out of the SERVICE",
                 self.program.names[var]
             )));
         }

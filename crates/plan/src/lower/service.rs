@@ -21,6 +21,8 @@ struct Uses {
     certain: VarSet,
     /// See [`Service::substituted_only`].
     substituted_only: VarSet,
+    /// See [`Service::miscounted_by_join`].
+    miscounted_by_join: VarSet,
 }
 
 impl Uses {
@@ -29,7 +31,7 @@ impl Uses {
         Self {
             mentioned: self.mentioned.union(read),
             substituted_only: self.substituted_only.union(&read.difference(&self.certain)),
-            certain: self.certain,
+            ..self
         }
     }
 
@@ -38,6 +40,7 @@ impl Uses {
         Self {
             mentioned: self.mentioned.union(&other.mentioned),
             substituted_only: self.substituted_only.union(&other.substituted_only),
+            miscounted_by_join: self.miscounted_by_join.union(&other.miscounted_by_join),
             certain: self.certain,
         }
     }
@@ -47,6 +50,7 @@ impl Uses {
         Self {
             mentioned: self.mentioned.intersection(kept),
             substituted_only: self.substituted_only.intersection(kept),
+            miscounted_by_join: self.miscounted_by_join.intersection(kept),
             certain: self.certain.intersection(kept),
         }
     }
@@ -59,8 +63,8 @@ impl Lowering {
         inner: &GraphPattern,
         is_silent: bool,
     ) -> Result<Plan> {
-        let substituted_only =
-            if self.tested_row.is_some() { self.uses(inner)?.substituted_only } else { VarSet::default() };
+        let Uses { substituted_only, miscounted_by_join, .. } =
+            if self.tested_row.is_some() { self.uses(inner)? } else { Uses::default() };
         let certain = certainly_bound(inner);
         let column = |name: Variable| RemoteColumn {
             var: self.variable(&name),
@@ -72,7 +76,8 @@ impl Lowering {
         require_bound_inside(inner)?;
         let endpoint = self.name_slot(name);
         let may_vary = hexad_sparql::leaves_a_choice(&remote.pattern)?;
-        let service = Service { endpoint, remote, leads: false, may_vary, substituted_only };
+        let service =
+            Service { endpoint, remote, leads: false, may_vary, substituted_only, miscounted_by_join };
         let call = Plan::new(Kind::Service(Box::new(service)));
         // Bindings save the endpoint no work under a `LIMIT`, and could be too many for one request. Under a limit
         // of our own, the pattern is sent without them. A silent failure is one solution.
@@ -142,9 +147,15 @@ impl Lowering {
             }
             P::Group { inner, variables, .. } => {
                 let keys = self.numbers(variables);
-                self.uses(inner)?.projected(&keys).read_by(&keys)
+                let uses = self.uses(inner)?.projected(&keys).read_by(&keys);
+                // Its aggregates count the solutions.
+                Uses { substituted_only: uses.substituted_only.union(&uses.miscounted_by_join), ..uses }
             }
-            P::Distinct { inner } | P::Reduced { inner } | P::OrderBy { inner, .. } => self.uses(inner)?,
+            P::Distinct { inner } => {
+                let uses = self.uses(inner)?;
+                Uses { miscounted_by_join: uses.mentioned.difference(&uses.certain), ..uses }
+            }
+            P::Reduced { inner } | P::OrderBy { inner, .. } => self.uses(inner)?,
             // A slice is taken of the solutions for one tested row.
             P::Slice { inner, .. } => {
                 let uses = self.uses(inner)?;
