@@ -34,6 +34,8 @@ pub(super) enum Token {
     Punctuation(u8),
     /// No token begins like this, for this reason.
     Malformed(&'static str),
+    /// A string or an IRI that runs to the end of its line, with the words for that.
+    Unclosed(&'static str),
     End,
 }
 
@@ -129,8 +131,14 @@ impl<'a, R: Read> Lexer<'a, R> {
                 None if rest.is_empty() => (Token::End, 0),
                 None => (Token::Malformed("the document ends inside a token"), rest.len()),
             };
+            // The final line feed is not the document's own, so a string that reaches it is cut off, even after a dot.
+            let is_cut_off = self.is_at_end
+                && matches!(token, Token::Unclosed(_))
+                && memchr::memchr2(b'\n', b'\r', rest) == Some(rest.len() - 1);
+            let length = if is_cut_off { rest.len() } else { length };
             let bytes = &rest[..length];
-            if !matches!(token, Token::String | Token::Malformed(_)) && bytes.is_ascii() {
+            if !matches!(token, Token::String | Token::Malformed(_) | Token::Unclosed(_)) && bytes.is_ascii()
+            {
                 self.next_position.column += length as u64;
             } else {
                 self.next_position.pass(bytes);
@@ -138,6 +146,11 @@ impl<'a, R: Read> Lexer<'a, R> {
             (self.token, self.token_start, self.offset) = (token, self.offset, self.offset + length);
             return Ok(());
         }
+    }
+
+    /// Whether a line break comes before the current token. Only a lenient reader may ask, inside a statement or at its end.
+    pub fn begins_line(&self) -> bool {
+        self.is_first
     }
 
     /// Makes the current token the first of a statement.
@@ -228,7 +241,7 @@ fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
 /// A token that runs to the end of its line. A final dot is left, since it probably ends the statement.
 fn unclosed(line: &[u8], problem: &'static str) -> (Token, usize) {
     let line = line[..memchr::memchr(b'\r', line).unwrap_or(line.len())].trim_ascii_end();
-    (Token::Malformed(problem), line.strip_suffix(b" .").unwrap_or(line).len())
+    (Token::Unclosed(problem), line.strip_suffix(b" .").unwrap_or(line).len())
 }
 
 #[inline]

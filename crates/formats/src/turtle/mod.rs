@@ -124,8 +124,12 @@ pub(crate) fn read(
         if !parser.directive()? {
             parser.lexer.begin_statement();
             let (start, first) = (parser.lexer.position, parser.lexer.token);
-            parser.statement().or_else(|error| parser.skip_statement(start, first, error))?;
+            if let Err(error) = parser.statement() {
+                parser.skip_statement(start, first, error)?;
+                continue;
+            }
         }
+        parser.lexer.watch.as_mut().map(StructureWatch::note_accepted);
     }
     Ok(())
 }
@@ -211,8 +215,20 @@ impl<R: Read> Parser<'_, R> {
         self.predicates_and_objects(expected)?;
         if !(self.graph.is_some() && self.is_at(b'}')) {
             self.require(b'.')?;
+            // The dot may be part of a bad term, as in `ex:Acme_Inc. ;`, and `ex:Acme_Inc` was then never meant.
+            if self.held_back.is_some() && !self.lexer.begins_line() && !self.may_follow_statement() {
+                return Err(self.expected("a subject"));
+            }
         }
         self.release_held_back(true)
+    }
+
+    fn may_follow_statement(&self) -> bool {
+        match self.lexer.token {
+            Token::Iri | Token::PrefixedName { .. } | Token::BlankLabel | Token::AtWord | Token::End => true,
+            Token::Punctuation(punctuation) => b"[({}".contains(&punctuation),
+            _ => ["prefix", "base", "graph"].iter().any(|keyword| self.is_keyword(keyword)),
+        }
     }
 
     /// Reads until the statement's own frame has ended.
@@ -413,9 +429,11 @@ impl<R: Read> Parser<'_, R> {
         make_room(&mut self.lexer.meter, &mut self.longest_node_bytes, node_bytes)
     }
 
-    /// Marks `node` as invalid, or fails if the reader is not lenient or the token may have swallowed a directive.
+    /// Marks `node` as invalid, or fails if the reader is not lenient or the token may have swallowed others.
     fn note_problem(&mut self, problem: Option<Error>) -> Result<()> {
-        let may_go_on = |watch: &StructureWatch| !watch.hides_structure(self.lexer.text.as_bytes());
+        // An IRI that lacks its `>` runs to the end of the next one, perhaps past a new subject or predicate.
+        let text = self.lexer.text.as_bytes();
+        let may_go_on = |watch: &StructureWatch| !text.contains(&b'<') && !watch.hides_structure(text);
         match problem {
             Some(problem) if !self.lexer.watch.as_ref().is_some_and(may_go_on) => {
                 return Err(self.lexer.position.error(problem));
@@ -471,24 +489,29 @@ impl<R: Read> Parser<'_, R> {
         while !self.outer_frames.is_empty() {
             self.pop_frame();
         }
-        while !(self.is_at(b'.') || self.is_at(b'}') && self.graph.is_some()) {
+        let mut last_line = self.lexer.position.line;
+        while !(self.is_at(b'}') && self.graph.is_some()) {
             // The document is cut off, or skipping would lose a graph's name or a directive. A closing brace outside
             // any graph means that the triples before it were taken for those of the default graph.
             let is_brace = self.is_at(b'{') || self.has_graphs && self.is_at(b'}');
             if self.lexer.token == Token::End || is_brace || first == Token::AtWord {
                 return Err(error);
             }
+            let is_dot = self.is_at(b'.');
+            last_line = self.lexer.position.line;
             self.lexer.advance()?;
-        }
-        let message = match self.lexer.position.line {
-            last if last > start.line => {
-                format!("{message}, in the statement on lines {} to {last}", start.line)
+            // A dot in the middle of a line may be inside a literal whose quotes are wrong.
+            if is_dot && self.lexer.begins_line() {
+                break;
             }
-            _ => message.clone(),
+        }
+        let message = if last_line > start.line {
+            format!("{message}, in the statement on lines {} to {last_line}", start.line)
+        } else {
+            message.clone()
         };
-        self.take(b'.')?;
         if self.is_at(b'{') || self.lexer.watch.as_mut().is_some_and(StructureWatch::take) {
-            // What was skipped may have been this graph's name, or held a directive.
+            // What was skipped may have been this graph's name, held a directive, or closed a string.
             return Err(error);
         }
         self.lexer.meter.leave_out(Position { line: *line, column: *column }.error(message))
@@ -516,7 +539,7 @@ impl<R: Read> Parser<'_, R> {
 
     fn expected(&self, what: &str) -> Error {
         self.lexer.position.error(match self.lexer.token {
-            Token::Malformed(problem) => problem.to_owned(),
+            Token::Malformed(problem) | Token::Unclosed(problem) => problem.to_owned(),
             Token::End => format!("expected {what}, but the document ends"),
             Token::Punctuation(found) => format!("expected {what}, but found '{}'", char::from(found)),
             _ => format!("expected {what}, but found '{:.100}'", self.lexer.text),

@@ -1,8 +1,9 @@
-//! Signs that bad Turtle holds a directive or a graph's brace, which a lenient reader must not skip.
+//! Signs that bad Turtle holds a directive, a graph's brace or the end of an earlier string, which a lenient reader must not skip.
 
 use super::lexer::Token;
 
 const KEYWORDS: [&str; 2] = ["prefix", "base"];
+const QUOTES: [u8; 2] = [b'"', b'\''];
 
 /// Watches the tokens of one statement. What it sees matters only if the statement turns out to be bad.
 pub(super) struct StructureWatch {
@@ -10,11 +11,29 @@ pub(super) struct StructureWatch {
     /// Whether the last token could have been meant as a directive's keyword.
     follows_keyword: bool,
     has_seen_structure: bool,
+    /// For each of [`QUOTES`] whose last string was not closed, whether anything has been accepted since.
+    open_strings: [Option<bool>; 2],
 }
 
 impl StructureWatch {
     pub fn new(has_graphs: bool) -> Self {
-        Self { has_graphs, follows_keyword: false, has_seen_structure: false }
+        Self { has_graphs, follows_keyword: false, has_seen_structure: false, open_strings: [None; 2] }
+    }
+
+    /// Notes that a statement or a directive has been taken for valid.
+    pub fn note_accepted(&mut self) {
+        self.open_strings.iter_mut().flatten().for_each(|has_accepted| *has_accepted = true);
+    }
+
+    /// A string that is not closed on its line may have line breaks in it. If the next such quote looks like its end,
+    /// then what was accepted in between was only its text.
+    fn pass_quote(&mut self, token: Token, written: &[u8]) {
+        let Some(kind) = QUOTES.iter().position(|quote| written.first() == Some(quote)) else { return };
+        let is_end = written.get(1).is_none_or(|next| b" \t@^.;,])".contains(next));
+        let open = &mut self.open_strings[kind];
+        self.has_seen_structure |= is_end && *open == Some(true);
+        let is_start = matches!(token, Token::Unclosed(_)) && !(is_end && open.is_some());
+        *open = is_start.then_some(false);
     }
 
     /// Whether a token that was passed since the last call may have been part of a directive, or hidden a brace.
@@ -25,12 +44,13 @@ impl StructureWatch {
 
     /// Notes a token that the parser has passed. `is_first` if it begins its line or its statement.
     pub fn pass(&mut self, token: Token, written: &[u8], is_first: bool) {
+        self.pass_quote(token, written);
         let is_namespace = matches!(token, Token::PrefixedName { colon } if colon + 1 == written.len());
         let name = written.strip_prefix(b"@").unwrap_or(written);
         let is_keyword = |keyword: &&str| keyword.as_bytes().eq_ignore_ascii_case(name);
         self.has_seen_structure |= match token {
             Token::Word | Token::AtWord => KEYWORDS.iter().any(is_keyword),
-            Token::String | Token::Malformed(_) => self.hides_structure(&written[1..]),
+            Token::String | Token::Malformed(_) | Token::Unclosed(_) => self.hides_structure(&written[1..]),
             Token::Iri => self.follows_keyword || self.hides_structure(&written[1..]),
             _ => self.follows_keyword && is_namespace,
         };

@@ -103,6 +103,40 @@ fn an_error_that_could_change_what_follows_is_never_passed_over() {
 }
 
 #[test]
+fn a_piece_of_a_bad_statement_is_never_taken_for_a_triple() {
+    for bad in [
+        ":s :p :Acme_Inc. ; :q :o .",
+        ":s :p :Acme_Inc. .",
+        ":s :p 3.x .",
+        ":s :p 'Write 'this. :a :b :c . Then' stop' .",
+        ":s :p <e:open . :t :p <e:o> ; :q :r .",
+        ":s :p <e:open ; :q <e:o>, :r .",
+    ] {
+        check(RdfFormat::Turtle, format!("PREFIX : <e:> :s :p :1 . :s :p :2 .\n{bad}\n:s :p :3 ."), 3, &[2]);
+    }
+}
+
+#[test]
+fn the_lines_of_a_string_are_never_taken_for_statements() {
+    for inside in [":a :b :c .", "PREFIX : <f:>"] {
+        for end in ["' .", "end'@en ; :q 'x' ."] {
+            let text = format!("PREFIX : <e:> :s :p 'Write\n:x :y :z .\n{inside}\n{end}\n:s :p :1 .");
+            assert!(read_leniently(RdfFormat::Turtle, &text).is_err(), "{text}");
+        }
+    }
+    let text = "PREFIX : <e:> :s :p 'two\nlines' .\n:s :p :1 .\n:s :p 'two\nlines' .\n:s :p :2 .
+        :s :p 'open .\n:s :p :3 .\n:s :p 'open .\n:s :p :4 .";
+    check(RdfFormat::Turtle, text, 4, &[1, 4, 7, 9]);
+}
+
+#[test]
+fn turtle_that_is_cut_off_after_a_dot_in_a_string_is_refused() {
+    let text = "<e:s> <e:p> <e:1> .\n<e:s> <e:p> 'A sentence . ";
+    assert!(read_leniently(RdfFormat::Turtle, text).is_err());
+    check(RdfFormat::Turtle, format!("{text}\n"), 1, &[2]);
+}
+
+#[test]
 fn text_that_only_resembles_a_directive_costs_no_more_than_its_statement() {
     let text = "BASE <e:> <e:s> <e:p> <e:1> .
         <e:s> <e:p> 'the base', <e:{a}/{b}> ;
