@@ -3,7 +3,7 @@
 //! Contexts are not processed here, so what any context of a piece says of a term is taken to hold in all of it.
 //! That may refuse a document which the library would read correctly, but never the other way round.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use hexad_model::TermParts;
 use oxrdf::{Quad, TermRef};
@@ -27,6 +27,18 @@ pub(super) struct Departures {
     /// The terms that have a context of their own.
     scoped_terms: HashSet<String>,
     type_aliases: HashSet<String>,
+    index_aliases: HashSet<String>,
+    /// The terms whose strings are identifiers, and the terms that are mapped to null.
+    identifier_terms: HashSet<String>,
+    null_terms: HashSet<String>,
+    /// The terms whose `@type` is `@none`, and those whose `@type` is `@json`.
+    untyped_terms: HashSet<String>,
+    json_terms: HashSet<String>,
+    has_language: bool,
+    /// The terms that the library takes for prefixes, although an object defines them without `@prefix`.
+    false_prefixes: BTreeSet<String>,
+    /// What comes before the colon of each string that could be a compact IRI.
+    used_prefixes: HashSet<String>,
     base_with_dots: Option<String>,
     has_host_with_dots: bool,
     has_number_of_21_digits: bool,
@@ -61,10 +73,27 @@ impl Departures {
 
     fn note_reference(&mut self, text: &str) {
         self.has_host_with_dots |= text.starts_with("//") && has_dot_segment(text);
+        if let Some((prefix, suffix)) = text.split_once(':')
+            && !suffix.starts_with("//")
+            && !self.used_prefixes.contains(prefix)
+        {
+            self.used_prefixes.insert(prefix.to_owned());
+        }
     }
 
     fn note_definition(&mut self, name: &str, definition: &Json) {
         self.keys.define(name, definition);
+        self.has_language |= name == "@language" && !is_null(definition);
+        if !name.starts_with('@') {
+            let mapping = member(definition, "@id").unwrap_or(definition);
+            for (terms, belongs) in [
+                (&mut self.null_terms, is_null(mapping)),
+                (&mut self.index_aliases, names(mapping, "@index")),
+                (&mut self.identifier_terms, names(mapping, "@id")),
+            ] {
+                terms.extend(belongs.then(|| name.to_owned()));
+            }
+        }
         match definition {
             // The library does remove the dot segments of a base that is only a path.
             Json::String(base) if name == "@base" && (base.contains(':') || base.starts_with("//")) => {
@@ -79,9 +108,18 @@ impl Departures {
                     (&mut self.list_terms, says("@container", "@list")),
                     (&mut self.graph_terms, says("@container", "@graph")),
                     (&mut self.type_aliases, says("@id", "@type")),
+                    (&mut self.identifier_terms, says("@type", "@id") || says("@type", "@vocab")),
+                    (&mut self.untyped_terms, says("@type", "@none")),
+                    (&mut self.json_terms, says("@type", "@json")),
                     (&mut self.scoped_terms, context.is_some()),
                 ] {
                     terms.extend(belongs.then(|| name.to_owned()));
+                }
+                if let (Some(Json::String(iri)), None) =
+                    (member(definition, "@id"), member(definition, "@prefix"))
+                    && iri.ends_with([':', '/', '?', '#', '[', ']', '@'])
+                {
+                    self.false_prefixes.insert(name.to_owned());
                 }
                 let is_reversed = |definition| member(definition, "@reverse").is_some();
                 let mut inner = context.into_iter().flat_map(items).filter_map(|it| member(it, name));
@@ -106,7 +144,40 @@ impl Departures {
                 "hexad cannot follow a term whose own context reverses it, as {term:.200} does"
             ));
         }
+        if let Some(term) = self.false_prefixes.iter().find(|&term| self.used_prefixes.contains(term)) {
+            return Err(format!(
+                "{term:.200} is used as a prefix, so hexad needs its definition to be a string or to say @prefix"
+            ));
+        }
+        if let Json::Object(members) = piece
+            && members.iter().any(|(key, _)| key == "@index" || self.index_aliases.contains(key))
+            && members.iter().any(|(key, _)| self.keys.may_be_graph(key))
+            && member(piece, "@id").is_none()
+        {
+            return Err("hexad needs a top @graph that has an @index to have an @id too".into());
+        }
         self.check_containers(piece, false)
+    }
+
+    /// Refuses a value of which the library would lose a part, or for which it would make up a blank node.
+    fn check_value(&self, term: &str, value: &Json) -> Result<(), String> {
+        if self.has_language && self.untyped_terms.contains(term) {
+            return Err(format!("hexad cannot give a default language to {term:.200}, whose @type is @none"));
+        }
+        if self.json_terms.contains(term) && self.list_terms.contains(term) {
+            return Err(format!("hexad cannot read {term:.200} as both @json and a @list"));
+        }
+        let is_identifier = term == "@id" || self.identifier_terms.contains(term);
+        for item in items(value).iter().filter(|_| is_identifier) {
+            if let Json::String(text) = item
+                && (has_form_of_keyword(text) || term != "@id" && self.null_terms.contains(text))
+            {
+                return Err(format!(
+                    "{text:.200} stands for no IRI, so it cannot be the value of {term:.200}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a value that does not have the shape of its term's container, where the library misreads that.
@@ -137,6 +208,7 @@ impl Departures {
             Json::Object(members) => {
                 for (key, value) in members.iter().filter(|(key, _)| key != "@context") {
                     self.check_shape(key, value)?;
+                    self.check_value(key, value)?;
                     // The library treats a type map's key as one more `@type` of the node. So the key's context
                     // does not reach nested nodes, and does not come before the node's own context and types.
                     if is_type_map && self.scoped_terms.contains(key) && !self.is_flat(value) {
@@ -205,6 +277,11 @@ fn member<'a>(json: &'a Json, name: &str) -> Option<&'a Json> {
 
 fn names(json: &Json, keyword: &str) -> bool {
     items(json).iter().any(|item| matches!(item, Json::String(text) if text == keyword))
+}
+
+fn has_form_of_keyword(text: &str) -> bool {
+    text.strip_prefix('@')
+        .is_some_and(|name| !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphabetic()))
 }
 
 fn is_null(json: &Json) -> bool {

@@ -66,6 +66,10 @@ fn parse(
                 .map_err(|problem| piece.error(problem))?;
             meter.work(quad.predicate.as_str().len())
         }
+        // The strict mode would also drop the valid triples of a node under such a property.
+        Err(_) if quad.predicate.as_str().starts_with("_:") && !quad.object.is_literal() => {
+            Err(piece.error("hexad cannot read a node under a property that is a blank node"))
+        }
         Err(problem) => {
             has_left_out = true;
             meter.leave_out(piece.error(problem))

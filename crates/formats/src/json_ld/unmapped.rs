@@ -76,6 +76,10 @@ impl Keys {
         role
     }
 
+    pub fn may_be_graph(&self, key: &str) -> bool {
+        self.role(key).is_graph
+    }
+
     /// Removes the keys that are surely unmapped, once all contexts are defined. Gives whether there were any.
     pub fn remove_unmapped(&mut self, piece: &mut Json) -> bool {
         if let Json::Object(members) = piece

@@ -115,6 +115,13 @@ fn what_the_library_would_read_wrongly_is_refused() {
         (container("@list", r#"{"@set": [1]}"#), "a list"),
         (container("@graph", "1"), "nodes"),
         (r#"{"@context": {"p": {"@reverse": "e:p", "@context": {"p": "e:p"}}}, "p": {}}"#.into(), "reverses"),
+        (r#"{"@context": {"z": {"@id": "http://a/"}}, "z:p": 1}"#.into(), "as a prefix"),
+        (r#"{"@index": "i", "@graph": [{"@id": "e:s", "e:p": 1}]}"#.into(), "an @index"),
+        (r#"{"@context": {"@language": "en", "e:p": {"@type": "@none"}}, "e:p": "x"}"#.into(), "@none"),
+        (r#"{"@context": {"e:p": {"@type": "@json", "@container": "@list"}}, "e:p": [1]}"#.into(), "both"),
+        (r#"{"e:p": {"@id": "@handle"}}"#.into(), "no IRI"),
+        (r#"{"@context": {"n": null, "e:p": {"@type": "@vocab"}}, "e:p": "n"}"#.into(), "no IRI"),
+        (r#"{"e:p": 1, "_:p": {"@id": "e:s", "e:p": 1}}"#.into(), "is a blank node"),
     ] {
         for refusal in [read(JSON_LD, &text).unwrap_err(), read_leniently(JSON_LD, &text).unwrap_err()] {
             assert!(refusal.to_string().contains(reason), "{text}: {refusal}");
@@ -122,6 +129,8 @@ fn what_the_library_would_read_wrongly_is_refused() {
     }
     for (text, expected) in [
         (container("@id", r#"{"e:o": [{"e:q": 1}]}"#), "<e:o> <e:q>"),
+        (r#"{"@context": {"z": {"@id": "http://a/", "@prefix": true}}, "z:p": 1}"#.into(), "<http://a/p>"),
+        (r#"{"@context": {"z": {"@id": "http://a/"}}, "z": "@handle"}"#.into(), "<http://a/>"),
         (r#"{"@context": {"@base": "../c/"}, "@id": "./s", "e:p": "//a/../b"}"#.into(), "<http://b/c/s>"),
         (r#"{"e:p": 99999999999999999999}"#.into(), r#""99999999999999999999""#),
         (r#"{"e:p": 1e21, "unmapped": 1e20}"#.into(), "1.0E21"),
