@@ -38,3 +38,6 @@ The library drops invalid IRIs silently, as the specification says. Its lenient 
 
 Leaving out a statement must not change any other. So a broken directive or brace still ends the load, and a Turtle statement's triples are held back until its dot. A file that is cut off is refused too, and so is an input
 without one valid statement: with `--replace`, an error page that was saved as `.nt` would otherwise empty the graph.
+
+At first any dot ended a statement. That stored `ex:Acme_Inc` for `ex:Acme_Inc. ;`, and took the text of badly quoted literals for triples. Now a dot counts only if what follows can begin a statement, and after an error only if it ends its line.
+Refusing all bad syntax would be simpler and exact, but would leave `--lenient` of little use for Turtle. What remains is a guess: a damaged directive that is still valid, such as `PREFIX x: <f>` with junk after it, is applied.

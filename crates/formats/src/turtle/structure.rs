@@ -57,8 +57,8 @@ impl StructureWatch {
         self.follows_keyword = match token {
             // Any word may be a misspelt keyword.
             Token::Word | Token::AtWord => is_first && written != b"a",
-            // A keyword may have run into its prefix, as in `PREFIXex:`.
-            _ => is_first && is_namespace && KEYWORDS.iter().any(|it| starts_with_keyword(written, it)),
+            // A prefix before an IRI is probably being declared, whatever has become of the keyword.
+            _ => is_namespace,
         };
     }
 

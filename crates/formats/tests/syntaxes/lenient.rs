@@ -93,6 +93,7 @@ fn an_error_that_could_change_what_follows_is_never_passed_over() {
         "<s> <p> 'no dot' \n@base <http://e/> . <s> <p> 2 .",
         "@prefix : <e:> . :s :p 'no dot' @prefix : <f:> . :s :p 2 .",
         "PREFIX x: <e:>\nPREFIXx: <f:>\nx:s x:p 1 . x:s x:p 2 .",
+        "PREFIX x: <e:>\nPRE FIX x: <f:>\nx:s x:p 1 .\nx:s x:p 2 .",
         "<s> <p> 'open . @base <http://e/> .\n<s> <p> 2 .",
         "<s> <p> <open . @base <http://e/> .\n<s> <p> 2 .",
         "PREFIX x: <e:> <s> <p> '''open .\nPREFIX x: <f:>\n<s> <p> '''x . x:s x:p 2 .",
