@@ -349,6 +349,7 @@ fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
         ("SERVICE @ { ?t <p> ?k FILTER NOT EXISTS { ?t <n> ?n } }", "?n"),
         ("SERVICE @ { ?t <p> ?k OPTIONAL { ?t <n> ?n } }", "?n"),
         ("SERVICE @ { SELECT ?s { ?s <p> ?k } LIMIT 1 }", "?s"),
+        ("SERVICE @ { ?s <p> ?k MINUS { VALUES ?s { UNDEF } } }", "?s"),
         ("SELECT ?n { SERVICE @ { SELECT DISTINCT ?n { { VALUES ?n { 1 } } UNION {} } } } OFFSET 1", "?n"),
         (
             "SELECT ?n { SERVICE @ { SELECT DISTINCT ?n { { VALUES ?n { 1 } } UNION {} } } } GROUP BY ?n HAVING(COUNT(*) = 2)",

@@ -122,8 +122,14 @@ impl Lowering {
                 self.uses(left)?.read_by(&read).beside(&right)
             }
             P::Minus { left, right } => {
-                let right = self.uses(right)?;
-                self.uses(left)?.read_by(&right.mentioned).beside(&right)
+                let (left, mut right) = (self.uses(left)?, self.uses(right)?);
+                // The two sides share a variable of the tested row even in solutions that leave it unbound. The
+                // endpoint cannot know that, which matters unless they always share some variable anyway.
+                if !left.certain.overlaps(&right.certain) {
+                    right.substituted_only =
+                        right.substituted_only.union(&left.mentioned.intersection(&right.mentioned));
+                }
+                left.read_by(&right.mentioned).beside(&right)
             }
             P::Filter { inner, expr } => self.uses(inner)?.read_by(&self.reads([expr])?),
             P::Extend { inner, variable, expression } => {
