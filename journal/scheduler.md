@@ -91,5 +91,7 @@ no replica to go to. A new cluster now spaces them out. We could not see a gain 
 
 ## Not done
 
+This is as it stood then. The shares and the limits of admission [have since changed](bursts-and-faults.md), and [fixed costs have fallen](short-queries.md).
+
 One long scan still uses one core for each shard. Compaction and loads do not pass through the scheduler. The log's feeds keep their own hedging. The simulation
 charges for CPU, but has no model of the old collapse. Nothing has been run on 300 or 1,000 nodes. The code is no smaller than what it replaced.
