@@ -185,3 +185,6 @@ panic. It does not run the handlers. A peer that gets past the handshake is trus
 
 Data races (there is one thread), clocks that differ, HTTP, and bulk loads. Failed reads, unknown formats and `hexad recover`
 [came later](unreadable-files.md), in runs of their own, and so did [an operator](simulated-operator.md).
+
+**Seed 607377 of the replaced graphs, at 2d7a9b3:** a node stopped because its fresh copy of a replica seemed to hold another history. A relay whose buffer was empty had noted a Raft term for the
+*next* commit, before it existed, and that commit was the first of a new leader. So replicas recorded the wrong term for it. No write was lost. The relay now keeps terms only for commits that it has seen.

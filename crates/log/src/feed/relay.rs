@@ -59,7 +59,8 @@ impl Buffer {
             self.after = oldest.commit;
         }
         self.terms.extend(&batch.terms);
-        self.terms = self.terms.slice(self.after + 1, Commit::MAX);
+        // The commit after this one may not exist yet, and may turn out to be of another term.
+        self.terms = self.terms.slice(self.after, Commit::MAX);
     }
 
     fn batch(&self, range: ShardId, after: Commit) -> Batch {
@@ -110,4 +111,18 @@ async fn run(shared: Arc<Shared>, group: ShardId, buffer: watch::Sender<Buffer>)
         buffer.send_modify(|buffer| buffer.push(batch, shared.limits.relay_bytes));
     }
     shared.relays.0.lock().remove(&group);
+}
+
+#[tokio::test]
+async fn a_relay_that_holds_nothing_when_the_leader_changes_passes_on_the_new_term() {
+    let mut buffer = Buffer { after: 10, ..Buffer::default() };
+    for (through, starts) in [(10, &[(10, 6)][..]), (11, &[(10, 6), (11, 7)])] {
+        let mut terms = RaftTerms::default();
+        starts.iter().for_each(|&(commit, term)| terms.push(commit, term));
+        buffer.push(
+            Batch { through, slices: Vec::new(), terms, news: News::default(), is_fresh: true },
+            usize::MAX,
+        );
+    }
+    assert_eq!(buffer.batch(ShardId::ALL, 10).terms.term_at(11), Some(7));
 }
