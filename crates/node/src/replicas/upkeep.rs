@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_model::{Commit, Error, Layout, Result, ShardId};
 use hexad_store::{Scrub, ShardStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,6 +13,8 @@ use super::{Replica, Role, Shared};
 
 /// How soon a disk that failed is tried again.
 pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
+/// How often a replica is flushed while writes wait for that.
+const RETIREMENT_FLUSH_GAP: Duration = Duration::from_millis(500);
 /// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
 /// machine start their large merges together, and without rests would take every core for seconds.
 const REST_PER_STEP: u32 = 5;
@@ -76,9 +78,24 @@ async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStor
             sleep(DISK_RETRY_GAP).await;
         }
         // At random, so that the replicas on one machine do not all flush, and then compact, together.
-        let _ = timeout(shared.env.random.duration(interval / 2, interval), replica.flush_wanted.notified())
-            .await;
+        let pause = shared.env.random.duration(interval / 2, interval);
+        tokio::select! {
+            biased;
+            _ = timeout(pause, replica.flush_wanted.notified()) => {}
+            () = until_a_retirement_holds_up_writes(shared) => {}
+        }
     }
+}
+
+/// When a cluster is cut down to one zone, the log holds writes back from when the other zones lose their votes
+/// until their nodes have left. Those leave only once this zone has synced as much as they had.
+async fn until_a_retirement_holds_up_writes(shared: &Shared) {
+    let holds_up_writes = |layout: &Arc<Layout>| {
+        let placement = &layout.placement;
+        !placement.draining.is_empty() && !placement.is_one_zone() && placement.ruling_zone().is_some()
+    };
+    let _ = shared.log.watch_layout().wait_for(holds_up_writes).await;
+    sleep(RETIREMENT_FLUSH_GAP).await;
 }
 
 async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {

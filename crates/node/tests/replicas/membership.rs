@@ -148,6 +148,22 @@ fn a_zone_whose_last_voter_is_dead_is_retired_without_waiting_for_dead_after() {
 }
 
 #[test]
+fn writes_do_not_wait_for_the_periodic_flush_when_the_cluster_is_cut_down_to_one_zone() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.flush_interval = Duration::from_secs(3600);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let shrink = PlacementOrder::DrainAll { nodes: vec![2, 3], allows_fewer_zones: true };
+        cluster.node(1).order(&shrink, Instant::now() + LONG).await.unwrap();
+        cluster.wait_until("one voter is left", || cluster.layout().placement.voters().count() == 1).await;
+        write(&cluster, 1, "late").await.unwrap();
+        assert_eq!(cluster.layout().placement.members().len(), 1);
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
 fn a_founders_folder_from_before_the_other_zones_waits_for_them() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start_with(world, TestConfig { zones: 3, ..TestConfig::new(1) }).await;
