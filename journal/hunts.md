@@ -73,3 +73,17 @@ A second review read every change to a fault test from 5773126 to 67f177a. Four 
 
 The test of staged files failed with a voter because its premise was false. A voter whose disk fails gets its feed from a peer, a second or two late. So the write at which it was meant to stop
 came in one batch with the load, which it then rightly adopted, although every other voter had trimmed its log. The test now waits until the laggard has been sent that write. Its assertions are the same.
+
+A third review read the three judges that 9999fd8 changed, and replayed their seeds on e5fb20b.
+
+| change | as strict? | what was done |
+| --- | --- | --- |
+| A shard that has left the surviving zone counts up to where it left (502603, 506298, 508730) | Not quite. The old judge did demand commits that the zone never held. But the new one lowered its demand for any zone that lacked a shard, and asked for no warning. | It does so only in a zone that the operator has drained, and a plan that stops short of the old demand must need `--roll-back`. All three plans did, so no write was lost in silence. |
+| A deposed leader's last entries decide which release is required (509777) | Yes. The graph was exactly load 6, acknowledged as commit 493, which the survivor held after commit 472 in an overruled term. One release is still required. | The manual now says that such entries can bring in an aborted load. |
+| A refusal is accepted where only a blank store lies beside a damaged one (502535, 503069, 507494, 507819, 509673) | No. It cancelled nearly all of the second review's rule about commit 0. | The rule is back, and the new check on the undamaged folders stays. Seeds 0..300 pass. |
+
+**The five seeds of the last row are not mended,** and the restored judge rejects their refusals. In four of them the blank store is the target of an unfinished copy. The refusal costs no write, since the only
+state left is the empty one, but the planner does not offer that state.
+
+**Seed 502603 still failed with the new judge, and the system was at fault.** Node 7 had been drained and removed, and still held its zone's newest replica of a shard, at commit 75. The planner used only the stores of nodes
+that some surviving layout names. So it offered commit 60, and `--roll-back` gave up acknowledged writes that the folders held. This is **not mended**.

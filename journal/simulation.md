@@ -134,14 +134,14 @@ in the tests of each cause. Those of the first four rows were seen to fail witho
 With the new timing, `full_or_failing_disks_refuse_writes_serve_reads_and_recover` failed too. Two nodes had met their full disks in the log but not yet in their replicas, and the leader had
 not heard of it, so a write was left in doubt. A replica now refuses writes as soon as its node's log cannot be written.
 
-In three cases the judge was wrong, and has been replaced:
+In three cases the judge was thought wrong, and was replaced. [A review](hunts.md#reviews-of-changed-tests) then found a bug behind 502603, and took back the third change.
 
 - **502603, 506298, 508730.** The surviving zone was being retired and had given a shard away. The judge took the least commit of the shards that were left, and so demanded writes that the zone
   did not hold. The command had warned of the loss. A shard that has left now counts up to where it left.
 - **509777.** The graph was a whole release. The survivor, a deposed leader, held that load's commit as entry 476, and the client had been told 493 by the next leader. No survivor can know that.
   The judge now reads the logs, and *requires* the release that such entries commit. So a recovery from a deposed leader can bring in a load that was later aborted, as it can any write that was in doubt.
 - **502535, 503069, 507494, 507819, 509673.** A shard's only real store was damaged, and beside it lay one that had never synced a commit. The judge demanded a recovery to commit 0, which would drop every write.
-  It now accepts the refusal there. In return every refusal must pass a new check: with the damage undone, the same folders must give a plan that keeps every synced write.
+  The change accepted the refusal there. What remains of it is that every refusal must pass a new check: with the damage undone, the same folders must give a plan that keeps every synced write.
 
 **501417 and 508996.** In a cluster of one zone, a shard moves to a node that runs on a stand-in folder, and splits there. The operator then puts that node's own disk back, which takes away the only replica.
 In both seeds the first node still held the shard from before the split, but a half was derived only from a parent on the same disk. An only replica that no peer can lend now asks every member for a parent, copies it,

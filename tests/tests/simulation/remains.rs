@@ -83,11 +83,7 @@ impl Remains {
     pub fn needs_damaged_stores(&self) -> bool {
         let has_whole_commit = |left_out| self.newest_whole_commit(left_out, |log| log.last).is_some();
         // Sound stores that cover all the data need no damaged one, even if they share only commit 0.
-        // But a store that has never synced a commit is no substitute for a damaged one: any node could make it.
-        let is_blank =
-            |it: &Store| it.durable == 0 && self.damaged.iter().any(|lost| lost.overlaps(it.shard));
-        let from_the_start =
-            self.stores.iter().filter(|it| it.horizon == 0 && !is_blank(it)).map(|it| it.shard);
+        let from_the_start = self.stores.iter().filter(|it| it.horizon == 0).map(|it| it.shard);
         !covers_all(from_the_start) && !has_whole_commit(&[]) && has_whole_commit(&self.damaged)
     }
 

@@ -170,6 +170,7 @@ impl Operator<'_> {
 
     async fn retire(&self, nodes: Vec<NodeId>) -> bool {
         tracing::info!(?nodes, "retiring");
+        self.told_to_retire.borrow_mut().extend(&nodes);
         let order = PlacementOrder::DrainAll { nodes, allows_fewer_zones: false };
         let give = async move |node: Arc<Node>| node.order(&order, Instant::now() + 3 * SECOND).await;
         self.cluster.on(self.cluster.any_id(), 3 * SECOND, give).await.is_ok()

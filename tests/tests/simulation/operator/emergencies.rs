@@ -151,7 +151,13 @@ impl Operator<'_> {
         apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
         survivors.iter().zip(&before).try_for_each(|(&id, before)| self.check_kept(id, before))?;
         self.epoch.set(Some(plan.epoch));
-        if let Some(Kept { synced, agreed }) = last_kept {
+        if let Some(Kept { synced, synced_by_remaining, agreed }) = last_kept {
+            if plan.commit < synced_by_remaining && plan.keeps_everything() {
+                let kept = plan.commit;
+                return Err(format!(
+                    "commits after {kept}, up to {synced_by_remaining}, went without a warning"
+                ));
+            }
             let last_kept = synced.max(plan.commit.min(agreed));
             self.exceptions.borrow_mut().losses.push(Loss { moment, last_kept });
         }
@@ -185,15 +191,15 @@ impl Operator<'_> {
                 let doomed = join_all((0..4).map(|_| ledger::write(cluster, leader)));
                 futures::join!(doomed, self.wait(3000));
             }
-            let synced = self.synced_by(&cluster.zone_of(survivor));
+            let (synced, synced_by_remaining) = self.synced_by(&cluster.zone_of(survivor));
             self.switch_off(&cluster.ids());
-            Ok(Kept { synced, agreed })
+            Ok(Kept { synced, synced_by_remaining, agreed })
         };
         self.under_load(None, lose).await
     }
 
-    /// The newest commit that these nodes have synced in a replica of every shard.
-    fn synced_by(&self, ids: &[NodeId]) -> Commit {
+    /// The newest commit that these nodes have synced in a replica of every shard, and of every shard that they still have.
+    fn synced_by(&self, ids: &[NodeId]) -> (Commit, Commit) {
         let (mut by_shard, mut retired) = (BTreeMap::new(), BTreeMap::new());
         for node in ids.iter().filter_map(|&id| self.cluster.node(id).ok()) {
             for replica in node.status().replicas {
@@ -203,11 +209,15 @@ impl Operator<'_> {
                 *durable = replica.durable.max(*durable);
             }
         }
+        let remaining = by_shard.values().copied().min().unwrap_or(0);
+        if !ids.iter().any(|id| self.told_to_retire.borrow().contains(id)) {
+            return (remaining, remaining);
+        }
         // A zone that is being retired has given some shards away, and has them only up to where they left.
         let given_away = (0..BUCKETS as u16).filter(|&bucket| !by_shard.keys().any(|it| it.contains(bucket)));
         let left_at =
             |bucket| retired.iter().filter(|it| it.0.contains(bucket)).map(|it| *it.1).max().unwrap_or(0);
-        given_away.map(left_at).chain(by_shard.values().copied()).min().unwrap_or(0)
+        (given_away.map(left_at).fold(remaining, Commit::min), remaining)
     }
 
     fn write_reports(&self, ids: &[NodeId]) -> Result<Vec<Report>, String> {
@@ -282,6 +292,8 @@ impl Operator<'_> {
 struct Kept {
     /// Every shard had synced this commit.
     synced: Commit,
+    /// The same, without the shards that the zone has given away. To stop short of it takes `--roll-back`.
+    synced_by_remaining: Commit,
     /// Up to this commit, the zone's logs agree with the cluster's. A deposed leader's entries come after it.
     agreed: Commit,
 }

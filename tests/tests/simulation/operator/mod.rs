@@ -65,6 +65,8 @@ struct Operator<'a> {
     backups: RefCell<BTreeMap<NodeId, Vec<DiskImage>>>,
     /// The folders of another cluster that has the same name.
     foreign_folders: RefCell<BTreeMap<NodeId, DiskImage>>,
+    /// The nodes that the operator has tried to drain.
+    told_to_retire: RefCell<Vec<NodeId>>,
     exceptions: RefCell<Exceptions>,
 }
 
@@ -87,6 +89,7 @@ pub async fn run(world: World, seed: u64, workload: Workload) -> History {
         epoch: Cell::default(),
         backups: RefCell::default(),
         foreign_folders: RefCell::default(),
+        told_to_retire: RefCell::default(),
         exceptions: RefCell::default(),
     };
     let failure = tokio::select! {
