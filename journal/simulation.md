@@ -152,6 +152,31 @@ or the log has been trimmed past it, the shard stays out of service, and queries
 It needs no message and no field in the identity, but one voter's full disk holds the founding up. It would also close a gap that the announcement leaves, and that is **not mended**: a founder that restarts between
 the announcement and joining is not marked as the original. If it then goes down again before its first entry, and another zone loses a disk, the log waits for `hexad recover`. No seed has shown that.
 
+### Four recoveries that fail at 2d7a9b3
+
+None of these is mended, and the seeds still fail there.
+
+**601580 of `a_recovery_from_one_zone`, 602551 and 606734 of `a_zone_with_several_copies`: the zone's only replica of a shard is damaged when the other zones are lost.**
+The storm flips a bit in one of its runs as one of its last faults. The node finds that within two seconds, but no copy from a peer arrives in time. In 601580 and 606734 the node is cut off
+as the deposed leader. In 602551 it needs 15 kB at 2 kB/s, and has five seconds. The log has been trimmed, so `hexad recover` refuses, names the file, and changes nothing. No write of that zone can then be
+recovered, not even those of its sound shards.
+
+| seed | the damaged run | does the zone still hold its contents? |
+| --- | --- | --- |
+| 601580 | OPS index, commit 35 | Yes. The OSP and POS indexes have the same quads, and the log has that commit too. |
+| 606734 | OSP index, commits 3 to 36 | Yes. The OPS and POS indexes have the same quads. |
+| 602551 | a dictionary run, by elimination: all six indexes are in other runs | No, as far as we can tell. A shard has one dictionary, and the log has been trimmed past that run. |
+
+So in the first two, **a surviving disk holds every acknowledged write that the zone had synced, and the command cannot recover them.** It takes a store with one bad page for wholly lost. The mend is to rebuild a damaged index
+from another of the same side. That needs a sort on disk, and a report that tells a repairable store from a lost one. It has not been built.
+
+The test is also wrong here. It repeats the plan "without the damage", but its image of the disks is taken after the storm, so it undoes only the bit that it flips itself. No recovery could
+meet that demand in 602551. Undoing the storm's flips too would correct the check, but it would then accept the two needless refusals above, as it already does when its own flip hits an index.
+
+**602067 of `a_recovery_from_one_zone`: the simulated disk forgets that it flipped a bit.** An old disk is restored from an image that was taken after a flip. The image keeps the bad byte but not the mark
+`is_corrupted`, so the test takes the bad checksum for the system's doing. The node had copied the shard afresh, and the damaged folder was only set aside. With the mark copied in `deep_copy`, the same
+run recovers to commit 66, the newest that the zone had seen, and passes every check. Nothing is lost. That change alters what the test accepts, so it waits for a review.
+
 ## Can it fail?
 
 `tests/tests/simulation/plant-bugs.sh` edits a copy of the source, so the real code has no switch. Of 200 seeds, at 79ecaef:
