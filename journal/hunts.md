@@ -86,4 +86,5 @@ A third review read the three judges that 9999fd8 changed, and replayed their se
 state left is the empty one, but the planner does not offer that state.
 
 **Seed 502603 still failed with the new judge, and the system was at fault.** Node 7 had been drained and removed, and still held its zone's newest replica of a shard, at commit 75. The planner used only the stores of nodes
-that some surviving layout names. So it offered commit 60, and `--roll-back` gave up acknowledged writes that the folders held. This is **not mended**.
+that some surviving layout names. So it offered commit 60, and `--roll-back` gave up acknowledged writes that the folders held. It now uses a former member's stores too, and makes that node a member again.
+With that change on e5fb20b, the seed recovers commit 75 and passes. No scripted test pins this case yet.

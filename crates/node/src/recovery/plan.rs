@@ -240,7 +240,9 @@ impl<'a> Survivors<'a> {
             }
         };
         let newest = layouts[0];
-        let members = self.members(cut, &[&layouts[..], &committed[..]].concat())?;
+        let mut members = self.members(cut, &[&layouts[..], &committed[..]].concat())?;
+        let former = self.former_members(&members);
+        let candidates = [&members[..], &former[..]].concat();
         let old = layouts.iter().find(|layout| layout.version <= cut.commit).unwrap_or(&newest);
         let log = match cut.source {
             Source::Log(node, entries) => Some((node, entries)),
@@ -255,11 +257,13 @@ impl<'a> Survivors<'a> {
             commit: cut.commit,
             log,
             is_confirmed,
-            members: &members,
+            members: &candidates,
             copies: &copies,
             reports: self.reports,
         };
         let holders = target.holders(old.placement.shards())?;
+        members.extend(former.into_iter().filter(|it| holders.iter().any(|holder| holder.node == it.id)));
+        members.sort_by_key(|member| member.id);
         let shard = |holders: &[Holder]| Shard {
             id: holders[0].shard,
             replicas: holders.iter().map(|holder| Replica { node: holder.node, serving: true }).collect(),
@@ -300,5 +304,19 @@ impl<'a> Survivors<'a> {
             return Err(Error::Unavailable("the folders are not those of the cluster's members".into()));
         }
         Ok(members)
+    }
+
+    /// The survivors that are not among `members`. One that has just been drained may still hold the zone's newest
+    /// replica of a shard. Its addresses are left empty, since it registers them when it starts, as after a move.
+    fn former_members(&self, members: &[Member]) -> Vec<Member> {
+        let others = self.reports.iter().filter(|(id, _)| !members.iter().any(|member| member.id == **id));
+        let member = |(&id, report): (&NodeId, &Report)| Member {
+            id,
+            zone: report.identity.zone.clone(),
+            peer_address: String::new(),
+            http: String::new(),
+            voter: false,
+        };
+        others.map(member).collect()
     }
 }
