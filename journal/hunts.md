@@ -12,12 +12,24 @@ A pass took 15 to 35 minutes, so a zero is modest evidence.
 | --- | --- | --- | --- | --- | --- |
 | updates | 1 / 1 / 5 | 0 / 0 / 4 | | | yes |
 | expressions | 0 / 3 / 4 | 0 / 1 / 0 | 0 / 0 / 1 | | yes |
-| input and output formats | 1 / 3 / 2 | 1 / 4 / 2 | 0 / 3 / 2 | 0 / 0 / 2 | yes |
+| input and output formats | 1 / 3 / 2 | 1 / 4 / 2 | 0 / 3 / 2 | 0 / 0 / 2 | yes, until more were added |
 | backups | 0 / 1 / 2 | 2 / 0 / 4 | 0 / 0 / 2 | | yes |
 | access control | 0 / 0 / 7 | 0 / 0 / 5 | | | yes, though both passes found open doors |
 | `EXISTS`, subqueries and `SERVICE` | 1 / 1 / 1 | 0 / 3 / 2 | 0 / 1 / 1 | 0 / 1 / 0 | **no** |
 | membership and recovery | 3 / 2 / 3 | 3 / 0 / 1 | 2 / 0 / 2 | | **no** |
 | the [scheduler](scheduler.md) | 0 / 0 / 2 | | | | yes |
+
+Three areas were hunted further. The formats were opened again because JSON-LD, lenient reading and a Turtle reader of our own were added.
+
+| area | later passes, in order | done |
+| --- | --- | --- |
+| `EXISTS`, subqueries and `SERVICE` | 0 / 4 / 3; 0 / 2 / 3; 0 / 2 / 1; 0 / 1 / 1; 0 / 1 / 1 | **no** |
+| membership and recovery, with [incarnations](incarnations.md) | 2 / 0 / 1; 1 / 1 / 3; 1 / 0 / 1; 1 / 0 / 1 | **no** |
+| the new input formats and loads | 2 / 5 / 3; 1 / 5 / 2; 0 / 10 / 2 | **no** |
+
+All ten of those wrong results among subqueries involved `SERVICE`. About 200,000 random queries found none without it. All five losses in membership involved `hexad cluster resume`.
+So `resume` is now the mechanism to replace. The last loss, [a resumption that is cut short](../docs/promises.md#the-faults), is **not mended**.
+The wrong results among formats were all in `--lenient` for Turtle and in the JSON-LD library, and their number is not falling. Each is now refused, one case at a time, which suggests that both need another design.
 
 ## What the counts say
 

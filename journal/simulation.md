@@ -213,3 +213,18 @@ Data races (there is one thread), clocks that differ, HTTP, and bulk loads. Fail
 
 **Seed 607377 of the replaced graphs, at 2d7a9b3:** a node stopped because its fresh copy of a replica seemed to hold another history. A relay whose buffer was empty had noted a Raft term for the
 *next* commit, before it existed, and that commit was the first of a new leader. So replicas recorded the wrong term for it. No write was lost. The relay now keeps terms only for commits that it has seen.
+
+## Ten thousand seeds again
+
+`HEXAD_SEEDS=600000..610000`, in each of the twelve tests, at 2d7a9b3: **13 of the 120,000 runs failed.** At e5fb20b it had been 29 of 80,000.
+
+| seeds | what happened |
+| --- | --- |
+| 607377, 600050, 603838 | A node stopped over a wrong Raft term. The first is the relay's bug above, and the other two show the same error. They were not run again with the fix. |
+| 601580, 602551, 606734, 602067 | Recoveries of a zone with a damaged replica. Their causes are on this page, and they are not mended. |
+| 607606, 608531, 608907 | The cluster did not get the further copies that were asked for. Not traced. |
+| 607822 | After an old zone was started first, no peer could lend one shard. Not traced. |
+| 608558 | Copies of a loaded shard took 28 s each, and had not all ended in time. Not traced. |
+| 609343 | The voters refuse to go on, because the log's first entries are damaged on all that had them. Not traced. |
+
+Judges were made stricter again after that run, so more seeds may fail now.
