@@ -21,9 +21,8 @@ impl Nemesis<'_> {
     /// This happens twice. First C has seen the replacement, so its side must answer nothing. Then C is cut off
     /// beforehand, so either side may go on, but not both.
     pub(super) fn replace(&mut self, blow: &Blow) -> Result<()> {
-        let voter_count = blow.all.iter().filter(|node| node.voter).count();
         for is_seen_by_all in [true, false] {
-            let all = self.wait_for_voters(voter_count)?;
+            let all = self.wait_for_voters(6)?;
             let (old, _) = split(&all, |node| blow.struck.iter().any(|struck| struck.id == node.id));
             let [a, b, c] = blow.zones(&mut self.random)?;
             let (_, neighbours) = split(&a, |node| old.iter().any(|old| old.id == node.id));
@@ -64,6 +63,7 @@ impl Nemesis<'_> {
 
             // The nodes move back to their first machines, whose folders are older copies by now.
             self.cluster.kill(&[&old[..], &new].concat())?;
+            self.clients.endpoints.lock().retain(|to| new.iter().all(|node| node.id != to.node));
             new.iter().try_for_each(|node| std::fs::remove_dir_all(&node.data_dir))?;
             self.cluster.start(&old)?;
         }
