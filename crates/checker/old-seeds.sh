@@ -15,6 +15,7 @@ run --seed 2003 --faults outages "${main_job[@]}" --seconds 300 --rate 50 --writ
 export HEXAD_TOKEN=hexad_checker
 also=(--also graphs,loads,copies,timeouts,late-keys,tokens)
 run --seed 5008 --faults revoke:node,revoke:leader --also tokens
+run --seed 7011 --faults copies:zone,changes --also releases,cycles,tokens,graphs --writers 2 --readers 2 --rest-ms 100
 run --seed 5006 --faults disks,changes --rest-ms 80 --load-triples 900000 "${also[@]}"
 run --seed 5005 --faults large,stranger:leader-zone --timed --nodes 30 --triples 10000000 --rest-ms 100 \
   --seconds 600 --rate 50 --write-rate 15000 "${also[@]}" -- "${cluster[@]}"
