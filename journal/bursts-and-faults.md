@@ -31,8 +31,9 @@ Each line is three runs of 115 s, on three VMs of eight cores, with 30 nodes, th
 | the same | the same | 5 | 1.3 to 2.4 |
 | the same | half | 1 | 1.0 to 1.8 |
 
-With a quarter, a node could refuse everything for two seconds while its average of past waits faded. We kept *half*, and allow *twice* only while no node is known to be down, since the top rate is measured without faults.
-That combination was not in the comparison. Two smaller changes came with it: a reckoned wait is never longer than the query's age, and a lighter class's wait counts double, not once more for each level.
+With a quarter, a node could refuse everything for two seconds while its average of past waits faded. We then tried *half*, with *twice* only while no node is down (2d7a9b3), since the top rate is measured without faults.
+That failed the test of overload: a sudden threefold load is a burst too, and the chains that were let in waited for 3.7 to 4.3 s on six seeds, where the test allows 4. Without the allowance they wait for 3.4 to 3.8 s.
+**So we kept the last line, and bursts get nothing extra.** What that costs at the top rate has not been measured. Two smaller changes stay: a reckoned wait is never longer than the query's age, and a lighter class's wait counts double, not once more for each level.
 
 ## What we got wrong
 

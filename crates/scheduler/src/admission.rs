@@ -4,9 +4,9 @@
 //! the query's own [`Class`]. Costly classes get the smaller share of the cores, so they are the first to back
 //! up, and the first to be refused.
 //!
-//! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). So twice
-//! the delay is allowed until long queues have lasted for a while. From then on only half is, until they have
-//! gone: the cores serve no more for a long queue than for a short one, and those who are admitted wait much less.
+//! A burst drains by itself, and only a queue that stands is overload (Nichols and Jacobson's CoDel, 2012). Once long
+//! queues have lasted for a while, half the usual delay is allowed until they have gone: the cores serve no more for
+//! a long queue than for a short one, and those who are admitted wait much less.
 //!
 //! Classes need a query's cost before it runs. Clients send the same few queries with other constants, so each node
 //! remembers what queries of the same shape have cost. A wrong guess costs time and never an answer: a query that
@@ -84,9 +84,8 @@ impl Admission {
     }
 
     /// Fails if the query should be refused, given the longest `backlog` among the nodes that it would use.
-    /// The surge that `follows_fault` is no ordinary burst, and gets no extra allowance.
-    pub fn admit(&self, estimate: &Estimate, backlog: Duration, follows_fault: bool) -> Result<()> {
-        let limit = self.limit(estimate.delay_max, backlog, follows_fault);
+    pub fn admit(&self, estimate: &Estimate, backlog: Duration) -> Result<()> {
+        let limit = self.limit(estimate.delay_max, backlog);
         // The chance of refusal grows with the backlog. With a sharp limit, all queries would be refused until the
         // queue had emptied, and then all admitted until it had overshot again.
         if backlog > limit && backlog > self.random.duration(limit, 2 * limit) {
@@ -99,7 +98,7 @@ impl Admission {
     }
 
     /// The backlog at which refusals begin, where `usual` is that of the query's class. It also notes `backlog`.
-    fn limit(&self, usual: Duration, backlog: Duration, follows_fault: bool) -> Duration {
+    fn limit(&self, usual: Duration, backlog: Duration) -> Duration {
         let strict = usual / 2;
         if backlog <= strict {
             return strict;
@@ -110,11 +109,7 @@ impl Admission {
         if is_standing || backlog > usual {
             *spell = Some((unbroken.map_or(now, |(first, _)| first), now));
         }
-        match (is_standing, follows_fault) {
-            (true, _) => strict,
-            (false, true) => usual,
-            (false, false) => 2 * usual,
-        }
+        if is_standing { strict } else { usual }
     }
 
     /// Learns from a query that took this much CPU time in the whole cluster.
@@ -130,19 +125,19 @@ impl Admission {
 }
 
 #[test]
-fn a_burst_is_let_in_and_a_standing_queue_is_not() {
+fn a_delay_that_is_allowed_in_a_burst_is_refused_while_long_queues_stand() {
     hexad_runtime::sim::run(0, async |world| {
         let admission = Admission::new(&world.start(1));
         let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
-        let is_admitted =
-            |follows_fault| admission.admit(&estimate, 2 * QUEUE_DELAY_MAX, follows_fault).is_ok();
+        let is_admitted = |backlog| admission.admit(&estimate, backlog).is_ok();
         let mut admitted = Vec::new();
-        for _ in 0..5 {
-            admitted.push(is_admitted(false));
+        for _ in 0..4 {
+            assert!(!is_admitted(3 * QUEUE_DELAY_MAX));
+            admitted.push(is_admitted(QUEUE_DELAY_MAX));
             tokio::time::sleep(QUEUE_DELAY_MAX * 3 / 4).await;
         }
-        assert_eq!(admitted, [true, true, true, true, false]);
+        assert_eq!(admitted, [true, true, true, false]);
         tokio::time::sleep(QUEUE_DELAY_MAX).await;
-        assert_eq!([is_admitted(false), is_admitted(true)], [true, false]);
+        assert!(is_admitted(QUEUE_DELAY_MAX));
     });
 }

@@ -15,8 +15,7 @@ pub const LEVEL_FACTOR: u32 = 4;
 pub const LONG_QUERY: Duration = Duration::from_millis(500);
 
 /// New queries begin to be refused when their class has waited this long for a core, and all of them are refused
-/// at twice this, which is short enough to answer within a second. A passing burst is allowed twice as much, and
-/// lasting overload half.
+/// at twice this, which is short enough to answer within a second. Lasting overload is allowed half as much.
 pub const QUEUE_DELAY_MAX: Duration = Duration::from_millis(350);
 
 /// A query leaves its own zone only to save more than this. Below it, delays are mostly noise, and are not worth

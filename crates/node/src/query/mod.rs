@@ -180,7 +180,7 @@ impl Node {
         let route = router.choose(&layout.placement)?;
         let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
         admission
-            .admit(&estimate, backlog, route.avoids_faults || !backoff.is_zero())
+            .admit(&estimate, backlog)
             .map_err(|refusal| router.explain_refusal(&layout.placement, refusal))?;
         retry_budget.deposit();
 

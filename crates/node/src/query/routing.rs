@@ -44,8 +44,6 @@ pub(super) struct Route {
     pub replicas: Vec<NodeId>,
     /// The longest queueing delay among them and the entry node.
     pub backlog: Duration,
-    /// Whether any node is known to be down.
-    pub avoids_faults: bool,
 }
 
 /// The least is the best. The fields are in order of importance.
@@ -105,11 +103,7 @@ impl<'a> Router<'a> {
         });
         let replicas: Vec<NodeId> = replicas.collect::<Result<_>>()?;
         let backlogs = replicas.iter().chain([&self.me]).map(|&node| condition(node).backlog);
-        Ok(Route {
-            backlog: backlogs.max().unwrap_or_default(),
-            replicas,
-            avoids_faults: !zones_of_down.is_empty(),
-        })
+        Ok(Route { backlog: backlogs.max().unwrap_or_default(), replicas })
     }
 
     /// If this node is backed up, gives a shard whose replicas stand for their copies, and has them pinged. Most
