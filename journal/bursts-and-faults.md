@@ -33,7 +33,7 @@ Each line is three runs of 115 s, on three VMs of eight cores, with 30 nodes, th
 
 With a quarter, a node could refuse everything for two seconds while its average of past waits faded. We then tried *half*, with *twice* only while no node is down (2d7a9b3), since the top rate is measured without faults.
 That failed the test of overload: a sudden threefold load is a burst too, and the chains that were let in waited for 3.7 to 4.3 s on six seeds, where the test allows 4. Without the allowance they wait for 3.4 to 3.8 s.
-**So we kept the last line, and bursts get nothing extra.** What that costs at the top rate has not been measured. Two smaller changes stay: a reckoned wait is never longer than the query's age, and a lighter class's wait counts double, not once more for each level.
+**So we kept the last line, and bursts get nothing extra.** That costs some of the top rate: on three VMs the main mix kept its limits up to 850, 800 and 675 queries/s, against 850, 850 and 800 with the allowance (six cores, steps of 5 s). Two smaller changes stay: a reckoned wait is never longer than the query's age, and a lighter class's wait counts double, not once more for each level.
 
 ## What we got wrong
 

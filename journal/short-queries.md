@@ -50,6 +50,6 @@ Together these raised the rate that six cores can serve from about 6,000 to abou
 Our first profile was of a build with `lto = "off"`, which also stops inlining between a crate's own units. Use `lto = false` for quick builds.
 
 **Whole-program optimisation** (`lto = "fat"`, one unit of code) took the main mix from 6,490 and 6,450 µs to 5,960 and 5,650, and changed short queries by 0 to 6%.
-It makes the binary a third smaller. The price is the build, whose last step runs on one core: about nine minutes on 32 cores with line tables, where 04a5ad8 takes two. Release builds therefore no longer have line tables.
+It makes the binary a third smaller. The price is the build, whose last step runs on one core: about nine minutes on 32 cores with line tables, where 04a5ad8 takes two. We dropped the line tables, but could not show that this helps: a build on a busy machine still took twelve.
 
 **Fewer shards help more than all of this.** With one shard in place of two, on the same cores, the varied mix costs 1,720 µs a query where it cost 2,910. The main mix gains only 3%.
