@@ -29,7 +29,7 @@ Three areas were hunted further. The formats were opened again because JSON-LD, 
 
 All ten of those wrong results among subqueries involved `SERVICE`. About 200,000 random queries found none without it. All five losses in membership involved `hexad cluster resume`.
 So `resume` is now the mechanism to replace. The last loss, [a resumption that is cut short](../docs/promises.md#the-faults), is **not mended**.
-The wrong results among formats were all in `--lenient` for Turtle and in the JSON-LD library, and their number is not falling. Each is now refused, one case at a time, which suggests that both need another design.
+The wrong results among formats were all in `--lenient` for Turtle and in the JSON-LD library, and their number is not falling. They were mended or refused one case at a time, and a garbled `PREFIX` is still misread, which suggests that both need another design.
 
 ## What the counts say
 

@@ -67,7 +67,7 @@ impl RecentWaits {
         }
     }
 
-    /// The waits of the client's lighter classes count too, and double. So
+    /// The waits of the client's lighter classes also count, at twice their length. So
     /// heavier queries are the first to be refused.
     pub fn get(&self, class: Class) -> Duration {
         if class == Class::background(class.client) {

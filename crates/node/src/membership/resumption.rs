@@ -8,6 +8,9 @@
 //! It takes two phases. Every node that is present *prepares* the resumption, which only notes that its folder
 //! need not be set aside. Then it is *put in force*, and spreads from any node that has it. So a command that is cut
 //! short either has no effect, or affects only the nodes that were absent.
+//!
+//! That can still cost acknowledged writes. If the only nodes that have it in force go down, the others can go on with
+//! the absent nodes, which later set aside what they have written since. docs/promises.md states this limit.
 
 use std::time::Duration;
 
