@@ -99,7 +99,7 @@ fn streams_that_are_not_read_make_way() {
         assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 200");
         socket
     };
-    let _crowd: Vec<_> = (0..4).map(stall).collect();
+    let _crowd: Vec<_> = (0..8).map(stall).collect();
     wait_until("most of the streams are closed", || cluster.metric(1, "hexad_requests_running") <= 2.0);
     assert_others_are_served(&cluster);
 }

@@ -3,8 +3,9 @@
 //! A timeout does not protect anything from a slow or silent client, who can stay just within it or connect again.
 //! So slow clients are left alone while there is plenty, and make way when a [`Resource`] passes its limit. Only a
 //! connection that is waiting for its client is ever closed: one that is idle, in the middle of sending a request,
-//! or not reading its answer. The address with the most connections gives way first, and of its connections the one
-//! that has fallen furthest behind. A request that the node is working on is never interrupted.
+//! or not reading its answer. The address with the most connections gives way first. Of its connections, the one goes
+//! that has fallen behind by the most whole seconds, and among those the one that holds most. A request that the node
+//! is working on is never interrupted.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -16,11 +17,16 @@ use std::time::Duration;
 use axum::http::request::Parts;
 use hexad_model::Error;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 /// A client that sends or reads this fast does not fall behind.
 pub const BYTES_PER_SECOND_MIN: f64 = 32.0 * 1024.0;
+
+/// How long a stream waits for an unread one to make way, and how often it looks.
+const STREAM_WAIT_MAX: Duration = Duration::from_secs(20);
+const STREAM_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Something that a slow client can keep from others.
 #[derive(Debug, Clone, Copy)]
@@ -66,6 +72,8 @@ pub struct Connections {
     totals: [AtomicU64; RESOURCES],
     /// The connections that are not waiting for their clients.
     working: AtomicUsize,
+    /// A permit for each stream that may wait to begin.
+    stream_waiters: Semaphore,
     open: Mutex<Open>,
 }
 
@@ -93,7 +101,19 @@ struct State {
     is_write_blocked: bool,
     /// The time up to which the client has kept pace with [`BYTES_PER_SECOND_MIN`].
     kept_pace_until: Instant,
+    /// Whether nothing has come since the connection opened, or since its last request was answered.
+    is_between_requests: bool,
     is_closed: bool,
+}
+
+/// The order in which connections make way: the greatest goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ClosingRank {
+    connections_of_address: usize,
+    /// Parts of a second do not tell a slow client from a prompt one, since a burst of bytes sets any lag to zero.
+    lag_seconds: u64,
+    held: u64,
+    lag: Duration,
 }
 
 impl State {
@@ -105,7 +125,8 @@ impl State {
 impl Connections {
     pub fn new(Capacity { sockets, buffer_bytes, streams, spool_bytes }: Capacity) -> Arc<Self> {
         let (totals, working, open) = Default::default();
-        Arc::new(Self { limits: [sockets, buffer_bytes, streams, spool_bytes], totals, working, open })
+        let limits = [sockets, buffer_bytes, streams, spool_bytes];
+        Arc::new(Self { limits, totals, working, stream_waiters: Semaphore::new(streams as usize), open })
     }
 
     /// Adds a connection, which may close another.
@@ -116,6 +137,7 @@ impl Connections {
             is_read_blocked: false,
             is_write_blocked: false,
             kept_pace_until: Instant::now(),
+            is_between_requests: true,
             is_closed: false,
         };
         let shared =
@@ -157,14 +179,15 @@ impl Connections {
     /// Closes one connection that holds some of the resource. Returns false if none can be closed.
     pub fn close_slowest(&self, resource: Resource) -> bool {
         let (open, now) = (self.open.lock(), Instant::now());
-        let lag_of = |connection: &Connection| {
+        let rank_of = |connection: &Connection, connections_of_address| {
             let state = connection.0.state.lock();
-            let lag = now.saturating_duration_since(state.kept_pace_until);
-            let may_close = !state.is_working() && !state.is_closed && state.held[resource as usize] > 0;
-            (may_close && lag >= resource.grace()).then_some(lag)
+            let (lag, held) =
+                (now.saturating_duration_since(state.kept_pace_until), state.held[resource as usize]);
+            let may_close = !state.is_working() && !state.is_closed && held > 0 && lag >= resource.grace();
+            may_close.then_some(ClosingRank { connections_of_address, lag_seconds: lag.as_secs(), held, lag })
         };
         let candidates = open.by_address.values().flat_map(|peers| {
-            peers.values().filter_map(|connection| Some(((peers.len(), lag_of(connection)?), connection)))
+            peers.values().filter_map(|connection| Some((rank_of(connection, peers.len())?, connection)))
         });
         let Some((_, slowest)) = candidates.max_by_key(|(rank, _)| *rank) else { return false };
         slowest.close_unless_working();
@@ -190,9 +213,25 @@ impl Connection {
         hold
     }
 
-    /// Holds one of the [`Resource::Streams`], unless twice their limit are under way. Those that are not read
-    /// make way only after a while, and each has a megabyte of buffers until then.
-    pub fn try_begin_stream(&self) -> Option<Hold> {
+    /// Holds one of the [`Resource::Streams`]. If twice their limit are under way, a few more may wait for those that
+    /// are not read to make way. That takes a while, and each has a megabyte of buffers until then.
+    pub async fn begin_stream(&self) -> Option<Hold> {
+        if let Some(hold) = self.try_begin_stream() {
+            return Some(hold);
+        }
+        let _waiting = self.0.all.stream_waiters.try_acquire().ok()?;
+        let wait = async {
+            loop {
+                sleep(STREAM_POLL_INTERVAL).await;
+                if let Some(hold) = self.try_begin_stream() {
+                    return hold;
+                }
+            }
+        };
+        timeout(STREAM_WAIT_MAX, wait).await.ok()
+    }
+
+    fn try_begin_stream(&self) -> Option<Hold> {
         let (all, index) = (&self.0.all, Resource::Streams as usize);
         let hold = self.hold(Resource::Streams, 1);
         (all.totals[index].load(Relaxed) <= 2 * all.limits[index]).then_some(hold)
@@ -212,6 +251,16 @@ impl Connection {
     /// Notes whether an answer waits for the client to read.
     pub fn set_write_blocked(&self, is_blocked: bool) {
         self.change(|state| state.is_write_blocked = is_blocked);
+    }
+
+    /// Credits the client with bytes that it has sent. The time before a request began is not held against it.
+    pub fn count_received(&self, bytes: usize) {
+        self.change(|state| {
+            if std::mem::take(&mut state.is_between_requests) {
+                state.kept_pace_until = Instant::now();
+            }
+        });
+        self.count_progress(bytes);
     }
 
     /// Credits the client with bytes that it has sent or taken.
@@ -271,7 +320,11 @@ pub struct Busy(Connection);
 impl Drop for Busy {
     fn drop(&mut self) {
         // The time that the node took is not held against the client.
-        self.0.change(|state| (state.busy, state.kept_pace_until) = (state.busy - 1, Instant::now()));
+        self.0.change(|state| {
+            state.busy -= 1;
+            state.kept_pace_until = Instant::now();
+            state.is_between_requests = state.busy == 0;
+        });
     }
 }
 
@@ -346,6 +399,22 @@ pub(crate) mod tests {
             [&stranger, &working, &old, &young, &new].map(is_closed),
             [false, false, true, false, false]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_prompt_client_outlasts_a_burst_of_larger_requests_that_stall() {
+        let all = Connections::new(CAPACITY);
+        // It has been idle for longer than the others, as a connection in a client's pool may have.
+        let (prompt, first, second) =
+            (connect(&all, 1).await, connect(&all, 1).await, connect(&all, 1).await);
+        prompt.connection.count_received(1_000);
+        let _half = prompt.connection.hold(Resource::BufferBytes, 1_000);
+        advance(Duration::from_millis(200)).await;
+        let _heads = [&first, &second].map(|Registration { connection, .. }| {
+            connection.count_received(600_000);
+            connection.hold(Resource::BufferBytes, 600_000)
+        });
+        assert!(!is_closed(&prompt) && is_closed(&first) != is_closed(&second));
     }
 
     #[tokio::test(start_paused = true)]

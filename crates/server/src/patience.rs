@@ -149,7 +149,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Patient<S> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let bytes = buffer.filled().len() - before;
-        self.connection.count_progress(bytes);
+        self.connection.count_received(bytes);
         self.request_bytes = BUFFER_BYTES_MAX.min(self.request_bytes + bytes);
         if self.request_bytes > self.request_bytes_max {
             self.request_bytes_max = self.request_bytes;

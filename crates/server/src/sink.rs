@@ -95,7 +95,7 @@ impl Destination {
                 if permit.is_none() && !last {
                     let refusal =
                         || Error::Overloaded("too many answers are being streamed from this node".into());
-                    *permit = Some(connection.try_begin_stream().ok_or_else(refusal)?);
+                    *permit = Some(connection.begin_stream().await.ok_or_else(refusal)?);
                 }
                 let piece = if last { Streamed::Last(chunk) } else { Streamed::Chunk(chunk) };
                 client.send(piece).await.map_err(|_| Error::Invalid("the client hung up".into()))
