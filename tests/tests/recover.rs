@@ -47,7 +47,7 @@ fn one_zone_keeps_every_write_works_alone_and_grows_back_to_three() {
     assert!(recover(&cluster, &[]).unwrap_err().contains("are running"));
     cluster.kill_all(&cluster.ids());
 
-    recover(&cluster, &["--zone", &survivors[0].zone]).unwrap();
+    recover(&cluster, &["--zone", &survivors[0].zone, "--single-copy"]).unwrap();
     survivors.iter().for_each(|node| cluster.restart(node.id));
     cluster.wait_ready();
     let entry = survivors[1].id;
@@ -62,6 +62,48 @@ fn one_zone_keeps_every_write_works_alone_and_grows_back_to_three() {
     cluster.kill_all(&Vec::from_iter(survivors.iter().map(|node| node.id)));
     write(&cluster, lost[0].id, 22);
     assert_eq!(writes(&cluster, lost[0].id), Vec::from_iter(0..23));
+}
+
+#[test]
+fn a_recovered_zone_serves_reads_and_backups_but_takes_no_write_until_a_second_has_joined() {
+    let cluster = Cluster::builder().nodes(6).set("review_interval", "200ms").start();
+    let commits: Vec<u64> = (0..20).map(|number| write(&cluster, 1, number)).collect();
+    let (survivors, lost) = zones(&cluster);
+    cluster.kill_all(&cluster.ids());
+
+    let said = recover(&cluster, &["--zone", &survivors[0].zone]).unwrap();
+    assert!(
+        said.contains("only the absent folders hold are dropped") && said.contains("--single-copy"),
+        "{said}"
+    );
+    let entry = survivors[1].id;
+    for _ in 0..2 {
+        survivors.iter().for_each(|node| cluster.restart(node.id));
+        cluster.wait_ready();
+        let refusal = cluster.update_request(entry, "INSERT DATA { <urn:s20-0> <urn:p> 'o20' }").send();
+        assert!(refusal.status == 503 && refusal.text().contains("second zone"), "{}", refusal.text());
+        assert_eq!(writes(&cluster, entry), Vec::from_iter(0..20));
+    }
+    let backup = cluster.dir().join("backup");
+    let output = cluster.hexad(&["backup", "--endpoint", &survivors[1].http, backup.to_str().unwrap()]);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    cluster.up();
+    assert_eq!(write(&cluster, entry, 19), commits[19], "the keys are kept too");
+    write(&cluster, entry, 20);
+    cluster.kill_all(&Vec::from_iter(survivors.iter().map(|node| node.id)));
+    assert_eq!(writes(&cluster, lost[0].id), Vec::from_iter(0..21));
+}
+
+#[test]
+fn a_cluster_that_only_ever_had_one_zone_takes_writes_after_a_recovery() {
+    let cluster = Cluster::start(1);
+    write(&cluster, 1, 0);
+    cluster.down();
+    recover(&cluster, &[]).unwrap();
+    cluster.up();
+    write(&cluster, 1, 1);
+    assert_eq!(writes(&cluster, 1), [0, 1]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hexad_model::{Epoch, NodeId};
+use hexad_model::{Epoch, Member, NodeId};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_runtime::{Disk, Env};
 
@@ -29,8 +29,8 @@ It reads every file before it changes any, and keeps each folder's former conten
 cut short, run it again.
 
 Then `hexad cluster up --dir D`. The cluster is in a new epoch, which keeps the lost nodes out until they are
-emptied. Until nodes of another zone have joined, it keeps a single copy of what is written. Those
-nodes are ready once their zone has its vote and a copy of every shard.")]
+emptied. Writes that only their folders hold are dropped. A zone that is recovered alone serves reads, and refuses
+writes until a second zone has joined and holds every shard.")]
 pub struct Args {
     /// The cluster's folder, or with --config, one node's
     #[arg(long)]
@@ -47,6 +47,10 @@ pub struct Args {
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
+    /// Let a zone that is recovered alone take writes, each of which is then lost with one disk. An old copy of its
+    /// folders takes writes too, if it is started out of the cluster's reach. Pass it on every machine or on none
+    #[arg(long, conflicts_with = "report")]
+    single_copy: bool,
     /// A folder with a copy of another machine's `log`, if the command has asked for one
     #[arg(long, value_name = "DIR")]
     log_from: Vec<PathBuf>,
@@ -87,7 +91,12 @@ pub fn run(args: Args) -> Result<()> {
     let reports = all_reports(&args, &folder, &config, &survivors)?;
     let is_ours = |report: &Report| report.identity.cluster == config.cluster;
     ensure!(reports.iter().all(is_ours), "not every report is about the cluster {}", config.cluster);
-    let plan = Plan::new(&reports).context("nothing was changed")?;
+    let mut plan = Plan::new(&reports).context("nothing was changed")?;
+    let listed: Vec<Member> = config.entries().into_iter().map(|entry| entry.member).collect();
+    // A cluster of one zone stays one that keeps a single copy, unless its folders may be from before it grew.
+    if args.single_copy || listed.iter().any(|member| member.zone != listed[0].zone) {
+        plan.set_single_copy(args.single_copy);
+    }
     survivors.iter().try_for_each(|survivor| plan.check(&survivor.report)).context("nothing was changed")?;
     ensure!(
         args.roll_back || plan.keeps_everything(),
@@ -120,6 +129,13 @@ pub fn run(args: Args) -> Result<()> {
     }
     println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
     println!("It is now {}.", plan.epoch);
+    println!("Writes that only the absent folders hold are dropped, even if they were acknowledged.");
+    if plan.awaits_second_zone() {
+        println!(
+            "It serves reads, and refuses writes until a second zone holds every shard. To write to one zone \
+             alone, run this again with --single-copy."
+        );
+    }
     Ok(())
 }
 

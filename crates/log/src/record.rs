@@ -8,7 +8,7 @@ use hexad_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::loads::{LoadId, LoadOutcome, LoadRecord};
+use crate::loads::{LoadId, LoadOutcome, LoadRecord, LoadStep};
 use crate::state::Key;
 
 /// A request for one commit.
@@ -51,6 +51,18 @@ impl Record {
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
         let Self::Write(write) = self else { return None };
         write.key
+    }
+
+    /// Whether it is a client's write, or a step by which a load brings in data. A dump opens a load too, but takes
+    /// none of those steps.
+    pub(crate) fn adds_data(&self) -> bool {
+        match self {
+            Self::Write(_) => true,
+            Self::Load(LoadRecord::Step(_, step)) => {
+                matches!(step, LoadStep::StartTerms(_) | LoadStep::AdoptTerms(_) | LoadStep::Commit(_))
+            }
+            _ => false,
+        }
     }
 
     /// About how much memory it takes.

@@ -219,6 +219,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     new_ids.sort_unstable();
     let change = LayoutChange::new(&state.layout, layout.version)
         .with_placement(&state.layout.placement, &layout.placement)
+        .awaiting_second_zone(layout.awaits_second_zone)
         .with_hubs(layout.hubs.iter().collect())
         .with_loads(Vec::new());
     let names = state.layout.tokens.keys().chain(layout.tokens.keys());

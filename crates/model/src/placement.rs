@@ -209,6 +209,9 @@ pub struct Layout {
     /// The bulk loads that are open, each named by the commit that opened it.
     pub loads: Vec<Commit>,
     pub tokens: Arc<Tokens>,
+    /// Whether a recovery left all members in one zone, and nobody asked for a single copy. The cluster then takes no
+    /// writes. This ends when a second zone joins.
+    pub awaits_second_zone: bool,
 }
 
 impl Layout {
@@ -220,6 +223,7 @@ impl Layout {
             hubs: Arc::default(),
             loads: Vec::new(),
             tokens: Arc::default(),
+            awaits_second_zone: false,
         }
     }
 

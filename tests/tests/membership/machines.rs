@@ -104,11 +104,11 @@ impl Machines {
         said(hexad().args(["cluster", "init", "--endpoint", &self.url(id)]).output().unwrap())
     }
 
-    /// Recovers the cluster from one machine, which must be stopped.
+    /// Recovers the cluster from one machine, which must be stopped, and lets it write alone.
     pub fn recover_from(&self, id: NodeId) {
         let report = self.path("report.json");
         fs::write(&report, self.run(id, &["recover", "--report"]).unwrap()).unwrap();
-        self.run(id, &["recover", report.to_str().unwrap()]).unwrap();
+        self.run(id, &["recover", "--single-copy", report.to_str().unwrap()]).unwrap();
     }
 
     pub fn get(&self, id: NodeId, path: &str) -> Reply {

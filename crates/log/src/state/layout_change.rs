@@ -17,6 +17,7 @@ pub(crate) struct LayoutChange {
     loads: Vec<Commit>,
     /// Names, each with its token unless that is revoked.
     tokens: Vec<(String, Option<Token>)>,
+    awaits_second_zone: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -42,6 +43,7 @@ impl LayoutChange {
             hubs: Vec::new(),
             loads: from.loads.clone(),
             tokens: Vec::new(),
+            awaits_second_zone: from.awaits_second_zone,
         }
     }
 
@@ -51,6 +53,10 @@ impl LayoutChange {
 
     pub fn with_loads(self, loads: Vec<Commit>) -> Self {
         Self { loads, ..self }
+    }
+
+    pub fn awaiting_second_zone(self, awaits_second_zone: bool) -> Self {
+        Self { awaits_second_zone, ..self }
     }
 
     pub fn with_token(mut self, name: &str, token: Option<Token>) -> Self {
@@ -67,12 +73,14 @@ impl LayoutChange {
             splitting: new.splitting.clone(),
             copies: (new.copies != old.copies).then(|| new.copies.clone()),
         };
-        Self { placement: Some(change), ..self }
+        let awaits_second_zone = self.awaits_second_zone && new.is_one_zone();
+        Self { placement: Some(change), awaits_second_zone, ..self }
     }
 
     pub fn apply(&self, from: &Layout) -> Layout {
         assert_eq!(from.version, self.from_version, "a change applies to the layout that it was made from");
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
+        layout.awaits_second_zone = self.awaits_second_zone;
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }

@@ -199,6 +199,15 @@ impl Voter {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
         let (sequencer, news) = (&self.leader.as_ref().expect("it can propose").sequencer, self.news());
+        // This comes first because the answer to a repeated write also says that the write is in two zones.
+        if record.adds_data() && sequencer.state().layout.awaits_second_zone {
+            return Err(Error::Unavailable(
+                "the cluster was recovered from one zone, and takes no writes until a second zone holds every \
+                 shard. Start another zone's machines with empty folders, or stop the nodes and run `hexad recover \
+                 --single-copy`"
+                    .into(),
+            ));
+        }
         if let Some((commit, outcome)) = sequencer.earlier_commit(*request, record, filed) {
             return Ok(Answer::After(commit, outcome));
         }
@@ -223,7 +232,7 @@ impl Voter {
         }
 
         let leader = self.leader.as_mut().expect("it can propose");
-        if matches!(**record, Record::Write(_) | Record::Load(_)) && leader.waits_for_a_zone()? {
+        if record.adds_data() && leader.waits_for_a_zone()? {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
         Ok(match leader.sequencer.decide(*request, record, leader.time_ms())? {

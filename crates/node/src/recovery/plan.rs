@@ -159,6 +159,21 @@ impl Plan {
         self.restart.keeps_entries
     }
 
+    /// Whether the recovered cluster is in one zone, and takes no writes until it has a second. Unless
+    /// [told otherwise](Self::set_single_copy), that is so if the cluster did not keep a single copy before.
+    pub fn awaits_second_zone(&self) -> bool {
+        self.restart.layout.awaits_second_zone
+    }
+
+    /// Says whether the survivors take writes while they are all in one zone.
+    pub fn set_single_copy(&mut self, is_wanted: bool) {
+        let layout = Arc::make_mut(&mut self.restart.layout);
+        let awaits_second_zone = !is_wanted && layout.placement.is_one_zone();
+        // Each machine is told by itself. Those that were told differently must not take this for one recovery.
+        self.epoch.recovery_id.0 ^= u128::from(awaits_second_zone != layout.awaits_second_zone);
+        layout.awaits_second_zone = awaits_second_zone;
+    }
+
     /// The node whose folder holds the log from now on.
     pub fn voter(&self) -> NodeId {
         self.restart.voter
@@ -282,6 +297,10 @@ impl<'a> Survivors<'a> {
         placement.copies = copies;
         let layout = Layout {
             version: cut.commit + 1,
+            awaits_second_zone: placement.is_one_zone()
+                && [newest, committed[0]]
+                    .iter()
+                    .any(|it| it.awaits_second_zone || !it.placement.is_one_zone()),
             placement: Arc::new(placement),
             hubs: Arc::new(hubs),
             loads: Vec::new(),

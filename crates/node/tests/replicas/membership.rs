@@ -17,10 +17,17 @@ async fn write(cluster: &TestCluster, node: NodeId, name: &str) -> hexad_model::
     cluster.insert(node, &[[format!("<x:/{name}"), "<x:/p".into(), "<x:/o".into()]]).await
 }
 
-fn recover_from(world: &World, node: NodeId) {
+fn recover(world: &World, node: NodeId, is_single_copy: bool) {
     let env = world.start(node);
     let report = recovery::inspect(&env).unwrap().unwrap();
-    recovery::Plan::new(std::slice::from_ref(&report)).unwrap().apply(&env, &report).unwrap();
+    let mut plan = recovery::Plan::new(std::slice::from_ref(&report)).unwrap();
+    plan.set_single_copy(is_single_copy);
+    plan.apply(&env, &report).unwrap();
+}
+
+/// As `hexad recover --single-copy` on one node's folder.
+fn recover_from(world: &World, node: NodeId) {
+    recover(world, node, true);
 }
 
 #[test]
@@ -224,11 +231,12 @@ fn a_folder_from_when_the_cluster_had_shrunk_to_one_zone_waits_for_the_zones_tha
 /// It cannot be kept from serving, since the folder is just what a recovered zone that is still alone would have.
 #[test]
 fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_others() {
-    for (stray_writes, is_stopped_first) in [(2, false), (2, true), (40, false), (40, true)] {
+    let cases = [(true, 2), (true, 40), (false, 2)].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((is_single_copy, stray_writes), is_stopped_first) in cases {
         for_each_seed(async |world| {
             let cluster = TestCluster::start(world, 3).await;
             (1..=3).for_each(|id| world.crash(id));
-            recover_from(world, 1);
+            recover(world, 1, is_single_copy);
             let old = world.disk(1).image();
             (2..=3).for_each(|id| world.disk(id).wipe());
             for id in 1..=3 {
@@ -244,7 +252,12 @@ fn an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_othe
             let mut stray = cluster.restart(1).await.unwrap();
             cluster.wait_ready().await;
             for number in 0..stray_writes {
-                write(&cluster, 1, &format!("stray{number}")).await.unwrap();
+                match write(&cluster, 1, &format!("stray{number}")).await {
+                    Ok(_) => assert!(is_single_copy, "one old disk acknowledged a write"),
+                    Err(error) => {
+                        assert!(!is_single_copy && matches!(error, Error::Unavailable(_)), "{error}")
+                    }
+                }
             }
             if is_stopped_first {
                 world.crash(1);
@@ -516,6 +529,25 @@ fn a_recovery_that_only_one_of_its_survivors_took_does_not_stop_the_others() {
         assert!(recovered.obstacle().await.contains("waits for nodes [6]"));
         write(&cluster, 6, "later").await.unwrap();
         assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 2);
+    });
+}
+
+#[test]
+fn survivors_that_disagree_on_a_single_copy_do_not_start() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        (1..=6).for_each(|id| world.crash(id));
+        let reports = [3, 6].map(|id| recovery::inspect(&world.start(id)).unwrap().unwrap());
+        for (report, is_single_copy) in reports.iter().zip([true, false]) {
+            let mut plan = recovery::Plan::new(&reports).unwrap();
+            plan.set_single_copy(is_single_copy);
+            plan.apply(&world.start(report.identity.node), report).unwrap();
+        }
+        for id in [3, 6] {
+            cluster.launch(id).await.unwrap();
+        }
+        sleep(LONG).await;
+        assert!(cluster.running().is_empty());
     });
 }
 

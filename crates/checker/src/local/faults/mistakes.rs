@@ -100,7 +100,7 @@ impl Nemesis<'_> {
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
 
         let mut recover = self.cluster.hexad();
-        recover.args(["recover", "--zone", &b[0].zone, "--dir"]).arg(self.cluster.dir());
+        recover.args(["recover", "--single-copy", "--zone", &b[0].zone, "--dir"]).arg(self.cluster.dir());
         let mut is_recovered = false;
         for folder in ["shards", "log"] {
             let node = b.choose(&mut self.random).context("a zone has nodes")?;
