@@ -293,3 +293,28 @@ fn founding_needs_the_first_token_and_is_not_for_web_pages() {
     assert_eq!(init(&token).header("Origin", "http://evil.test").send().status, 403);
     assert_eq!(init(&token).send().status, 200);
 }
+
+#[test]
+fn a_folder_with_somebody_elses_files_is_refused_at_the_start_and_at_the_founding() {
+    let machines = Machines::new(&["a", "b", "c"]);
+    let plant = |id| {
+        let spool = machines.data_dir(id).join("spool");
+        fs::create_dir_all(&spool).unwrap();
+        fs::write(spool.join("mail"), "somebody's").unwrap();
+        spool
+    };
+    let is_refusal = |text: String| text.contains("needs an empty folder");
+    let spool = plant(2);
+    assert!(is_refusal(machines.up(2, &[]).unwrap_err()));
+    assert_eq!(files(&machines.data_dir(2)).len(), 1);
+    fs::rename(spool, machines.data_dir(2).join("lost+found")).unwrap();
+    fs::write(machines.data_dir(2).join("identity.json.tmp"), "{").unwrap();
+    machines.start(&[1, 2, 3]);
+
+    let spool = plant(1);
+    assert!(is_refusal(machines.init(1).unwrap_err()));
+    assert_eq!(files(&machines.data_dir(1)).len(), 1);
+    fs::remove_dir_all(spool).unwrap();
+    machines.init(1).unwrap();
+    machines.wait_ready(&[1, 2, 3]);
+}

@@ -162,10 +162,7 @@ impl Identity {
     /// nothing. `None` if the folder is empty.
     pub(super) fn read_own(disk: &Disk, config: &NodeConfig) -> Result<Option<Self>> {
         let Some(found) = Self::read(disk)? else {
-            if disk.exists(crate::replicas::FOLDER)? || disk.exists("log")? {
-                return Err(Error::Invalid(format!("this folder holds data, but no {FILE} to say whose")));
-            }
-            return Ok(None);
+            return Self::require_unused(disk).map(|()| None);
         };
         let difference = if found.cluster != config.cluster {
             format!("cluster {}, not {}", found.cluster, config.cluster)
@@ -180,6 +177,21 @@ impl Identity {
             };
         };
         Err(Error::Invalid(format!("this folder belongs to {difference}")))
+    }
+
+    /// Fails unless the folder holds nothing but what an interrupted [`Identity::write`] leaves. A node removes and
+    /// replaces files in its folder without asking whose they are.
+    pub(super) fn require_unused(disk: &Disk) -> Result<()> {
+        let is_harmless = |name: &str| {
+            name == "lost+found" || [FILE, COPY_FILE].contains(&name.strip_suffix(".tmp").unwrap_or(name))
+        };
+        match disk.list("")?.iter().find(|name| !is_harmless(name)) {
+            None => Ok(()),
+            Some(name) => Err(Error::Invalid(format!(
+                "this folder holds data, such as {name:?}, but no {FILE} to say whose. A new node needs an empty \
+                 folder of its own"
+            ))),
+        }
     }
 
     /// The later epoch that this folder's node has met, if any.

@@ -194,6 +194,8 @@ impl Bootstrap {
 
     /// Gives the empty folder its identity. The caller holds `claiming`.
     async fn claim(&self, identity: Identity) -> Result<()> {
+        // The node may have waited long for its cluster since it found the folder empty.
+        self.0.env.retry_io(Identity::require_unused).await?;
         self.save(identity.clone()).await?;
         self.adopt(identity);
         Ok(())

@@ -37,7 +37,6 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-pub(crate) use self::folders::FOLDER;
 pub(crate) use self::follow::apply_tick;
 use self::recovery_point::RecoveryPoint;
 pub(crate) use self::recovery_point::recovery_points;

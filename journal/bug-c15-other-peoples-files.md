@@ -1,0 +1,14 @@
+# C15: a node deleted other people's files in its folder
+
+Status: fixed
+
+**How it showed.** A node that was founded on a folder in use for other things removed `spool/`, `spill/` and `recovery.part/` with all that was in them.
+
+**Cause.** A folder counted as empty unless it had `identity.json`, `shards` or `log`.
+
+**Fix.** A folder without an identity is refused unless it holds only `lost+found` and what an interrupted write of the identity leaves. It is checked at the start,
+and again just before the folder is claimed, by a founding or by joining.
+
+**Cost.** A new node needs a folder of its own. The cluster's file cannot be kept in it before the first start.
+
+**Test.** membership: `a_folder_with_somebody_elses_files_is_refused_at_the_start_and_at_the_founding`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
