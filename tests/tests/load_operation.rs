@@ -10,7 +10,9 @@ fn web_site() -> String {
         let reply = match path.as_str() {
             "/data/moved" => "302 Found\r\nLocation: /data/here\r\n\r\n",
             "/data/escape" => "302 Found\r\nLocation: /private\r\n\r\n",
-            _ => "200 OK\r\nContent-Type: text/turtle\r\n\r\n<urn:s> <urn:from> 'web' .",
+            _ => {
+                "200 OK\r\nContent-Type: text/turtle\r\nContent-Length: 26\r\n\r\n<urn:s> <urn:from> 'web' ."
+            }
         };
         write!(socket, "HTTP/1.0 {reply}").unwrap();
     })
@@ -62,7 +64,7 @@ fn load_takes_allowed_documents_whole_or_not_at_all() {
 fn a_document_that_has_moved_takes_its_base_and_its_syntax_from_its_new_place() {
     let web = web_server(|Visit { path, mut socket, .. }| {
         let reply = match path.as_str() {
-            "/v2/genes.ttl" => "200 OK\r\n\r\n<#brca1> <urn:p> 1 .",
+            "/v2/genes.ttl" => "200 OK\r\nContent-Length: 20\r\n\r\n<#brca1> <urn:p> 1 .",
             _ => "302 Found\r\nLocation: /v2/genes.ttl\r\n\r\n",
         };
         write!(socket, "HTTP/1.0 {reply}").unwrap();
@@ -82,7 +84,7 @@ fn a_document_may_move_to_a_url_with_characters_that_an_iri_must_escape() {
     let web = web_server(|Visit { path, mut socket, .. }| {
         let reply = match path.as_str() {
             "/latest" => "302 Found\r\nLocation: /v[2]/genes.ttl?fields=a|b\r\n\r\n",
-            _ => "200 OK\r\n\r\n<#brca1> <urn:p> 1 .",
+            _ => "200 OK\r\nContent-Length: 20\r\n\r\n<#brca1> <urn:p> 1 .",
         };
         write!(socket, "HTTP/1.0 {reply}").unwrap();
     });
@@ -141,4 +143,40 @@ fn a_compressed_download_keeps_its_charset_and_cannot_be_empty() {
     cluster.update(1, &format!("LOAD <{web}/xml> ; LOAD <{web}/whole.ttl>")).ok();
     assert_eq!(cluster.update(1, &format!("CLEAR ALL ; LOAD <{web}/empty.ttl>")).status, 400);
     assert_eq!(cluster.select(1, "SELECT ?o { ?s ?p ?o } ORDER BY ?o").concat(), ["\"turtle\"", "\"Ã©\""]);
+}
+
+#[test]
+fn a_response_is_loaded_only_if_it_is_known_to_be_whole() {
+    let triple = "<urn:s> <urn:p> <urn:o> .\n";
+    let xml = "<r:RDF xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#'><r:Description r:value='1'/>";
+    let json = r#"[{"@id": "urn:s", "urn:p": 1}"#;
+    let chunk = format!("Transfer-Encoding: chunked\r\n\r\n1a\r\n{triple}\r\n");
+    let replies = [
+        ("nt", format!("Content-Length: 26\r\n\r\n{triple}"), 204),
+        ("nt", format!("{chunk}0\r\n\r\n"), 204),
+        ("rdf", format!("\r\n{xml}</r:RDF>"), 204),
+        ("jsonld", format!("\r\n{json}]"), 204),
+        ("nt", format!("\r\n{triple}"), 400),
+        ("ttl", "\r\n".to_owned(), 400),
+        ("nt", format!("Content-Length: 52\r\n\r\n{triple}"), 400),
+        ("nt", format!("Transfer-Encoding: identity\r\nContent-Length: 52\r\n\r\n{triple}"), 400),
+        ("nt", chunk, 400),
+        ("rdf", format!("\r\n{xml}"), 400),
+        ("rdf", "\r\n<?xml version='1.0'?>\n".to_owned(), 400),
+        ("jsonld", format!("\r\n{json}"), 400),
+        ("jsonld", "\r\n\n".to_owned(), 400),
+    ];
+    let mut served = replies.clone().into_iter();
+    let web = web_server(move |Visit { mut socket, .. }| {
+        write!(socket, "HTTP/1.1 200 OK\r\nConnection: close\r\n{}", served.next().unwrap().1).unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    for (extension, reply, status) in replies {
+        assert_eq!(
+            cluster.update(1, &format!("CLEAR ALL ; LOAD <{web}/a.{extension}>")).status,
+            status,
+            "{reply}"
+        );
+        assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 1, "{reply}");
+    }
 }

@@ -3,19 +3,19 @@
 
 use std::path::PathBuf;
 
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Version, header};
 use hexad_formats::{CONTEXT_MEDIA_TYPES, RemoteContext, alternate_context};
 use hexad_model::iri_of_url;
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
-use reqwest::{Url, redirect};
+use reqwest::{Response, Url, redirect};
 use spargebra::term::{GraphName, NamedNode};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::Places;
 use crate::documents::{Parsed, Stored};
-use crate::parameters::header_text;
+use crate::parameters::{header_list, header_text};
 use crate::room::Room;
 use crate::{Problem, Server, documents};
 
@@ -67,7 +67,7 @@ async fn quads_of(
     let url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
     let mut document = Document::new(source, room);
     let declared = document.fetch(&url, ACCEPT, places).await?;
-    let Document { moved_to, charset, bytes, room, .. } = document;
+    let Document { moved_to, charset, bytes, room, is_end_marked, .. } = document;
     let unreadable = |error| cannot_load(source, error);
     if declared.is_none() {
         hexad_formats::refuse_by_name(url.path()).map_err(unreadable)?;
@@ -77,6 +77,11 @@ async fn quads_of(
     let format =
         format.ok_or_else(|| cannot_load(source, "neither its name nor its type tells its syntax"))?;
 
+    if !is_end_marked && !marks_its_own_end(format, &bytes) {
+        let reason = "its server sent neither a length nor chunks, so it may have been cut off; download it, check \
+                      it, and load the file";
+        return Err(cannot_load(source, reason));
+    }
     moved_to.iter().chain([&url]).try_for_each(|url| documents::refuse_if_cut_off(url.path(), &bytes))?;
     // After a redirect, the base is [the last URL](https://www.rfc-editor.org/rfc/rfc3986#section-5.1.3).
     let base =
@@ -112,12 +117,22 @@ struct Document<'a> {
     alternate: Option<Url>,
     charset: Option<String>,
     bytes: Vec<u8>,
+    /// False if it ended only with its connection, as it also does when its server dies.
+    is_end_marked: bool,
     room: Room,
 }
 
 impl<'a> Document<'a> {
     fn new(source: &'a NamedNode, room: Room) -> Self {
-        Self { source, moved_to: None, alternate: None, charset: None, bytes: Vec::new(), room }
+        Self {
+            source,
+            moved_to: None,
+            alternate: None,
+            charset: None,
+            bytes: Vec::new(),
+            is_end_marked: true,
+            room,
+        }
     }
 
     /// `url` has been admitted. Gives the syntax that its server declared, if any.
@@ -141,8 +156,13 @@ impl<'a> Document<'a> {
             return Err(forbidden(self.source));
         }
         let (mut file, mut chunk) = (tokio::fs::File::open(path).await.map_err(failed)?, vec![0; READ_BYTES]);
+        let version = |it: std::fs::Metadata| (it.len(), it.modified().ok());
+        let opened = file.metadata().await.map(version).map_err(failed)?;
         while let read @ 1.. = file.read(&mut chunk).await.map_err(failed)? {
             self.append(&chunk[..read])?;
+        }
+        if file.metadata().await.map(version).map_err(failed)? != opened {
+            return Err(cannot_load(self.source, "it changed while it was read"));
         }
         Ok(())
     }
@@ -172,6 +192,7 @@ impl<'a> Document<'a> {
             return Err(cannot_load(self.source, format_args!("its server answered {}", response.status())));
         }
         self.moved_to = Some(response.url().clone()).filter(|last| *last != url);
+        self.is_end_marked = is_end_marked(&response);
         while let Some(chunk) = response.chunk().await.map_err(failed)? {
             self.append(&chunk)?;
         }
@@ -196,6 +217,22 @@ impl<'a> Document<'a> {
         self.bytes.extend_from_slice(chunk);
         Ok(())
     }
+}
+
+/// Whether [HTTP tells](https://www.rfc-editor.org/rfc/rfc9112#section-6.3) the end of this unread body from a broken
+/// connection.
+fn is_end_marked(response: &Response) -> bool {
+    let codings = header_list(response.headers(), header::TRANSFER_ENCODING);
+    let is_chunked =
+        codings.rsplit(',').next().is_some_and(|last| last.trim().eq_ignore_ascii_case("chunked"));
+    is_chunked || response.content_length().is_some() || response.version() >= Version::HTTP_2
+}
+
+/// Whether reading the document fails if its end is missing. In the other syntaxes, all that comes before a cut
+/// between two statements is a valid document.
+fn marks_its_own_end(format: RdfFormat, stored: &[u8]) -> bool {
+    let is_nested = matches!(format, RdfFormat::RdfXml | RdfFormat::JsonLd { .. });
+    hexad_formats::is_compressed(stored) || (is_nested && !stored.is_empty())
 }
 
 fn forbidden(source: &NamedNode) -> Problem {
