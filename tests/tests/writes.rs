@@ -467,3 +467,41 @@ fn the_graph_names_of_many_operations_are_counted() {
         assert!(cluster.peak_mib(1) < 96, "{operation}: {} MiB", cluster.peak_mib(1));
     }
 }
+
+#[test]
+fn with_a_union_default_graph_an_update_acts_on_what_a_query_finds_or_is_refused() {
+    let cluster = Cluster::builder().nodes(1).flag("--union-default-graph").start();
+    cluster
+        .update(1, "INSERT DATA { <a> <p> 1, 2 GRAPH <g> { <a> <p> 3, 4, 5 } GRAPH <h> { <a> <q> 6 } }")
+        .ok();
+    let objects = || cluster.select(1, "SELECT ?o { ?s ?p ?o } ORDER BY ?o").concat();
+    for text in [
+        "DELETE { GRAPH <g> { ?s ?p ?o } } WHERE { GRAPH <g> { ?s ?p ?o } FILTER NOT EXISTS { ?s <q> [] } }",
+        "INSERT { GRAPH <g> { <a> <p> ?n } } WHERE { SELECT (COUNT(*) AS ?n) { <a> <p>+ ?o } }",
+        "DELETE WHERE { ?s <q> ?o }",
+        "DELETE { ?s ?p ?o } USING <g> WHERE { ?s ?p ?o }",
+        "DELETE DATA { <a> <p> 1, 3 }",
+        "COPY DEFAULT TO <g>",
+        "ADD DEFAULT TO <g>",
+        "MOVE SILENT <g> TO DEFAULT",
+        "CLEAR DEFAULT",
+        "DROP SILENT DEFAULT",
+    ] {
+        let reply = cluster.update(1, text);
+        assert!(reply.status == 400 && reply.text().contains("union"), "{text}: {}", reply.text());
+    }
+    assert_eq!(objects(), ["1", "2", "3", "4", "5", "6"]);
+
+    cluster.update(1, "DELETE DATA { <a> <p> 1 GRAPH <g> { <a> <p> 3 } }").ok();
+    cluster
+        .update(1, "WITH <g> DELETE { ?s ?p 4 } WHERE { ?s ?p 4 } ; DELETE WHERE { GRAPH ?g { ?s <q> ?o } }")
+        .ok();
+    assert_eq!(objects(), ["2", "5"]);
+    cluster
+        .update_request(1, "DELETE WHERE { ?s ?p ?o }")
+        .parameter("union-default-graph", "false")
+        .send()
+        .ok();
+    cluster.request(1, "PUT", "/store?default").body(TURTLE, "<a> <p> 7 .").send().ok();
+    assert_eq!(objects(), ["5", "7"]);
+}

@@ -21,6 +21,7 @@ async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<
         update,
         key,
         precondition: None,
+        union_default_graph: false,
         client: "test".into(),
         deadline: Instant::now() + TIMEOUT,
         held_bytes: 0,

@@ -220,12 +220,14 @@ pub async fn commit(
     rooms: &[Room],
     key: Option<IdempotencyKey>,
     precondition: Option<Precondition>,
+    union_default_graph: bool,
 ) -> Response {
     let request = UpdateRequest {
         id: job.id,
         update,
         key,
         precondition,
+        union_default_graph,
         client: job.client.clone(),
         deadline: job.deadline,
         held_bytes: rooms.iter().map(Room::query_pool_bytes).sum(),

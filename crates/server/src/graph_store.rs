@@ -196,7 +196,7 @@ impl Operation<'_> {
             return Err(self.not_found());
         }
         let update = Update { operations: vec![self.drop_graph()] };
-        Ok(answer::commit(self.server, self.job, update, &[], key, precondition).await)
+        Ok(answer::commit(self.server, self.job, update, &[], key, precondition, false).await)
     }
 
     /// `is_minted` says that we chose the graph's name.
@@ -220,7 +220,8 @@ impl Operation<'_> {
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
         let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
         let update = Update { operations };
-        let mut response = answer::commit(self.server, self.job, update, &[room], key, precondition).await;
+        let mut response =
+            answer::commit(self.server, self.job, update, &[room], key, precondition, false).await;
         if is_new && response.status().is_success() {
             *response.status_mut() = StatusCode::CREATED;
             if let (true, GraphName::NamedNode(iri)) = (is_minted, &self.graph) {

@@ -65,6 +65,13 @@ async fn handle(
         (None, Some(text)) if head.method == Method::POST => {
             client.require(Role::Write)?;
             let dataset = take_dataset(&mut parameters, "using-graph-uri", "using-named-graph-uri")?;
+            let is_union = match parameters.take_flag("union-default-graph")? {
+                Some(true) => {
+                    return Err(Problem::bad_request("an update cannot have union-default-graph=true"));
+                }
+                Some(false) => false,
+                None => server.settings.union_default_graph,
+            };
             parameters.refuse_unsupported("an update")?;
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "an update")?;
@@ -83,7 +90,9 @@ async fn handle(
                 set_update_dataset(&mut update, dataset)?;
             }
             match outbound::load_documents(&server, &client.name, &mut update, deadline).await {
-                Ok(loaded) => Ok(answer::commit(&server, job, update, &[room, loaded], key, None).await),
+                Ok(loaded) => {
+                    Ok(answer::commit(&server, job, update, &[room, loaded], key, None, is_union).await)
+                }
                 // The request may have been committed before, when its documents could still be read.
                 Err(problem) => {
                     let earlier = server.node.earlier_commit(key, deadline).await?;

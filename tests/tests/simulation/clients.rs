@@ -55,6 +55,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
             update,
             key,
             precondition: None,
+            union_default_graph: false,
             client: "writer".into(),
             deadline: Instant::now() + TIMEOUT,
             held_bytes: 0,

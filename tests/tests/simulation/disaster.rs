@@ -249,6 +249,7 @@ impl Disaster<'_> {
                 update: hexad_sparql::parse_update(&text, Some(BASE))?,
                 key: None,
                 precondition: None,
+                union_default_graph: false,
                 client: "writer".into(),
                 deadline: Instant::now() + TIMEOUT,
                 held_bytes: 0,

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::changes::{Allowance, Changes};
 use super::template::{self, Templates};
 use super::view::View;
-use super::{GraphDigest, UpdateRequest, reads};
+use super::{GraphDigest, UpdateRequest, reads, union};
 use crate::lowering::CancelOnDrop;
 use crate::{Node, WriteRequest};
 
@@ -80,7 +80,7 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
             Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
             // Its steps follow it, as operations of their own.
             Operation::Transfer { from, .. } => {
-                if !graph_exists(node, request, from, &mut changes, &mut seen).await? {
+                if !has_solution(node, request, &any_triple_of(from), &mut changes, &mut seen).await? {
                     return Err(Error::Invalid(format!("there is no graph {from} to copy or move")));
                 }
             }
@@ -88,7 +88,8 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 return Err(Error::Invalid(format!("{source} may not be loaded")));
             }
             Operation::Create { graph, .. } => {
-                if graph_exists(node, request, &graph.clone().into(), &mut changes, &mut seen).await? {
+                let pattern = any_triple_of(&graph.clone().into());
+                if has_solution(node, request, &pattern, &mut changes, &mut seen).await? {
                     return Err(Error::Invalid(format!("the graph {graph} already exists")));
                 }
             }
@@ -113,6 +114,13 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
                 .await?;
             }
         }
+        if let (Operation::DeleteData { data }, true) = (operation, request.union_default_graph) {
+            for pattern in union::named_copies(data) {
+                if has_solution(node, request, &pattern, &mut changes, &mut seen).await? {
+                    return Err(union::refusal("deletes a triple from it that a named graph has"));
+                }
+            }
+        }
         tokio::task::consume_budget().await;
     }
 
@@ -129,20 +137,19 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
     node.write(write).await
 }
 
-/// Whether `graph` has a triple after the `changes` so far. The graph counts as read.
-async fn graph_exists(
+/// Whether `pattern` matches after the `changes` so far. It counts as read.
+async fn has_solution(
     node: &Arc<Node>,
     request: &UpdateRequest,
-    graph: &GraphName,
+    pattern: &GraphPattern,
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    let pattern = any_triple_of(graph);
-    let reads = reads::reads_of(&pattern, None);
+    let reads = reads::reads_of(pattern, None);
     let view = View::open(node, request, None, &reads, changes).await?;
     seen.snapshot.get_or_insert(view.commit());
-    seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
-    Ok(view.select(&pattern, &[], true, Some(1)).await?.rows() > 0)
+    seen.patterns.extend(view.read_patterns(&reads, changes).await?);
+    Ok(view.select(pattern, &[], true, Some(1)).await?.rows() > 0)
 }
 
 fn is_small(operation: &Operation) -> bool {
@@ -161,11 +168,11 @@ async fn off_thread(
     node.env().tasks.blocking(move || work(&mut changes).map(|()| changes)).await
 }
 
-fn triple_variables() -> [Variable; 3] {
+pub(super) fn triple_variables() -> [Variable; 3] {
     ["s", "p", "o"].map(Variable::new_unchecked)
 }
 
-fn any_triple_of(graph: &GraphName) -> GraphPattern {
+pub(super) fn any_triple_of(graph: &GraphName) -> GraphPattern {
     let [subject, predicate, object] = triple_variables();
     let inner = GraphPattern::Bgp {
         patterns: vec![TriplePattern {

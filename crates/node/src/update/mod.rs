@@ -7,7 +7,7 @@
 //!
 //! `INSERT DATA`, `DELETE DATA`, `CLEAR` and `DROP` read nothing, so they need no snapshot and cannot
 //! conflict. A graph exists exactly while it has a triple: dropping one is clearing it, and costs the same
-//! whatever its size. The default graph of an update is never the union of the named graphs.
+//! whatever its size. The default graph of an update is never the `union` of the named graphs.
 
 mod attempt;
 mod changes;
@@ -15,6 +15,7 @@ mod precondition;
 mod reads;
 mod template;
 mod transfer;
+mod union;
 mod view;
 
 use std::sync::Arc;
@@ -47,6 +48,9 @@ pub struct UpdateRequest {
     pub key: Option<IdempotencyKey>,
     /// What must be true at the moment of the commit.
     pub precondition: Option<Precondition>,
+    /// Whether the client's queries take the union of all graphs for their default graph. The update is then refused
+    /// where that would make a difference.
+    pub union_default_graph: bool,
     /// Whose share of the query capacity its `WHERE` clauses count against.
     pub client: String,
     pub deadline: Instant,
@@ -58,6 +62,9 @@ impl Node {
     /// Only after [`Error::Timeout`] may a failed update have taken effect.
     pub async fn update(self: &Arc<Self>, mut request: UpdateRequest) -> Result<Commit> {
         transfer::expand(&mut request.update);
+        if request.union_default_graph {
+            union::refuse_default_graph(&request.update)?;
+        }
         let request = Arc::new(request);
         let conflict = || {
             Error::Conflict("other writes kept changing what this update reads; nothing was changed".into())
