@@ -287,7 +287,7 @@ mod tests {
         assert!(refusal(&config).contains("format 99"));
 
         disk.remove(FILE).unwrap();
-        disk.create_dir(crate::replicas::FOLDER).unwrap();
+        disk.create_dir("shards").unwrap();
         assert!(refusal(&config).contains("no identity.json"));
     }
 
