@@ -161,7 +161,7 @@ fn long_terms_are_merged_read_and_dumped_within_the_budget_and_longer_ones_are_r
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 
     let complaint = load(100..101, 3 << 20, 1);
-    assert!(complaint.contains("this node's memory allows"), "{complaint}");
+    assert!(complaint.contains("none may have more than"), "{complaint}");
     assert_eq!(count(&cluster, 1, "?s ?p ?o"), 2 * 72);
 }
 

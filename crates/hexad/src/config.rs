@@ -19,12 +19,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use hexad_model::{CopyCount, Member, NodeId};
+use hexad_model::{CopyCount, MEMORY_BYTES_MIN, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_PORT: u16 = 7878;
 const DEFAULT_MEMORY: &str = "1GiB";
-const MEMORY_BYTES_MIN: u64 = 128 << 20;
 /// By default a machine's peer ports begin this far above its HTTP ports.
 const PEER_PORT_OFFSET: u16 = 1000;
 const ADDRESSES_PER_OCTET: usize = 250;
@@ -150,7 +149,7 @@ impl Config {
         let text = self.voter_memory.as_ref().filter(|_| is_voter).or(self.memory.as_ref());
         let text = text.map_or(DEFAULT_MEMORY, String::as_str);
         let Ok(ByteSize(bytes)) = text.parse() else { bail!("{text:?} is not a size, such as 512MiB") };
-        ensure!(bytes >= MEMORY_BYTES_MIN, "a node needs at least 128MiB of memory, not {text}");
+        ensure!(bytes >= MEMORY_BYTES_MIN as u64, "a node needs at least 128MiB of memory, not {text}");
         Ok(usize::try_from(bytes)?)
     }
 
@@ -204,6 +203,7 @@ impl Config {
                     peer_address: with_port(&machine.host, peer_port + index),
                     http: format!("{scheme}://{}", with_port(machine.http_host(), port + index)),
                     voter: false,
+                    memory_bytes: 0,
                 };
                 founders.extend((!machine.joins).then(|| (index, member.clone())));
                 entries.push(Entry { member, machine, http_port: port + index });
@@ -214,6 +214,11 @@ impl Config {
         let mut founders: Vec<Member> = founders.into_iter().map(|(_, member)| member).collect();
         hexad_node::choose_voters(&mut founders, self.node_settings().unwrap_or_default().voters_max);
         founders.iter().for_each(|founder| entries[founder.id as usize - 1].member.voter = founder.voter);
+        // `check` has reported a size that does not parse.
+        let budgets = [false, true].map(|is_voter| self.memory_bytes(is_voter).unwrap_or(MEMORY_BYTES_MIN));
+        for Entry { member, .. } in &mut entries {
+            member.memory_bytes = budgets[usize::from(member.voter)];
+        }
         entries
     }
 }

@@ -119,13 +119,21 @@ fn parse_peer(text: &str) -> Result<Machine> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let plan = Plan::new(&args)?;
+    let mut plan = Plan::new(&args)?;
     // Among dozens of busy nodes, a voter's fair share of the cores is less than the commit log needs. So every
     // thread gives way but the voters' control threads. All the nodes' queries are then still on equal terms.
     if plan.is_crowded && !plan.is_voter {
         process::give_way();
     }
     process::start_logging();
+    let threads_max = process::threads_max(plan.env.memory_bytes);
+    if plan.threads > threads_max {
+        tracing::warn!(
+            "`threads` is lowered from {} to {threads_max}, which this node has memory for",
+            plan.threads
+        );
+        plan.threads = threads_max;
+    }
     allocator::guard(plan.env.memory_bytes, plan.threads)?;
     let runtime = hexad_runtime::ordinary_threads(plan.threads, plan.is_crowded && plan.is_voter)
         .context("cannot start threads; is `ulimit -u` too low?")?;

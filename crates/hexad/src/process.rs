@@ -14,7 +14,12 @@ const GIVING_WAY_NICENESS: i32 = 10;
 /// each node may use three times its share of the cores.
 pub fn worker_threads(nodes_on_machine: usize, budget_bytes: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores * 3).div_ceil(nodes_on_machine).min(cores).min(budget_bytes / BUDGET_BYTES_PER_THREAD).max(1)
+    (cores * 3).div_ceil(nodes_on_machine).min(cores).min(threads_max(budget_bytes))
+}
+
+/// The most threads that a node with this budget has memory for.
+pub fn threads_max(budget_bytes: usize) -> usize {
+    (budget_bytes / BUDGET_BYTES_PER_THREAD).max(1)
 }
 
 /// No process may raise its own priority, so the less urgent lower theirs. Threads that start later inherit it.

@@ -185,6 +185,7 @@ mod tests {
             peer_address: String::new(),
             http: String::new(),
             voter: false,
+            memory_bytes: 256 << 20,
         };
         let members = (0..).zip(["a", "a", "b", "b", "c"]).map(member).collect();
         let replicas = (0..5).map(|node| Replica { node, serving: true }).collect();

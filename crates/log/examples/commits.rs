@@ -88,6 +88,7 @@ fn placement(count: u32) -> Placement {
         peer_address: format!("127.13.{}.{}:{PORT}", id / 250, id % 250 + 1),
         http: String::new(),
         voter: id < if count < 15 { 3 } else { 5 },
+        memory_bytes: 1 << 30,
     };
     let boundary = |index: u32| (index * BUCKETS as u32 / (count / 3)) as u16;
     let shard = |index: u32| Shard {

@@ -1,6 +1,6 @@
 //! What the log is told when it starts, and how it shares out its memory.
 
-use hexad_model::{Commit, Placement};
+use hexad_model::{Commit, Error, Placement, Result};
 use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 
 use crate::state::RECENT_BYTES_MAX;
@@ -48,6 +48,8 @@ impl LogConfig {
 /// The bound on everything that the log holds in memory, as shares of [`Pool::Log`].
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Limits {
+    /// This node's whole budget.
+    budget_bytes: usize,
     /// Idempotency keys in files, each of which has its bits in a filter.
     pub filed_keys: usize,
     /// Terms that were numbered lately.
@@ -56,7 +58,7 @@ pub(crate) struct Limits {
     pub window_bytes: usize,
     /// Entries that have been applied.
     pub cache_bytes: usize,
-    /// Records that are not committed yet. It is also the size of the largest.
+    /// Records that are not committed yet.
     pub pending_bytes: usize,
     /// What a relay keeps for its group.
     pub relay_bytes: usize,
@@ -66,13 +68,37 @@ impl Limits {
     pub fn of(memory: &Memory) -> Self {
         let percent = |share: usize| memory.limit(Pool::Log) / 100 * share;
         Self {
+            budget_bytes: memory.budget(),
             filed_keys: percent(30).saturating_sub(RECENT_BYTES_MAX) * 8 / FILTER_BITS_PER_KEY,
             terms_bytes: percent(15),
             window_bytes: percent(15),
             cache_bytes: percent(10),
-            // An entry holds each quad twice, and must still fit in a message.
-            pending_bytes: percent(25).min(MESSAGE_BYTES_MAX / 4),
+            pending_bytes: pending_bytes(memory.budget()),
             relay_bytes: percent(5),
         }
     }
+
+    /// The size of the largest record. Any member may have to vote on it, pass it on or apply it.
+    pub fn record_bytes(self, placement: &Placement) -> usize {
+        pending_bytes(placement.smallest_budget(self.budget_bytes))
+    }
+
+    /// Refuses a commit of `bytes` that the smallest member could not hold. `advice` says what to do instead.
+    pub fn check_commit(self, placement: &Placement, bytes: usize, advice: &str) -> Result<()> {
+        let bytes_max = self.record_bytes(placement);
+        if bytes > bytes_max {
+            return Err(Error::OverBudget(format!(
+                "one commit holds at most {} KiB with the memory of the cluster's smallest node, and this needs {} KiB; \
+                 {advice}",
+                bytes_max >> 10,
+                bytes >> 10
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn pending_bytes(budget_bytes: usize) -> usize {
+    // An entry holds a quad up to three times, and must still fit in a message.
+    (Pool::Log.limit_within(budget_bytes) / 100 * 25).min(MESSAGE_BYTES_MAX / 4)
 }

@@ -45,4 +45,5 @@ pub use loads::{
 pub use record::{
     IdempotencyKey, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write,
 };
+pub use sequencer::ClearRoom;
 pub use voter::Assessment;

@@ -77,7 +77,10 @@ impl Record {
                 }
                 Self::MoveHubEntries { quads, .. } => size_of_val(&**quads),
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
-                Self::SetPlacement { .. } | Self::Load(_) | Self::SetToken { .. } => 0,
+                Self::Load(record) => postcard::experimental::serialized_size(record).unwrap_or(0),
+                Self::SetToken { name, .. } => name.len(),
+                // It grows only with the cluster, and to refuse it would be to refuse a repair.
+                Self::SetPlacement { .. } => 0,
             }
     }
 }

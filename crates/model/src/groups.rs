@@ -69,6 +69,7 @@ mod tests {
             peer_address: format!("machine{}:{id}", id / nodes_per_machine),
             http: String::new(),
             voter: false,
+            memory_bytes: 256 << 20,
         };
         let shard = |node: u32| Shard {
             id: ShardId { start: node as u16 * 16, end: node as u16 * 16 + 16 },

@@ -27,11 +27,11 @@ pub use groups::Group;
 pub use hubs::{Hub, HubState, Hubs};
 pub use id::{BUCKETS, Bucket, Id, TermKind};
 pub use inline::Inline;
-pub use placement::{Layout, Member, NodeId, Placement, Replica, Shard, ShardId};
+pub use placement::{Layout, MEMORY_BYTES_MIN, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};
-pub use term::{Term, TermList, TermParts, TermRef};
+pub use term::{TERM_BYTES_MAX, Term, TermList, TermParts, TermRef};
 pub use token::{Role, TOKENS_MAX, Token, Tokens};
 pub use validity::{
     RDF_NAMESPACE, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part, is_xml_name_start,

@@ -10,6 +10,9 @@ use crate::{BUCKETS, Bucket, Commit, Copies, Hubs, Tokens};
 
 pub type NodeId = u32;
 
+/// No node may be given a smaller memory budget.
+pub const MEMORY_BYTES_MIN: usize = 128 << 20;
+
 /// A shard is named by its range of buckets, so the halves of a split never share a name with the whole.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId {
@@ -76,6 +79,8 @@ pub struct Member {
     /// The base URL for clients.
     pub http: String,
     pub voter: bool,
+    /// Its memory budget. Every commit must fit in the least of them.
+    pub memory_bytes: usize,
 }
 
 impl Member {
@@ -84,7 +89,7 @@ impl Member {
         self.peer_address.rsplit_once(':').map_or(&self.peer_address, |(host, _port)| host)
     }
 
-    /// Whether both describe one node at the same addresses, whatever has become of its vote.
+    /// Whether both describe one node with the same addresses and budget, whatever has become of its vote.
     pub fn is_same_node(&self, other: &Self) -> bool {
         *self == Self { voter: self.voter, ..other.clone() }
     }
@@ -149,6 +154,11 @@ impl Placement {
 
     pub fn voters(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.voter)
+    }
+
+    /// The least of the members' memory budgets, and of `own_bytes`.
+    pub fn smallest_budget(&self, own_bytes: usize) -> usize {
+        self.members.iter().map(|member| member.memory_bytes).fold(own_bytes, usize::min)
     }
 
     pub fn is_one_zone(&self) -> bool {

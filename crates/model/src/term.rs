@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BUCKETS, Bucket, TermKind};
 
+/// The longest that a term may be, with its language or datatype. It is what a node with the least memory can hold, so
+/// that a backup of any cluster can be restored into any other.
+pub const TERM_BYTES_MAX: usize = 2_560 << 10;
+
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(Box<str>);
 
@@ -30,6 +34,23 @@ pub enum TermParts<'a> {
 }
 
 impl<'a> TermParts<'a> {
+    /// Refuses a term that is longer than [`TERM_BYTES_MAX`].
+    #[inline]
+    pub fn check_length(self) -> crate::Result<()> {
+        let bytes = match self {
+            Self::Iri(text) | Self::Blank(text) | Self::Simple(text) => text.len(),
+            Self::Tagged { value, language: suffix } | Self::Typed { value, datatype: suffix } => {
+                value.len() + suffix.len()
+            }
+        };
+        if bytes > TERM_BYTES_MAX {
+            return Err(crate::Error::OverBudget(format!(
+                "a term has {bytes} bytes, and none may have more than {TERM_BYTES_MAX}"
+            )));
+        }
+        Ok(())
+    }
+
     /// Appends the encoded form.
     pub fn encode_into(self, out: &mut String) {
         out.extend(self.pieces());

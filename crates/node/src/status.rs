@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use hexad_log::ClearRoom;
 use hexad_model::{Commit, Layout, NodeId, Placement, Replica, Shard, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     /// What keeps its voter from working, if it is more than a passing delay.
     pub log_problem: Option<String>,
+    /// How many more clears its replicas have memory for.
+    pub clear_room: ClearRoom,
     pub replicas: Vec<ReplicaStatus>,
 }
 
@@ -129,6 +132,7 @@ impl Node {
             layout_version: layout.version,
             free_bytes: self.env().disk.free_bytes().unwrap_or_default(),
             log_problem: log.problem,
+            clear_room: self.clear_room(&layout, &replicas),
             replicas,
         }
     }

@@ -82,6 +82,7 @@ impl TestConfig {
             peer_address: format!("node{id}:1"),
             http: format!("http://node{id}"),
             voter: false,
+            memory_bytes: self.memory_bytes,
         }
     }
 

@@ -12,6 +12,7 @@ mod network;
 mod prefetch;
 mod random;
 pub mod sim;
+pub mod stack;
 mod tasks;
 mod threads;
 

@@ -38,6 +38,12 @@ impl Pool {
     pub const ALL: [Self; 6] =
         [Self::Cache, Self::Memtable, Self::Query, Self::Client, Self::Log, Self::Background];
 
+    /// Its limit on a node with this budget.
+    pub fn limit_within(self, budget_bytes: usize) -> usize {
+        let usable_bytes = budget_bytes - PROCESS_BYTES.min(budget_bytes / 4);
+        self.limit_bytes(usable_bytes / 100 * (100 - ALLOCATOR_PERCENT))
+    }
+
     /// Its part of what all pools have together. Some need little more as the budget grows, and the cache
     /// takes what they leave: a block that it holds is read ten times as fast as one that it does not.
     fn limit_bytes(self, pooled_bytes: usize) -> usize {
@@ -76,10 +82,8 @@ pub struct Memory {
 impl Memory {
     /// `budget_bytes` is for the whole process; the pools together get less.
     pub fn new(budget_bytes: usize) -> Self {
-        let usable_bytes = budget_bytes - PROCESS_BYTES.min(budget_bytes / 4);
-        let pooled_bytes = usable_bytes / 100 * (100 - ALLOCATOR_PERCENT);
         let accounts = Pool::ALL.map(|pool| Account {
-            limit_bytes: pool.limit_bytes(pooled_bytes),
+            limit_bytes: pool.limit_within(budget_bytes),
             used_bytes: AtomicUsize::new(0),
             overhead_bytes: AtomicUsize::new(0),
             refusals: AtomicUsize::new(0),

@@ -11,12 +11,11 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
+use crate::stack;
+
 /// A thread that gives way gets about a ninth of another's share of a core. With much less, a lock that it holds
 /// would stay held for long.
 const NICENESS: i32 = 10;
-/// Planning and evaluating recurse on the depth of a query, which the parser bounds to fit in this. Pages
-/// that are never touched cost nothing.
-const STACK_BYTES: usize = 8 << 20;
 /// Threads that wait for the disk come and go, so that an idle node has only a handful.
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 /// A node has one control thread for this many cores. They mostly sleep, except on the leader of a busy log.
@@ -41,15 +40,16 @@ pub enum ThreadPool {
 /// With `gives_way` they have a lower priority than the control threads.
 pub fn ordinary_threads(cores: usize, gives_way: bool) -> io::Result<Runtime> {
     let niceness = own_niceness() + if gives_way { NICENESS } else { 0 };
-    builder("hexad", cores + 1).on_thread_start(move || set_niceness(niceness)).enable_all().build()
+    builder("hexad", cores + 1).on_thread_start(move || begin_thread(niceness)).enable_all().build()
 }
 
 fn own_niceness() -> i32 {
     rustix::process::getpriority_process(None).unwrap_or_default()
 }
 
-/// Only Linux has a priority for each thread. Elsewhere this does nothing.
-fn set_niceness(niceness: i32) {
+fn begin_thread(niceness: i32) {
+    stack::note_top();
+    // Only Linux has a priority for each thread.
     if cfg!(target_os = "linux") {
         let _ = rustix::process::setpriority_process(None, niceness);
     }
@@ -58,7 +58,7 @@ fn set_niceness(niceness: i32) {
 fn builder(name: &str, threads: usize) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).thread_name(name);
-    builder.thread_stack_size(STACK_BYTES).thread_keep_alive(IDLE_THREAD_LIFE);
+    builder.thread_stack_size(stack::SIZE_BYTES).thread_keep_alive(IDLE_THREAD_LIFE);
     builder
 }
 
@@ -118,9 +118,9 @@ impl Threads {
             let (niceness, mut builder) = (own_niceness() + NICENESS, Builder::new_current_thread());
             builder
                 .thread_name("hexad-long")
-                .thread_stack_size(STACK_BYTES)
+                .thread_stack_size(stack::SIZE_BYTES)
                 .thread_keep_alive(IDLE_THREAD_LIFE);
-            builder.on_thread_start(move || set_niceness(niceness)).build().ok()
+            builder.on_thread_start(move || begin_thread(niceness)).build().ok()
         };
         let runtime = self.background_blocking.get_or_init(start).as_ref();
         runtime.map_or(&self.ordinary, Runtime::handle).spawn_blocking(work)
@@ -130,7 +130,7 @@ impl Threads {
         let start = || {
             let niceness = own_niceness() + NICENESS;
             let mut builder = builder("hexad-long", cores(&self.ordinary));
-            builder.on_thread_start(move || set_niceness(niceness)).build().ok()
+            builder.on_thread_start(move || begin_thread(niceness)).build().ok()
         };
         self.background.get_or_init(start).as_ref()
     }

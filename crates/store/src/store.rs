@@ -51,7 +51,8 @@ pub(crate) struct State {
     pub lineage: Lineage,
     /// How many of the clears are in the manifest.
     pub durable_clears: usize,
-    /// Counts the clears against the memory for memtables, so that the memtables make room for them.
+    /// Counts the clears against the memory for memtables, so that the memtables make room for them. Nothing else is
+    /// overhead in that pool. The log's leader keeps them within their share of it.
     clears_charge: Reservation,
 }
 
@@ -122,7 +123,7 @@ impl ShardStore {
             return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
         }
         let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
-        let mut clears_charge = env.memory.empty(Pool::Memtable);
+        let mut clears_charge = env.memory.overhead(Pool::Memtable);
         clears_charge.force_grow(manifest.clears.size_bytes());
         let state = State {
             durable_clears: manifest.clears.len(),

@@ -4,10 +4,13 @@
 //! would have bound that variable itself. [`Coordinator::join`] passes whole rows in where that is safe,
 //! and otherwise only the keys that are.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use hexad_model::{Error, Id, Result};
 use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
+use hexad_runtime::stack;
 
 use super::fragment::Start;
 use super::pushdown::Pushdown;
@@ -21,8 +24,10 @@ use crate::rows::Batch;
 const BRANCHES_MAX: f64 = 64.0;
 const COPIED_TEXT_BYTES_MAX: usize = 1 << 20;
 
-/// How deep evaluation may recurse, so that it fits in a thread's stack.
+/// How deep evaluation may recurse, in levels and in bytes of the stack. The rest of the stack is for what the innermost
+/// level calls: planning a join, or copying an expression.
 const NESTING_MAX: usize = 200;
+const STACK_BYTES_MAX: usize = stack::SIZE_BYTES / 2;
 
 /// The union of any number of fragments, with a bounded number of branches.
 struct Merger {
@@ -79,9 +84,14 @@ impl Coordinator<'_> {
     /// Counts one more level of recursion. How deep it goes depends on the data as well as on the plan.
     pub(super) fn descend(&mut self) -> Result<()> {
         self.nesting += 1;
-        if self.nesting > NESTING_MAX {
-            let why = format!("evaluating it takes more than {NESTING_MAX} nested steps");
+        let stack_bytes = stack::used_bytes();
+        if self.nesting > NESTING_MAX || stack_bytes > STACK_BYTES_MAX {
+            let why = format!("evaluating it takes more than {} nested steps", self.nesting - 1);
             return Err(Error::Invalid(format!("the request is too complex: {why}")));
+        }
+        if stack_bytes > stack::KEPT_BYTES && stack_bytes > self.deep_stack_bytes.load(Relaxed) {
+            self.deep_stack_bytes.store(stack_bytes, Relaxed);
+            self.deep_stack.reserve_required(stack_bytes, "its nesting")?;
         }
         Ok(())
     }

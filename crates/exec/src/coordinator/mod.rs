@@ -33,17 +33,22 @@ mod statistics;
 mod summary;
 mod triple;
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Result};
 use hexad_plan::{Program, Slot, Var};
-use hexad_runtime::Env;
+use hexad_runtime::{Env, stack};
 use hexad_scheduler::Job;
 use rustc_hash::FxHashSet;
 
 use self::ending::Ending;
 use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
+use crate::budget::Grant;
 use crate::cells::Cells;
 use crate::operator::{Graphs, Operand};
 use crate::protocol::{ENTRY, Header, OverlaySlice, RelationId, ShardIndex, Stall};
@@ -110,8 +115,27 @@ impl Engine {
     /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
     pub async fn run(
         self: &Arc<Self>,
+        attempt: Attempt<'_>,
+        sink: &mut impl AnswerSink,
+    ) -> Result<Option<serde_json::Value>> {
+        let deep_stack_bytes = AtomicUsize::new(0);
+        let mut work = pin!(self.coordinate(attempt, sink, &deep_stack_bytes));
+        // Each poll goes all the way down again, and the next may be on another thread.
+        poll_fn(|context| {
+            let outcome = work.as_mut().poll(context);
+            if deep_stack_bytes.load(Relaxed) > 0 {
+                stack::release_deep_pages();
+            }
+            outcome
+        })
+        .await
+    }
+
+    async fn coordinate(
+        self: &Arc<Self>,
         mut attempt: Attempt<'_>,
         sink: &mut impl AnswerSink,
+        deep_stack_bytes: &AtomicUsize,
     ) -> Result<Option<serde_json::Value>> {
         let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
         let header = Arc::new(Header {
@@ -135,6 +159,7 @@ impl Engine {
             Context::new(self.clone(), attempt.job.clone(), header, ENTRY, 0, ids_per_row)?,
             attempt,
             ending,
+            deep_stack_bytes,
         );
         coordinator.resolve_constants().await?;
         coordinator.choose_graphs(union_default_graph);
@@ -188,10 +213,18 @@ struct Coordinator<'a> {
     trace: Trace,
     /// How deep evaluation has recursed.
     nesting: usize,
+    /// The most stack that it has used, once that is more than a thread keeps anyway, and the memory for it.
+    deep_stack_bytes: &'a AtomicUsize,
+    deep_stack: Grant,
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(context: Context, attempt: Attempt<'a>, ending: Ending) -> Self {
+    fn new(
+        context: Context,
+        attempt: Attempt<'a>,
+        ending: Ending,
+        deep_stack_bytes: &'a AtomicUsize,
+    ) -> Self {
         // The attempts that read one overlay have one share, which has counted their request already.
         if attempt.overlay.is_none() {
             context.state.share.add_request_bytes(attempt.request_bytes);
@@ -203,6 +236,8 @@ impl<'a> Coordinator<'a> {
         Self {
             near_shard: own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize)
                 as ShardIndex,
+            deep_stack_bytes,
+            deep_stack: context.grant(),
             context,
             program: attempt.program,
             layout,

@@ -169,9 +169,10 @@ impl Coordinator<'_> {
             let is_due = |filter: &mut Expr| {
                 !filter.reads_text() && filter.columns().iter().all(|&var| bound.contains(var))
             };
-            ops.extend(filters.extract_if(.., is_due).map(Op::Filter));
+            // As one operator, since each takes a frame of the stack, and there may be thousands.
+            ops.extend(filters.extract_if(.., is_due).reduce(Expr::and).map(Op::Filter));
         }
-        ops.extend(filters.into_iter().map(Op::Filter));
+        ops.extend(filters.into_iter().reduce(Expr::and).map(Op::Filter));
         ops
     }
 }

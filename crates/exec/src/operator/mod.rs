@@ -12,12 +12,14 @@ mod sift;
 mod sort;
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use async_stream::try_stream;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use hexad_model::{Id, Inline, Result};
+use hexad_model::{Error, Id, Inline, Result};
 use hexad_plan::Var;
+use hexad_runtime::stack;
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +41,10 @@ pub(crate) type Rows<'a> = BoxStream<'a, Result<Batch>>;
 
 /// How many ways an operator cuts rows that do not fit in memory.
 const SPILL_PARTS: usize = 16;
+/// The stack is looked at after this many operators. The coordinator cuts nearly every pipeline sooner.
+const UNGUARDED_OPS_MAX: usize = 64;
+/// About the frame of an operator that can occur thousands of times in a row.
+const OP_STACK_BYTES: usize = 2 << 10;
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Operand {
@@ -207,7 +213,7 @@ pub(crate) fn pipeline<'a>(
     let rows_wanted = |position: usize| {
         if ops[position + 1..].iter().any(Op::likes_large_batches) { usize::MAX } else { last_rows }
     };
-    ops.iter().enumerate().fold(input, |input, (position, op)| match op {
+    let apply = |input, position, op: &'a Op| match op {
         Op::Match(pattern) => matching::join_index(context, pattern, rows_wanted(position), input),
         Op::Join(join) => join::join(context, join, input),
         Op::Nested { ops, row, outcome } => join::nested(context, ops, *row, *outcome, input),
@@ -230,7 +236,39 @@ pub(crate) fn pipeline<'a>(
         Op::Truncate(rows) => reshape::truncate(context, *rows, input),
         Op::Graph(op) => op.apply(context, input),
         Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),
-    })
+    };
+    let rows = ops.iter().enumerate().fold(input, |input, (position, op)| {
+        let is_guarded = position % UNGUARDED_OPS_MAX == UNGUARDED_OPS_MAX - 1;
+        apply(if is_guarded { guard_stack(context, input) } else { input }, position, op)
+    });
+    if ops.len() < UNGUARDED_OPS_MAX { rows } else { release_stack(rows) }
+}
+
+/// Each operator polls the one before it, so a long pipeline is a deep recursion. This reserves the stack that it has
+/// taken so far, and fails it well before the stack ends.
+fn guard_stack<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
+    let mut grant = context.grant();
+    Box::pin(futures::stream::poll_fn(move |waker| {
+        let used_bytes = stack::used_bytes();
+        if used_bytes > stack::SIZE_BYTES / 4 * 3 {
+            let why = "the request is too complex: too many of its steps follow each other";
+            return Poll::Ready(Some(Err(Error::Invalid(why.into()))));
+        }
+        if used_bytes > stack::KEPT_BYTES
+            && let Err(error) = grant.reserve_required(UNGUARDED_OPS_MAX * OP_STACK_BYTES, "its many steps")
+        {
+            return Poll::Ready(Some(Err(error)));
+        }
+        input.poll_next_unpin(waker)
+    }))
+}
+
+fn release_stack(mut rows: Rows<'_>) -> Rows<'_> {
+    Box::pin(futures::stream::poll_fn(move |waker| {
+        let next = rows.poll_next_unpin(waker);
+        stack::release_deep_pages();
+        next
+    }))
 }
 
 fn union<'a>(context: &'a Context, arms: &'a [Vec<Op>], last_rows: usize, mut input: Rows<'a>) -> Rows<'a> {

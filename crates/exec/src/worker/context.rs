@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hexad_model::{BUCKETS, Bucket, Error, Id, NodeId, Result, ShardId};
-use hexad_runtime::Message;
+use hexad_runtime::{Message, stack};
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
@@ -274,7 +274,8 @@ impl Context {
 
     /// As [`Context::call`], for a caller that has nothing else to wait for.
     pub async fn call_alone<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
-        if self.is_here(shard) {
+        // A caller that is deep in its stack leaves the work to a task, which starts at the top of one.
+        if self.is_here(shard) && stack::used_bytes() < stack::KEPT_BYTES / 2 {
             return self.engine.env.net.call_in_place(message).await;
         }
         self.call(shard, message).await

@@ -168,6 +168,10 @@ impl Sink for ChunkSink<'_, '_> {
                 other.to_rdf()
             )));
         }
+        // An older version took longer terms. Its backups are limited only by the nodes' memory.
+        if self.input.settings.origin != Origin::Backup {
+            triple.into_iter().chain(graph.or(given)).try_for_each(TermParts::check_length)?;
+        }
         self.chunk.push(triple, graph.or(given))
     }
 

@@ -21,14 +21,12 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -> Result<Outcome> {
-    let (bytes, bytes_max) = (record.size_bytes(), shared.limits.pending_bytes);
-    if bytes > bytes_max {
-        return Err(Error::OverBudget(format!(
-            "one commit holds at most {} KiB at this memory budget, and this needs {} KiB; use `hexad load`",
-            bytes_max >> 10,
-            bytes >> 10
-        )));
-    }
+    // The leader checks this too, but by then it holds the record.
+    shared.limits.check_commit(
+        &shared.layouts.current().placement,
+        record.size_bytes(),
+        "use `hexad load`",
+    )?;
     let mut delivery = Delivery { shared, is_astray: false, is_in_flight: false };
     let result = timeout_at(deadline, delivery.run(Arc::new(record))).await;
     match result {

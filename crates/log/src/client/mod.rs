@@ -23,6 +23,7 @@ pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 pub use self::layouts::saved_layout;
 use self::read::Reader;
+use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
 use crate::incarnation::Incarnations;
@@ -60,6 +61,8 @@ pub struct LogStatus {
 pub(crate) struct Shared {
     pub env: Env,
     pub config: LogConfig,
+    /// The last that [`Log::note_clear_room`] was told, with its term.
+    pub clear_room: Mutex<Option<(u64, ClearRoom)>>,
     pub limits: Limits,
     pub layouts: Layouts,
     pub incarnations: Incarnations,
@@ -101,6 +104,7 @@ impl Log {
             voter: Mutex::default(),
             voter_failure: Mutex::default(),
             is_resigning: AtomicBool::new(false),
+            clear_room: Mutex::default(),
             relays: Relays::default(),
             known_term: AtomicU64::new(0),
             waived: Mutex::default(),
@@ -139,7 +143,12 @@ impl Log {
 
     /// The most that [`Record::size_bytes`] may be.
     pub fn record_bytes_max(&self) -> usize {
-        self.0.limits.pending_bytes
+        self.0.limits.record_bytes(&self.layout().placement)
+    }
+
+    /// Tells this node, which leads the log in `term`, how many more clears the members have memory for.
+    pub fn note_clear_room(&self, term: u64, room: ClearRoom) {
+        *self.0.clear_room.lock() = Some((term, room));
     }
 
     /// The latest layout that this node has heard of. Just after a start, it may be very old.

@@ -57,6 +57,7 @@ impl Script {
             peer_address: format!("node{id}:1"),
             http: String::new(),
             voter: true,
+            memory_bytes: 256 << 20,
         };
         let replicas = vec![Replica { node: 0, serving: true }];
         let shard = Shard { id: ShardId { start: 0, end: BUCKETS as u16 }, replicas };

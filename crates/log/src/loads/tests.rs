@@ -19,7 +19,7 @@ impl Machine {
     fn new() -> Self {
         let member = |id: NodeId| {
             let (zone, peer_address, http) = ((id % 3).to_string(), String::new(), String::new());
-            Member { id, zone, peer_address, http, voter: true }
+            Member { id, zone, peer_address, http, voter: true, memory_bytes: 256 << 20 }
         };
         let replicas = (1..=3).map(|node| Replica { node, serving: true }).collect();
         let placement = Placement::new((1..=4).map(member).collect(), vec![Shard { id: SHARD, replicas }]);

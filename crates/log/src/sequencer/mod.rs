@@ -6,6 +6,7 @@
 //! What it remembers beyond that, recent terms and recent quads, is not replicated. A new leader reads
 //! back the last few entries, and sends back every lookup and every read from before those.
 
+mod admission;
 mod layout;
 mod recall;
 mod terms;
@@ -15,6 +16,8 @@ mod write;
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
 use raft::prelude::Entry;
 
+pub use self::admission::ClearRoom;
+use self::admission::RecentClears;
 pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
 use self::window::Window;
@@ -29,7 +32,8 @@ pub(crate) struct Sequencer {
     last: Commit,
     terms: RecentTerms,
     window: Window,
-    filed_keys_max: usize,
+    clears: RecentClears,
+    limits: Limits,
 }
 
 /// What the files of idempotency keys said of a write's key.
@@ -79,7 +83,8 @@ impl Sequencer {
             last,
             terms: RecentTerms::new(unknown_through, limits.terms_bytes),
             window: Window::new(unknown_through, limits.window_bytes),
-            filed_keys_max: limits.filed_keys,
+            clears: RecentClears::default(),
+            limits,
         };
         latest.iter().try_for_each(|entry| sequencer.recall(entry))?;
         Ok(sequencer)
@@ -122,13 +127,13 @@ impl Sequencer {
     }
 
     /// Decides on a record for which there is no [`Sequencer::earlier_commit`].
-    pub fn decide(&mut self, request: Key, record: &Record, time_ms: u64) -> Result<Decision> {
+    fn decide(&mut self, request: Key, record: &Record, time_ms: u64) -> Result<Decision> {
         let mut draft = self.draft(time_ms);
         draft.effect.request = (!is_idempotent(record)).then_some(request);
         draft.effect.key = record.key();
         let verdict = match record {
             Record::Write(write) => {
-                if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.filed_keys_max {
+                if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
                     let reason = "the commit log holds as many idempotency keys as its memory allows";
                     return Err(Error::Exhausted(reason.into()));
                 }

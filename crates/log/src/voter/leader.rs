@@ -235,7 +235,8 @@ impl Voter {
         if record.adds_data() && leader.waits_for_a_zone()? {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
-        Ok(match leader.sequencer.decide(*request, record, leader.time_ms())? {
+        let room = self.shared.clear_room.lock().filter(|(of_term, _)| of_term == term).map(|(_, room)| room);
+        Ok(match leader.sequencer.decide_if_it_fits(*request, record, leader.time_ms(), room)? {
             Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
             Decision::Propose(proposal, outcome) => {
                 let commit = proposal.commit;

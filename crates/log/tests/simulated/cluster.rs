@@ -30,6 +30,7 @@ pub fn placement(nodes: u32, voters: u32) -> Placement {
         peer_address: format!("node{id}:1"),
         http: String::new(),
         voter: id < voters,
+        memory_bytes: 256 << 20,
     };
     let count = nodes.div_ceil(3);
     let boundary = |index: u32| (index * BUCKETS as u32 / count) as u16;

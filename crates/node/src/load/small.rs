@@ -79,6 +79,7 @@ impl Call for WriteQuads {
 /// Refuses a term that is invalid, or that is not encoded in the one way that the store encodes it.
 pub(super) fn check_term(term: TermRef<'_>) -> Result<()> {
     term.parts().check()?;
+    term.parts().check_length()?;
     if Term::new(term.parts()).as_ref() != term {
         return Err(Error::Invalid(format!("{:.200?} is not an encoded term", term.encoded())));
     }

@@ -130,7 +130,8 @@ impl Write for PartialWriter {
     }
 }
 
-/// The longest term that a load may bring to this node.
+/// The longest term that this node can hold. It is a little above [`hexad_model::TERM_BYTES_MAX`] at the least, and only
+/// the backup of an older version brings terms between the two.
 pub(super) fn term_bytes_max(env: &Env) -> usize {
     (env.memory.budget() / TERM_BUDGET_PARTS).min(MESSAGE_BYTES_MAX / 4)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::{Outcome, Record};
+use hexad_log::{ClearRoom, Outcome, Record};
 use hexad_model::{Commit, Error, NodeId, Placement, Result};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
@@ -73,7 +73,9 @@ pub(crate) async fn control(node: Arc<Node>) {
             continue;
         }
         let layout = node.log().layout();
+        let (before, asked_at) = (node.log().status().term, node.log().known_commit());
         let statuses = ask_statuses(&node, &layout.placement, &points).await;
+        node.log().note_clear_room(before, least_clear_room(&statuses, asked_at));
         let _deciding = deciding.lock().await;
         // One that has lost the lead meanwhile may itself be what is cut off.
         if !node.log().status().is_leader {
@@ -109,6 +111,12 @@ pub(crate) async fn control(node: Arc<Node>) {
             }
         }
     }
+}
+
+/// The room that all the members have who answered a question that was asked after the commit `asked_at`.
+fn least_clear_room(statuses: &[(NodeId, Option<NodeStatus>)], asked_at: Commit) -> ClearRoom {
+    let rooms = statuses.iter().filter_map(|(_, status)| Some(status.as_ref()?.clear_room));
+    rooms.fold(ClearRoom { counted_through: asked_at, ..ClearRoom::UNLIMITED }, ClearRoom::shared_with)
 }
 
 fn tell_voters(node: &Node, silences: &Mutex<Silences>) {

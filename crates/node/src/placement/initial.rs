@@ -127,6 +127,7 @@ pub(super) mod tests {
                 peer_address: format!("node{id}:1"),
                 http: format!("http://node{id}"),
                 voter: false,
+                memory_bytes: 256 << 20,
             })
             .collect();
         choose_voters(&mut members, 6);

@@ -335,6 +335,7 @@ impl<'a> Survivors<'a> {
             peer_address: String::new(),
             http: String::new(),
             voter: false,
+            memory_bytes: hexad_model::MEMORY_BYTES_MIN,
         };
         others.map(member).collect()
     }

@@ -12,6 +12,7 @@
 //! to recover by itself (`recovery_point`).
 
 mod assignment;
+mod clear_room;
 mod copy;
 pub(crate) mod folders;
 mod follow;

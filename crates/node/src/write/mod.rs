@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use futures::future::{BoxFuture, try_join_all};
 use hexad_log::{Outcome, Record, Write};
 use hexad_model::{Commit, Error, Id, Quad, Result, TermList};
+use hexad_runtime::Pool;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::dictionary::Dictionary;
@@ -26,6 +27,8 @@ use crate::Node;
 /// A write whose look-up has gone stale this often has its new terms numbered in parts, and into this many.
 const STALE_LOOK_UPS_MAX: usize = 2;
 const PARTS: usize = 8;
+/// A write's terms may take one part in this many of the query memory, which is what a node allows its own updates.
+const LOOK_UP_PARTS: usize = 8;
 
 impl Node {
     /// Commits `request`. Only after [`Error::Timeout`] may a failed write have taken effect.
@@ -47,6 +50,7 @@ impl Node {
     /// The commit, and the ids of the request's terms unless it had been committed before.
     async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Vec<Id>)> {
         let terms = request.terms.terms();
+        self.check_look_up_fits(terms)?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
@@ -72,6 +76,19 @@ impl Node {
                 other => return Err(Error::Internal(format!("the log answered a write with {other:?}"))),
             }
         }
+    }
+
+    /// The terms go to the shards whether or not they are new, so the smallest node must be able to hold them.
+    fn check_look_up_fits(&self, terms: &TermList) -> Result<()> {
+        let smallest_bytes = self.log().layout().placement.smallest_budget(self.env().memory.budget());
+        let bytes_max = Pool::Query.limit_within(smallest_bytes) / LOOK_UP_PARTS;
+        if terms.size_bytes() > bytes_max {
+            return Err(Error::OverBudget(format!(
+                "the terms of one write may take {} KiB with the memory of the cluster's smallest node; use `hexad load`",
+                bytes_max >> 10
+            )));
+        }
+        Ok(())
     }
 
     /// Numbers the terms that were not found, in separate commits for separate ranges of shards.

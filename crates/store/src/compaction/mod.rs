@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Commit, GraphTarget, Order, Result};
-use hexad_runtime::Reservation;
+use hexad_runtime::{Memory, Pool, Reservation};
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
 pub(crate) use index_merge::{IndexMerge, merge_next};
@@ -39,6 +39,8 @@ const USUAL_JOINED_RUNS_MAX: usize = 8;
 const CLEARS_ALLOWED: u64 = 1000;
 /// A larger run is allowed more clears, so that each pays for rewriting no more than this.
 const ENTRIES_PER_CLEAR: u64 = 10_000;
+/// A node's clears are crowded once they take one part in this many of the memory for memtables.
+const CROWDED_CLEARS_PARTS: usize = 16;
 
 /// Neighbours in one list that should be merged.
 pub(crate) struct Plan {
@@ -64,7 +66,9 @@ pub(crate) struct Job {
 }
 
 /// The smallest merge that is due among the runs that are not `busy`.
-pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Plan> {
+fn plan(layers: &Layers, horizon: Commit, busy: &[u64], memory: &Memory) -> Option<Plan> {
+    let are_clears_crowded =
+        memory.overhead_bytes(Pool::Memtable) > memory.limit(Pool::Memtable) / CROWDED_CLEARS_PARTS;
     let in_list = |(order, files): (Option<Order>, Vec<&RunFile>)| {
         let free = files.iter().rposition(|file| busy.contains(&file.name.number)).map_or(0, |last| last + 1);
         let range = geometric_tail(&files, free, size_percent(order)).or_else(|| {
@@ -73,7 +77,7 @@ pub(crate) fn plan(layers: &Layers, horizon: Commit, busy: &[u64]) -> Option<Pla
                 (free..runs.len()).find(|index| is_much_cleared(&runs[*index], &layers.clears, horizon));
             cleared.map(|index| index..index + 1).or_else(|| {
                 much_deleted(runs, horizon)
-                    .or_else(|| often_cleared(runs, &layers.clears, horizon))
+                    .or_else(|| often_cleared(runs, &layers.clears, horizon, are_clears_crowded))
                     .filter(|_| free == 0)
             })
         })?;
@@ -119,11 +123,18 @@ fn much_deleted(runs: &[Arc<IndexRun>], horizon: Commit) -> Option<Range<usize>>
 }
 
 /// The whole list, if its oldest run keeps many clears alive. They take memory, and every manifest lists them.
-fn often_cleared(runs: &[Arc<IndexRun>], clears: &ClearLog, horizon: Commit) -> Option<Range<usize>> {
+fn often_cleared(
+    runs: &[Arc<IndexRun>],
+    clears: &ClearLog,
+    horizon: Commit,
+    are_crowded: bool,
+) -> Option<Range<usize>> {
     let oldest = runs.first()?;
     let settled =
         clears.iter().filter(|(commit, _)| (oldest.summary.first_commit + 1..=horizon).contains(commit));
     let allowed = CLEARS_ALLOWED.max(oldest.summary.entries / ENTRIES_PER_CLEAR);
+    // Further clears are refused once the node's memory for them is full, so none may then stay for good.
+    let allowed = if are_crowded { allowed.min(clears.len() as u64 / 2) } else { allowed };
     (settled.count() as u64 > allowed).then_some(0..runs.len().min(MERGE_WIDTH_MAX))
 }
 
@@ -142,7 +153,7 @@ impl ShardStore {
     pub fn needs_compaction(&self) -> bool {
         let Some(jobs) = self.jobs.try_lock() else { return true };
         let (layers, horizon) = self.layers_and_horizon();
-        !jobs.is_empty() || plan(&layers, horizon, &[]).is_some()
+        !jobs.is_empty() || plan(&layers, horizon, &[], &self.memory).is_some()
     }
 
     /// Whether some merge has been due for long, as after several bulk loads or under very many writes.
@@ -182,7 +193,7 @@ impl ShardStore {
         let (layers, horizon) = self.layers_and_horizon();
         let busy: Vec<u64> = jobs.iter().flat_map(|job| job.inputs.iter().copied()).collect();
         // Only a much smaller merge interrupts one, which bounds how many are under way.
-        if let Some(plan) = plan(&layers, horizon, &busy)
+        if let Some(plan) = plan(&layers, horizon, &busy, &self.memory)
             && jobs.last().is_none_or(|job| plan.bytes < job.bytes / 8)
         {
             jobs.push(self.start_job(plan, &layers, horizon)?);

@@ -78,6 +78,7 @@ impl Model {
                 layout_version: 0,
                 free_bytes: if self.full.contains(&id) { 0 } else { u64::MAX },
                 log_problem: None,
+                clear_room: hexad_log::ClearRoom::UNLIMITED,
                 replicas: replicas.collect(),
             };
             (id, Observation::Answered(status))

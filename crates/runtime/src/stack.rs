@@ -1,0 +1,51 @@
+//! How much of its stack a node's thread is using, and giving deep pages back.
+//!
+//! A query recurses once for each level of its nesting, and the frames of `async` functions are large. Limits on the
+//! depth of each part of a query say little about their sum, and nothing about another compiler's frames. So whatever
+//! can recurse deeply measures the stack itself.
+//!
+//! A page of a stack stays resident once it has been touched. The budget allows each thread [`KEPT_BYTES`] of them.
+//! Whoever goes deeper reserves that memory, and calls [`release_deep_pages`] on the way out.
+
+use std::cell::Cell;
+
+/// The size of each thread's stack. Pages that are never touched cost nothing.
+pub const SIZE_BYTES: usize = 16 << 20;
+/// How much of its stack a thread may keep resident without a reservation.
+pub const KEPT_BYTES: usize = 512 << 10;
+/// A multiple of every size of page, and far more than one call of the C library puts on the stack.
+const MARGIN_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// An address near the top of the stack, on the threads that [`note_top`] was called on.
+    static TOP: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+#[inline(always)]
+fn here() -> usize {
+    let local = 0u8;
+    std::hint::black_box(&raw const local).addr()
+}
+
+/// To be called first on a thread whose stack has [`SIZE_BYTES`].
+pub(crate) fn note_top() {
+    TOP.set(Some(here()));
+}
+
+/// How deep the caller is in its stack. It is 0 on other threads than a node's, so a simulation does not depend on it.
+pub fn used_bytes() -> usize {
+    TOP.get().map_or(0, |top| top.saturating_sub(here()))
+}
+
+/// Gives back the pages of this thread's stack that are below both the caller and [`KEPT_BYTES`].
+pub fn release_deep_pages() {
+    let Some(top) = TOP.get() else { return };
+    // The C library keeps the thread's own variables above `top`, so the stack ends a little short of its size.
+    let start = (top - (SIZE_BYTES - KEPT_BYTES)).next_multiple_of(MARGIN_BYTES);
+    let end = (top - KEPT_BYTES).min(here() - MARGIN_BYTES) / MARGIN_BYTES * MARGIN_BYTES;
+    if start < end {
+        // SAFETY: the range is within this thread's stack, and well below its innermost frame. Nothing there is in use,
+        // and it stays mapped. A failure only leaves the pages resident.
+        unsafe { libc::madvise(std::ptr::without_provenance_mut(start), end - start, libc::MADV_DONTNEED) };
+    }
+}

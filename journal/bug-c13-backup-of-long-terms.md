@@ -1,0 +1,18 @@
+# C13: a backup of acknowledged writes cannot be restored
+
+Status: fixed
+
+**How it showed.** Literals of 9 MiB were acknowledged and backed up, and a cluster with the same settings refused the restore.
+
+**Cause.** A write limited a term by the memory of the node that took it, and a load by that of the node that stored it.
+
+**Fix.** One constant, 2.5 MiB, which a node of 128 MiB can hold. The leader checks every new term of a write, so that covers
+updates, computed terms, `/store` and `LOAD`. The loader checks its input, and a node checks the lists of a confined load. A
+restore alone is limited by the nodes' memory as before, so that a backup of 3cbfda1 with longer terms still restores where it
+did.
+
+**Cost.** Longer terms are refused, however large the nodes are.
+
+**Test.** memory: `the_longest_term_that_a_large_node_takes_is_restored_into_the_smallest`, which fails on 3cbfda1. In load:
+`long_terms_are_merged_read_and_dumped_within_the_budget_and_longer_ones_are_refused`, only the expected words of the refusal have
+changed. `C13-backup-that-cannot-be-restored.py` exited with 1 before, and with 0 now.

@@ -1,0 +1,16 @@
+# F2: one update with many DROPs stops the commit log for good
+
+Status: fixed
+
+**How it showed.** 115,000 `DROP`s on 256 shards made an entry that Raft could not send, and could not go past.
+
+**Cause.** Only the record was bounded, in which each clear counts once. The entry has it once for each shard.
+
+**Fix.** Before it changes anything, the leader works out the size with those copies, and answers 422 if the smallest member could
+not hold it (`sequencer/admission.rs`). The check covers every record but a placement, which grows only with the cluster. A load's
+record and a token's name now have a size too.
+
+**Cost.** One update can clear about 4,000 graphs on 256 shards of nodes of 1 GiB. More must be split.
+
+**Test.** memory: `drops_count_once_for_each_shard_towards_the_size_of_a_commit`, which fails on 3cbfda1.
+`F2-many-drops-stop-the-log.py` exited with 1 before, and with 0 now.

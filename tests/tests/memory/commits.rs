@@ -1,0 +1,110 @@
+//! A replica cannot refuse a commit, so none is made that the smallest node could not hold.
+
+use hexad_tests::{Cluster, wait_until};
+
+use crate::{assert_within_budget, pieces};
+
+/// The longest term that there can be.
+const TERM_BYTES_MAX: usize = 2_560 << 10;
+
+fn add_graphs(cluster: &Cluster, count: usize) {
+    let quads = pieces(count, |n| format!("GRAPH <urn:g{n}> {{ <urn:s{n}> <urn:p> 1 }}"));
+    cluster.update(1, &format!("INSERT DATA {{ {quads} }}")).ok();
+}
+
+fn drops(count: usize) -> String {
+    pieces(count, |n| format!("DROP SILENT GRAPH <urn:g{n}> ;"))
+}
+
+fn count_graphs(cluster: &Cluster) -> String {
+    cluster.select(1, "SELECT (COUNT(*) AS ?n) { GRAPH ?g { ?s ?p ?o } }").concat().concat()
+}
+
+#[test]
+fn drops_count_once_for_each_shard_towards_the_size_of_a_commit() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=32").memory("128MiB").start();
+    add_graphs(&cluster, 4_000);
+    let refusal = cluster.update(1, &drops(4_000));
+    assert!(refusal.status == 422 && refusal.text().contains("fewer graphs"), "{}", refusal.text());
+    assert_eq!(count_graphs(&cluster), "4000");
+    cluster.update(1, &drops(1_000)).ok();
+    assert_eq!(count_graphs(&cluster), "3000");
+}
+
+/// Drops the same graphs until that is refused.
+fn fill_with_drops(cluster: &Cluster) {
+    let text = drops(2_000);
+    let refusal = (0..100).map(|_| cluster.update(1, &text)).find(|reply| !reply.is_ok());
+    assert_eq!(refusal.map(|reply| reply.status), Some(429));
+}
+
+#[test]
+fn drops_are_refused_once_they_fill_their_share_of_memory_but_a_few_still_get_through() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=8").memory("128MiB").start();
+    add_graphs(&cluster, 4_000);
+    fill_with_drops(&cluster);
+    cluster.update(1, "DROP GRAPH <urn:g3000>").ok();
+    assert_eq!(count_graphs(&cluster), "1999");
+    assert_within_budget(&cluster, 1);
+}
+
+#[test]
+fn drops_are_taken_again_once_the_old_ones_are_forgotten() {
+    let builder = Cluster::builder().nodes(1).flag("--shards=8").memory("128MiB");
+    let cluster = builder.set("query_time_max", "5s").set("flush_interval", "1s").start();
+    add_graphs(&cluster, 4_000);
+    // More than there is room for at once.
+    for _ in 0..16 {
+        wait_until("the drops are taken", || cluster.update(1, &drops(2_000)).is_ok());
+    }
+}
+
+#[test]
+fn a_large_node_takes_no_write_that_a_small_one_could_not_hold() {
+    let builder = Cluster::builder().nodes(4).memory("128MiB");
+    let cluster = builder.set("voter_memory", "8GiB").set("voters_max", "3").start();
+    let voter = cluster.status().iter().find(|node| node.voter).unwrap().id;
+    let square = |side| {
+        let numbers = pieces(side, |n| n.to_string());
+        let subjects = pieces(side, |n| format!("<urn:s{n}>"));
+        format!("INSERT {{ ?s <urn:p> ?o }} WHERE {{ VALUES ?s {{ {subjects} }} VALUES ?o {{ {numbers} }} }}")
+    };
+    let refusal = cluster.update(voter, &square(400));
+    assert!(refusal.status == 422 && refusal.text().contains("smallest node"), "{}", refusal.text());
+    cluster.update(voter, &square(200)).ok();
+}
+
+#[test]
+fn the_longest_term_that_a_large_node_takes_is_restored_into_the_smallest() {
+    let large = Cluster::builder().nodes(1).memory("1GiB").start();
+    // Text that compresses badly, and text that is six times as long in the backup.
+    let noise = |bytes: usize| -> String {
+        let mut state = 1u64;
+        let mut letter = || {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            char::from(b'(' + (state >> 33) as u8 % 52)
+        };
+        (0..bytes).map(|_| letter()).collect()
+    };
+    let insert = |text: &str| large.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> '{text}' }}"));
+    insert(&noise(TERM_BYTES_MAX)).ok();
+    insert(&"\u{1}".repeat(TERM_BYTES_MAX)).ok();
+
+    let too_long = noise(TERM_BYTES_MAX + 1);
+    assert_eq!(insert(&too_long).status, 422);
+    let computed = "INSERT { ?s <urn:q> ?long } WHERE { ?s <urn:p> ?o BIND(CONCAT(?o, 'x') AS ?long) }";
+    assert_eq!(large.update(1, computed).status, 422);
+    let (triple, file) = (format!("<urn:s> <urn:p> \"{too_long}\" .\n"), large.dir().join("long.nt"));
+    std::fs::write(&file, &triple).unwrap();
+    assert_eq!(large.hexad(&["load", file.to_str().unwrap()]).status.code(), Some(1));
+    let post = large.request(1, "POST", "/store?default").body("application/n-triples", triple);
+    assert_eq!(post.send().status, 422);
+
+    let (backup, small) = (large.dir().join("backup"), crate::small_node());
+    for (cluster, command) in [(&large, "backup"), (&small, "restore")] {
+        let output = cluster.hexad(&[command, backup.to_str().unwrap()]);
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    let lengths = small.select(1, "SELECT (STRLEN(?o) AS ?n) { ?s ?p ?o }");
+    assert_eq!(lengths.concat(), [TERM_BYTES_MAX.to_string(), TERM_BYTES_MAX.to_string()]);
+}
