@@ -9,9 +9,8 @@
 //! A machine shows the same certificate to clients and to peers. Peers must show one too, so only machines
 //! that this authority has named can reach the peer port.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -69,6 +68,7 @@ pub fn names_in(config: &Config) -> Vec<Vec<String>> {
 
 /// Makes the certificates that are missing, and says how many. Each machine's first name names its files.
 pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
+    machines.iter().try_for_each(|names| check_file_name(&names[0]))?;
     // A certificate that cannot be looked for is not replaced.
     machines.retain(|names| matches!(folder.join(format!("{}.pem", names[0])).try_exists(), Ok(false)));
     if machines.is_empty() {
@@ -83,6 +83,16 @@ pub fn issue(folder: &Path, mut machines: Vec<Vec<String>>) -> Result<usize> {
         save(folder, &names[0], &key, &params.signed_by(&key, &authority)?)?;
     }
     Ok(machines.len())
+}
+
+/// Refuses a name whose files would be the authority's, or lie outside the folder. Some file systems ignore case.
+fn check_file_name(host: &str) -> Result<()> {
+    ensure!(
+        !host.eq_ignore_ascii_case("ca"),
+        "a machine cannot be called {host}, because ca.pem and ca.key are the authority's. Use its address or its full name"
+    );
+    ensure!(!host.is_empty() && !host.contains(['/', '\\']), "{host:?} is not the name of a host");
+    Ok(())
 }
 
 fn authority(folder: &Path) -> Result<Issuer<'static, KeyPair>> {
@@ -109,9 +119,12 @@ fn valid_for(days: u32, name: &str, mut params: CertificateParams) -> Certificat
 }
 
 fn save(folder: &Path, name: &str, key: &KeyPair, certificate: &rcgen::Certificate) -> Result<()> {
-    let mut private = File::options();
-    private.write(true).create(true).truncate(true).mode(0o600);
-    private.open(folder.join(format!("{name}.key")))?.write_all(key.serialize_pem().as_bytes())?;
+    // Renaming never writes through a link, which could lead to another key. The file is private from the start.
+    let mut private = tempfile::NamedTempFile::new_in(folder)?;
+    private.write_all(key.serialize_pem().as_bytes())?;
+    let path = folder.join(format!("{name}.key"));
+    // A machine's key is of no use once its certificate has been deleted. The authority's cannot be made again.
+    if name == "ca" { private.persist_noclobber(path) } else { private.persist(path) }?;
     Ok(fs::write(folder.join(format!("{name}.pem")), certificate.pem())?)
 }
 
@@ -120,6 +133,7 @@ pub fn load(folder: &Path, host: &str) -> Result<(Arc<ServerConfig>, PeerTls)> {
     fn read<T: PemObject>(path: PathBuf) -> Result<T> {
         T::from_pem_file(&path).with_context(|| format!("cannot read {}", path.display()))
     }
+    check_file_name(host)?;
     let mut roots = RootCertStore::empty();
     roots.add(read(folder.join("ca.pem"))?)?;
     let chain: Vec<CertificateDer<'_>> = vec![read(folder.join(format!("{host}.pem")))?];

@@ -136,6 +136,14 @@ impl Config {
         Ok(())
     }
 
+    /// All that the file says about one node. It leaves out the other machines, which change while the node runs.
+    pub fn text_for(&self, id: NodeId) -> Result<String> {
+        let own = self.all_entries().into_iter().filter(|entry| entry.member.id == id);
+        let machines =
+            own.map(|entry| Machine { nodes: None, joins: false, ..entry.machine.clone() }).collect();
+        Ok(toml::to_string(&Self { machines, retired: BTreeSet::new(), ..self.clone() })?)
+    }
+
     /// How many copies each zone is founded with.
     pub fn copy_count(&self) -> Result<CopyCount> {
         Ok(match &self.copies {

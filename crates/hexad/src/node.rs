@@ -18,6 +18,7 @@ use rustix::process::{Pid, test_kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
+use crate::cluster::PidFile;
 use crate::config::{self, Config, Entry, Machine};
 use crate::{allocator, certificates, process};
 
@@ -62,6 +63,9 @@ pub struct Args {
     /// Found the cluster if this file exists, and then remove the file
     #[arg(long, value_name = "FILE", hide = true)]
     found_if_exists: Option<PathBuf>,
+    /// Tell the launcher which process this is, by this file
+    #[arg(long, value_name = "FILE", hide = true)]
+    pid_file: Option<PathBuf>,
 }
 
 /// Flags that take precedence over the cluster's file.
@@ -119,6 +123,7 @@ fn parse_peer(text: &str) -> Result<Machine> {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let _claim = args.pid_file.as_deref().map(|path| PidFile::new(path.into()).claim()).transpose()?;
     let mut plan = Plan::new(&args)?;
     // Among dozens of busy nodes, a voter's fair share of the cores is less than the commit log needs. So every
     // thread gives way but the voters' control threads. All the nodes' queries are then still on equal terms.
@@ -229,6 +234,7 @@ impl Plan {
                 founders: config.founders(),
                 shards: config.shards,
                 copies: config.copy_count()?,
+                access: config.http_settings()?.access_policy(),
                 settings: config.node_settings()?,
             },
             http: config.http_settings()?,

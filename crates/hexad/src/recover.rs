@@ -196,7 +196,7 @@ fn sort_folders(args: &Args, folder: &Folder, config: &Config) -> Result<(Vec<Pa
     }
     let entries = config.entries();
     let running: Vec<NodeId> =
-        entries.iter().map(|it| it.member.id).filter(|&id| folder.pid(id).is_some()).collect();
+        entries.iter().map(|it| it.member.id).filter(|&id| folder.is_running(id)).collect();
     ensure!(running.is_empty(), "nodes {running:?} are running; stop them with `hexad cluster down`");
     for zone in &args.zone {
         ensure!(entries.iter().any(|entry| entry.member.zone == *zone), "there is no zone {zone}");

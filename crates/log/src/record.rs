@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use hexad_model::{
-    BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, RaftTerms, ShardChanges, TermKind, TermList,
-    Token,
+    AccessPolicy, BUCKETS, Bucket, Commit, GraphTarget, Id, Placement, Quad, RaftTerms, ShardChanges,
+    TermKind, TermList, Token,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub enum Record {
         name: String,
         token: Option<Token>,
     },
+    /// Puts a policy in force. Refused unless it supersedes the one that was last set in this way.
+    SetAccess(Arc<AccessPolicy>),
 }
 
 impl Record {
@@ -79,6 +81,7 @@ impl Record {
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
                 Self::Load(record) => postcard::experimental::serialized_size(record).unwrap_or(0),
                 Self::SetToken { name, .. } => name.len(),
+                Self::SetAccess(_) => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,
             }

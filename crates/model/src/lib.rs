@@ -32,7 +32,7 @@ pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};
 pub use term::{TERM_BYTES_MAX, Term, TermList, TermParts, TermRef};
-pub use token::{Role, TOKENS_MAX, Token, Tokens};
+pub use token::{AccessPolicy, Role, TOKENS_MAX, Token, Tokens};
 pub use validity::{
     RDF_NAMESPACE, is_rdf_xml_syntax_name, is_xml_name, is_xml_name_part, is_xml_name_start,
     valid_blank_label,

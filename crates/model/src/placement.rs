@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BUCKETS, Bucket, Commit, Copies, Hubs, Tokens};
+use crate::{AccessPolicy, BUCKETS, Bucket, Commit, Copies, Hubs, Tokens};
 
 pub type NodeId = u32;
 
@@ -222,6 +222,8 @@ pub struct Layout {
     /// Whether a recovery left all members in one zone, and nobody asked for a single copy. The cluster then takes no
     /// writes. This ends when a second zone joins.
     pub awaits_second_zone: bool,
+    /// `None` while the policy that the cluster was founded with is in force.
+    pub access: Option<Arc<AccessPolicy>>,
 }
 
 impl Layout {
@@ -234,6 +236,7 @@ impl Layout {
             loads: Vec::new(),
             tokens: Arc::default(),
             awaits_second_zone: false,
+            access: None,
         }
     }
 

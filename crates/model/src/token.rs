@@ -6,6 +6,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Error, Result};
+
 /// Each role may do all that those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -26,6 +28,55 @@ pub struct Token {
     /// In hexadecimal. The token itself is stored nowhere.
     pub sha256: String,
     pub role: Role,
+}
+
+/// Whether a cluster asks for tokens, and what a client without one may do. A cluster has one such policy at a time.
+///
+/// It comes from the cluster's file. But a file may be old or incomplete, so the policy is kept with the cluster's
+/// data, and a file changes it only if it [supersedes](Self::supersedes) it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessPolicy {
+    /// The operator raises this to show that a change is meant.
+    pub version: u32,
+    /// The hash of the first administrator's token, in lower-case hexadecimal. With it, clients need tokens.
+    pub admin_token_sha256: Option<String>,
+    /// By default everything, or nothing once there is an administrator.
+    pub anonymous_role: Option<Role>,
+}
+
+impl AccessPolicy {
+    /// Whether this takes the place of `old`. Tokens may always be turned on, and never off.
+    pub fn supersedes(&self, old: &Self) -> bool {
+        match (&old.admin_token_sha256, &self.admin_token_sha256) {
+            (None, Some(_)) => self.version >= old.version,
+            (Some(_), None) => false,
+            _ => self.version > old.version,
+        }
+    }
+
+    /// Fails if a node whose file has this policy must not run in a cluster that has the policy `in_force`.
+    pub fn check_against(&self, in_force: &Self) -> Result<()> {
+        let difference = if self.admin_token_sha256 != in_force.admin_token_sha256 {
+            "http.admin_token_sha256"
+        } else if self.anonymous_role != in_force.anonymous_role {
+            "http.anonymous_role"
+        } else {
+            return Ok(());
+        };
+        if self.supersedes(in_force) {
+            return Ok(());
+        }
+        let advice = match (&self.admin_token_sha256, &in_force.admin_token_sha256) {
+            (None, Some(_)) => {
+                "The cluster asks for tokens, and that cannot be turned off: put the setting back".into()
+            }
+            _ => format!(
+                "Put it back; or, to change it for the whole cluster, also set http.access_version={}",
+                u64::from(in_force.version) + 1
+            ),
+        };
+        Err(Error::Invalid(format!("{difference} is not what the cluster has in force. {advice}")))
+    }
 }
 
 /// By name.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hexad_model::{CopyCount, Member};
+use hexad_model::{AccessPolicy, CopyCount, Member};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone)]
@@ -20,6 +20,8 @@ pub struct NodeConfig {
     pub shards: Option<usize>,
     /// How many copies of the graph each zone of such a cluster holds.
     pub copies: CopyCount,
+    /// The policy in the cluster's file. [`Node::access_policy`](crate::Node::access_policy) is the one in force.
+    pub access: AccessPolicy,
     pub settings: Settings,
 }
 

@@ -97,6 +97,7 @@ impl TestConfig {
             founders,
             shards: self.shards,
             copies: self.copies,
+            access: Default::default(),
             settings: self.settings.clone(),
         }
     }

@@ -9,16 +9,25 @@
 //! see the answer, but it can see whether a query failed and how long it took, and so read the data bit by bit.
 
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hexad_model::{Error, Role};
-use tokio::time::{Instant, timeout_at};
+use hexad_model::{Error, Layout, Role};
+use hexad_node::load::{Call, GetHistory, GetLayout, confined};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::admin::tokens;
 use crate::parameters::{Parameters, header_text};
 use crate::{Problem, Server, Settings, hosts};
+
+/// What an operator or a loader asks during an outage. None of it reads or changes data.
+const PATHS_WITHOUT_LOG: [&str; 6] =
+    ["/metrics", "/admin/cluster", "/admin/init", "/admin/resume", GetHistory::PATH, GetLayout::PATH];
+/// How long those wait for the log, before they go by the policy that the node last heard of.
+const BRIEF_CONFIRMATION: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Clone)]
 pub struct Client {
@@ -42,7 +51,9 @@ impl Client {
     }
 
     pub async fn identify(server: &Server, head: &Parts, address: IpAddr) -> Result<Self, Problem> {
-        let (settings, headers, arrived) = (&server.settings, &head.headers, Instant::now());
+        let (headers, arrived) = (&head.headers, Instant::now());
+        let layout = recent_layout(server, head, arrived).await?;
+        let policy = server.node.access_policy(&layout);
         let anonymous = |role| {
             let may_be_rebound = !server.hosts.are_trusted(headers);
             let is_foreign_page =
@@ -56,11 +67,11 @@ impl Client {
                 may_be_rebound,
             })
         };
-        let Some(admin_hash) = &settings.admin_token_sha256 else {
-            return anonymous(settings.anonymous_role.or(Some(Role::Admin)));
+        let Some(admin_hash) = &policy.admin_token_sha256 else {
+            return anonymous(policy.anonymous_role.or(Some(Role::Admin)));
         };
         let Some(authorization) = header_text(headers, header::AUTHORIZATION) else {
-            return anonymous(settings.anonymous_role);
+            return anonymous(policy.anonymous_role);
         };
         let unknown = || Problem::new(StatusCode::UNAUTHORIZED, "this token is unknown, or has been revoked");
         let (token, is_bearer) = token_in(authorization).ok_or_else(unknown)?;
@@ -69,21 +80,17 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         let hash = tokens::token_hash(&token);
-        let (name, role) = match hash.eq_ignore_ascii_case(admin_hash) {
+        let (name, role) = match hash == *admin_hash {
             true => (tokens::FIRST_ADMIN.into(), Role::Admin),
+            // The log is asked every time, so that a revocation holds on every node from the moment of its commit.
             false => {
-                // Anybody can send a token, and looking it up takes long while the log is out of reach.
-                server.connections.refuse_if_saturated()?;
-                let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
-                let found = timeout_at(deadline, tokens::find(server, &hash)).await;
-                let late = |_| Error::Timeout("the commit log did not confirm the token in time".into());
-                found.map_err(late)??.ok_or_else(unknown)?
+                tokens::find(&*confirmed_layout(server, head, arrived).await?, &hash).ok_or_else(unknown)?
             }
         };
         Ok(Self {
             name,
             arrived,
-            role: Some(role).max(settings.anonymous_role),
+            role: Some(role).max(policy.anonymous_role),
             token_sha256: Some(hash),
             may_be_rebound: false,
             is_foreign_page: false,
@@ -108,7 +115,33 @@ impl Client {
     }
 }
 
+/// A layout whose policy a request may be judged by. A node that was down, frozen or cut off may have missed that
+/// tokens were turned on, or that the first one was replaced.
+async fn recent_layout(server: &Server, head: &Parts, arrived: Instant) -> Result<Arc<Layout>, Problem> {
+    if server.node.is_layout_current() {
+        return Ok(server.node.log().layout());
+    }
+    let path = head.uri.path();
+    if !PATHS_WITHOUT_LOG.contains(&path.strip_prefix(confined::PATH_PREFIX).unwrap_or(path)) {
+        return confirmed_layout(server, head, arrived).await;
+    }
+    // If this succeeds, the node has the layout. If not, there is no better one to be had.
+    let _ = timeout(BRIEF_CONFIRMATION, server.confirmed_layout()).await;
+    Ok(server.node.log().layout())
+}
+
+async fn confirmed_layout(server: &Server, head: &Parts, arrived: Instant) -> Result<Arc<Layout>, Problem> {
+    // Anybody can get this far, and it takes long while the log is out of reach.
+    server.connections.refuse_if_saturated()?;
+    let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
+    let late = |_| {
+        Error::Timeout("the commit log did not confirm in time who may do this; nothing was changed".into())
+    };
+    Ok(timeout_at(deadline, server.confirmed_layout()).await.map_err(late)??)
+}
+
 /// Admits an administrator to a node that has no commit log yet, and so knows only the token in its file.
+/// The founding is refused unless the node that carries it out has the same one.
 pub fn require_first_admin(settings: &Settings, headers: &HeaderMap) -> Result<(), Problem> {
     // A browser names the page behind every POST, and such a node serves no page of its own.
     if headers.contains_key(header::ORIGIN) {

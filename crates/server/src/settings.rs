@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hexad_model::Role;
+use hexad_model::{AccessPolicy, Role};
 use oxrdf::NamedNode;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
@@ -32,6 +32,8 @@ pub struct Settings {
     pub admin_token_sha256: Option<String>,
     /// What clients without a token may do. By default everything, or nothing once there is an administrator.
     pub anonymous_role: Option<Role>,
+    /// The two settings above belong to the whole cluster. A file changes them only if it also raises this number.
+    pub access_version: u32,
     /// The domain names by which clients without a token may reach a node, besides those of the cluster's
     /// machines. `*` allows any, and so lets a web page take over a cluster that asks for no tokens.
     pub allowed_hosts: Vec<String>,
@@ -46,6 +48,17 @@ pub struct Settings {
     pub load_from: Places,
     /// The endpoints that SPARQL's `SERVICE` may call, such as `https://sparql.uniprot.org/sparql`.
     pub services: Places,
+}
+
+impl Settings {
+    /// The policy that these settings ask for. Requests go by the cluster's.
+    pub fn access_policy(&self) -> AccessPolicy {
+        AccessPolicy {
+            version: self.access_version,
+            admin_token_sha256: self.admin_token_sha256.as_deref().map(str::to_ascii_lowercase),
+            anonymous_role: self.anonymous_role,
+        }
+    }
 }
 
 fn base_iri<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NamedNode, D::Error> {
@@ -67,6 +80,7 @@ impl Default for Settings {
             spool_bytes_max: 8 << 30,
             admin_token_sha256: None,
             anonymous_role: None,
+            access_version: 0,
             allowed_hosts: Vec::new(),
             base_iri: NamedNode::new_unchecked("http://localhost/"),
             client_requests_max: None,

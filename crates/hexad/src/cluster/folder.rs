@@ -6,13 +6,11 @@
 //! unfounded       there from the making of this folder until its nodes have founded their cluster
 //! node-3/         a node's data and nothing else, so it can be wiped or swapped for a copy
 //! logs/3.log
-//! run/3.pid
+//! run/3.pid       with run/3.owner, says whether it runs: see `pid_file`
+//! run/3.toml      the settings that it was started with
 //! ```
-//!
-//! A process id proves nothing: it may be a zombie's, or have been used again since a reboot. So each node
-//! inherits a lock on its pid file, which the kernel releases however the node ends.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
@@ -20,11 +18,12 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use anyhow::{Context, Result, ensure};
-use hexad_model::{Epoch, NodeId};
+use hexad_model::{AccessPolicy, Epoch, NodeId};
 use hexad_node::Identity;
 use hexad_runtime::Disk;
 use rustix::process::Pid;
 
+use super::PidFile;
 use crate::config::Config;
 
 const LOG_LINES_SHOWN: usize = 5;
@@ -87,8 +86,17 @@ impl Folder {
 
     /// The epoch of the node's folder, if it has one that can be read.
     pub fn epoch(&self, id: NodeId) -> Option<Epoch> {
-        let disk = self.has_data(id).then(|| Disk::new(self.data_dir(id)))?.ok()?;
-        Some(Identity::read(&disk).ok()??.epoch)
+        Some(Identity::read(&self.disk(id)?).ok()??.epoch)
+    }
+
+    /// The latest access policy that the node's folder knows of, if it has one that can be read.
+    pub fn access_policy(&self, id: NodeId) -> Option<AccessPolicy> {
+        let disk = self.disk(id)?;
+        Identity::read(&disk).ok()??.saved_access_policy(&disk).ok()
+    }
+
+    fn disk(&self, id: NodeId) -> Option<Disk> {
+        self.has_data(id).then(|| Disk::new(self.data_dir(id)))?.ok()
     }
 
     /// Durably, because the cluster's name is in there, and its nodes' folders are no use without it.
@@ -121,34 +129,47 @@ impl Folder {
         self.0.join(format!("node-{id}"))
     }
 
-    /// The node's process, if it runs.
+    /// Whether the node runs, here or anywhere else that has this folder.
+    pub fn is_running(&self, id: NodeId) -> bool {
+        PidFile::new(self.pid_path(id)).is_locked()
+    }
+
+    /// The node's process, if it runs where we can signal it. Without one it may still [run](Self::is_running).
     pub fn pid(&self, id: NodeId) -> Option<Pid> {
-        let file = File::open(self.pid_path(id)).ok()?;
-        let Err(TryLockError::WouldBlock) = file.try_lock_shared() else { return None };
-        Pid::from_raw(std::io::read_to_string(file).ok()?.trim().parse().ok()?)
+        PidFile::new(self.pid_path(id)).pid()
+    }
+
+    /// Whether the node, when it was last started, had the settings that `config` gives it.
+    pub fn was_started_with(&self, id: NodeId, config: &Config) -> Result<bool> {
+        let settings = config.text_for(id)?;
+        Ok(fs::read_to_string(self.settings_path(id)).is_ok_and(|old| old == settings))
     }
 
     /// The node outlives us, and Ctrl-C in our terminal does not reach it. It keeps our CPU affinity.
-    pub fn start(&self, id: NodeId, owner: Option<i32>) -> Result<Child> {
-        let mut pid_file = File::create(self.pid_path(id))?;
-        pid_file.lock()?;
+    ///
+    /// `config` is what the folder's file holds.
+    pub fn start(&self, id: NodeId, config: &Config, owner: Option<i32>) -> Result<Child> {
+        let pid_file = PidFile::new(self.pid_path(id)).lock()?;
+        if !self.was_started_with(id, config)? {
+            fs::write(self.settings_path(id), config.text_for(id)?)?;
+        }
         let log = File::options().create(true).append(true).open(self.log_path(id))?;
-        let child = Command::new(std::env::current_exe()?)
+        Command::new(std::env::current_exe()?)
             .args(["node", "--id", &id.to_string(), "--config"])
             .arg(self.config_path())
             .arg("--dir")
             .arg(self.data_dir(id))
             .arg("--found-if-exists")
             .arg(self.0.join(UNFOUNDED_FILE))
+            .arg("--pid-file")
+            .arg(self.pid_path(id))
             .args(owner.map(|pid| format!("--owner={pid}")))
-            .stdin(pid_file.try_clone()?)
+            .stdin(pid_file)
             .stdout(log.try_clone()?)
             .stderr(log)
             .process_group(0)
             .spawn()
-            .with_context(|| format!("cannot start node {id}; is `ulimit -u` or the memory exhausted?"))?;
-        pid_file.write_all(format!("{}\n", child.id()).as_bytes())?;
-        Ok(child)
+            .with_context(|| format!("cannot start node {id}; is `ulimit -u` or the memory exhausted?"))
     }
 
     pub fn last_words(&self, id: NodeId) -> String {
@@ -164,6 +185,10 @@ impl Folder {
 
     fn pid_path(&self, id: NodeId) -> PathBuf {
         self.0.join(format!("run/{id}.pid"))
+    }
+
+    fn settings_path(&self, id: NodeId) -> PathBuf {
+        self.0.join(format!("run/{id}.toml"))
     }
 
     fn log_path(&self, id: NodeId) -> PathBuf {

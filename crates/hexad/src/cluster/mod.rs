@@ -4,18 +4,21 @@
 mod folder;
 mod init;
 mod limits;
+mod pid_file;
 mod resume;
 mod retire;
 mod shards;
 mod status;
 pub mod up;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 pub use folder::Folder;
 use hexad_model::NodeId;
+pub use pid_file::PidFile;
 use rustix::process::{Signal, kill_process};
 
 const STOP_TIME_MAX: Duration = Duration::from_secs(10);
@@ -94,18 +97,28 @@ pub async fn down(folder: &Folder) -> Result<usize> {
 
 /// Gives how many were running.
 async fn stop(folder: &Folder, mut running: Vec<NodeId>) -> Result<usize> {
-    running.retain(|&id| folder.pid(id).is_some());
+    running.retain(|&id| folder.is_running(id));
     let count = running.len();
     for signal in [Signal::INT, Signal::KILL] {
-        for pid in running.iter().filter_map(|&id| folder.pid(id)) {
-            // It may have ended by itself since. If it is paused, it must wake to hear the signal.
-            let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
-        }
-        let deadline = Instant::now() + STOP_TIME_MAX;
+        let (deadline, mut signalled) = (Instant::now() + STOP_TIME_MAX, BTreeSet::new());
         while !running.is_empty() && Instant::now() < deadline {
+            // One that has only just been started takes a moment to say which process it is.
+            for &id in &running {
+                if let Some(pid) = folder.pid(id)
+                    && signalled.insert(id)
+                {
+                    // It may have ended by itself since. If it is paused, it must wake to hear the signal.
+                    let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+                }
+            }
             tokio::time::sleep(POLL_INTERVAL).await;
-            running.retain(|&id| folder.pid(id).is_some());
+            running.retain(|&id| folder.is_running(id));
         }
+        ensure!(
+            running.is_empty() || running.iter().any(|&id| folder.pid(id).is_some()),
+            "nodes {running:?} run on another machine, in another container or under an older version of hexad. \
+             Stop them there, with the program that started them"
+        );
     }
     ensure!(running.is_empty(), "nodes {running:?} do not stop");
     Ok(count)

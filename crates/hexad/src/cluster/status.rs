@@ -74,7 +74,7 @@ pub async fn print(folder: &Folder, as_json: bool) -> Result<()> {
         let state = match answer.as_ref().map(|answer| answer.state) {
             Some(NodeState::Ready) => "ready",
             Some(NodeState::CatchingUp) => "catching-up",
-            None if is_here && pid.is_none() => "down",
+            None if is_here && !folder.is_running(member.id) => "down",
             Some(NodeState::Unreachable) | None => "unreachable",
         };
         Row {

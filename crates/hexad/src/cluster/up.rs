@@ -85,14 +85,16 @@ pub async fn run(args: Args) -> Result<()> {
     let is_wanted = |member: &&Member| args.only.is_empty() || args.only.contains(&member.id);
     let wanted: Vec<&Member> = here.iter().map(|entry| &entry.member).filter(is_wanted).collect();
 
+    check_access(&folder, &config, &here)?;
     // If all the machines are this one, there is nobody to carry certificates to.
     if let Some(certificates) = config.certificates.as_ref().filter(|_| host.is_none()) {
         certificates::issue(certificates, certificates::names_in(&config))?;
     }
     let prober = Prober::new(&config)?;
     let stuck = wait_for_the_dying(&folder, &prober, &wanted).await;
+    check_running_settings(&args, &folder, &config, &here)?;
     let mut missing: Vec<&Member> =
-        wanted.iter().copied().filter(|member| folder.pid(member.id).is_none()).collect();
+        wanted.iter().copied().filter(|member| !folder.is_running(member.id)).collect();
     limits::check(
         missing.len(),
         entries.len(),
@@ -117,7 +119,7 @@ pub async fn run(args: Args) -> Result<()> {
     folder.save(&config, host.as_deref())?;
     // Voters first: everybody else waits for them.
     missing.sort_by_key(|member| !member.voter);
-    let start = |member: &&Member| Ok((member.id, folder.start(member.id, args.owner)?));
+    let start = |member: &&Member| Ok((member.id, folder.start(member.id, &config, args.owner)?));
     let children: Result<BTreeMap<NodeId, Child>> = missing.iter().map(start).collect();
     drop(launcher);
 
@@ -232,6 +234,35 @@ fn grown(mut config: Config, args: &Args) -> Result<Config> {
     Ok(config)
 }
 
+/// Refuses settings for tokens that the nodes would refuse, before they are saved.
+fn check_access(folder: &Folder, config: &Config, here: &[&Entry<'_>]) -> Result<()> {
+    let policies = here.iter().filter_map(|entry| folder.access_policy(entry.member.id));
+    match policies.reduce(|latest, other| if other.supersedes(&latest) { other } else { latest }) {
+        Some(in_force) => Ok(config.http_settings()?.access_policy().check_against(&in_force)?),
+        None => Ok(()),
+    }
+}
+
+/// A node reads its file once. So this fails if a node that is asked for is running with other settings.
+fn check_running_settings(args: &Args, folder: &Folder, config: &Config, here: &[&Entry<'_>]) -> Result<()> {
+    let mut outdated = Vec::new();
+    for id in here.iter().map(|entry| entry.member.id).filter(|&id| folder.is_running(id)) {
+        if !folder.was_started_with(id, config)? {
+            outdated.push(id);
+        }
+    }
+    ensure!(
+        !outdated.iter().any(|id| args.only.is_empty() || args.only.contains(id)),
+        "nodes {outdated:?} are running with other settings, and nothing has been changed. Run `hexad cluster down \
+         --dir {}` and then this command again; or stop one node at a time, and start it with --only",
+        args.dir.display()
+    );
+    if !outdated.is_empty() {
+        eprintln!("warning: nodes {outdated:?} keep their old settings until they are started again.");
+    }
+    Ok(())
+}
+
 /// Refuses to start a node on a folder from before a recovery that another folder here has been through. The nodes
 /// find that out by themselves, but only while both run.
 fn check_epochs(folder: &Folder, here: &[&Entry<'_>], starting: &[&Member]) -> Result<()> {
@@ -256,11 +287,11 @@ async fn wait_for_the_dying(folder: &Folder, prober: &Prober, members: &[&Member
     let deadline = Instant::now() + EXIT_TIME_MAX;
     let mut silent = members.to_vec();
     loop {
-        silent.retain(|member| folder.pid(member.id).is_some());
+        silent.retain(|member| folder.is_running(member.id));
         let mut answers = prober.ask(silent.iter().copied()).await.into_iter();
         silent.retain(|_| answers.next().flatten().is_none());
         if silent.is_empty() || Instant::now() > deadline {
-            return silent.iter().map(|member| member.id).filter(|&id| folder.pid(id).is_some()).collect();
+            return silent.iter().map(|member| member.id).filter(|&id| folder.is_running(id)).collect();
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -328,10 +359,10 @@ async fn wait(
         }
         // One that was still answering when we began may have been on its way out all the same.
         for member in &awaited {
-            if !children.contains_key(&member.id) && folder.pid(member.id).is_none() {
+            if !children.contains_key(&member.id) && !folder.is_running(member.id) {
                 let _launcher = folder.lock()?;
-                if folder.pid(member.id).is_none() {
-                    children.insert(member.id, folder.start(member.id, args.owner)?);
+                if !folder.is_running(member.id) {
+                    children.insert(member.id, folder.start(member.id, &folder.config()?, args.owner)?);
                 }
             }
         }

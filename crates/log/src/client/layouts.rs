@@ -245,6 +245,7 @@ impl Layouts {
         layout.placement.shards().len() == saved.placement.shards().len()
             && layout.hubs == saved.hubs
             && layout.tokens == saved.tokens
+            && layout.access == saved.access
             && layout.placement.members() == saved.placement.members()
     }
 

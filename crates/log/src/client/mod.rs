@@ -156,6 +156,11 @@ impl Log {
         self.0.layouts.current()
     }
 
+    /// Whether this node is in touch with the log, and has every layout that it has heard of.
+    pub fn is_layout_current(&self) -> bool {
+        self.0.contact.lock().is_in_touch() && self.0.layouts.rumoured_version() <= self.layout().version
+    }
+
     pub async fn layout_at_least(&self, version: Commit) -> Result<Arc<Layout>> {
         self.0.layouts.at_least(version).await
     }

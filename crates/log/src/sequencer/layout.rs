@@ -4,8 +4,11 @@
 //! is refused while another is under way.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use hexad_model::{Commit, GraphTarget, Hub, Id, NodeId, Placement, ShardChanges, TOKENS_MAX, Token};
+use hexad_model::{
+    AccessPolicy, Commit, GraphTarget, Hub, Id, NodeId, Placement, ShardChanges, TOKENS_MAX, Token,
+};
 
 use super::{Draft, Proposal, Sequencer, Verdict, VoterChange};
 use crate::loads::LoadRecord;
@@ -139,6 +142,15 @@ impl Sequencer {
             _ => {}
         }
         draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_token(name, token.cloned()));
+        Ok(draft.committed())
+    }
+
+    pub(super) fn set_access(&mut self, policy: &Arc<AccessPolicy>, draft: &mut Draft) -> Verdict {
+        let layout = &self.state.layout;
+        if layout.access.as_ref().is_some_and(|old| !policy.supersedes(old)) {
+            return refuse("the access policy has been changed meanwhile");
+        }
+        draft.effect.layout = Some(LayoutChange::new(layout, draft.commit).with_access(Some(policy.clone())));
         Ok(draft.committed())
     }
 

@@ -147,6 +147,7 @@ impl Sequencer {
             Record::StartHubs { objects } => self.start_hubs(objects, &mut draft),
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
+            Record::SetAccess(policy) => self.set_access(policy, &mut draft),
             Record::Load(record) => Ok(self.load(record, &mut draft)),
         };
         Ok(match verdict {

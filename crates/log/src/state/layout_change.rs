@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hexad_model::{Commit, Copies, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token};
+use hexad_model::{
+    AccessPolicy, Commit, Copies, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub(crate) struct LayoutChange {
     /// Names, each with its token unless that is revoked.
     tokens: Vec<(String, Option<Token>)>,
     awaits_second_zone: bool,
+    /// Set only if it has changed.
+    access: Option<Arc<AccessPolicy>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,6 +48,7 @@ impl LayoutChange {
             loads: from.loads.clone(),
             tokens: Vec::new(),
             awaits_second_zone: from.awaits_second_zone,
+            access: None,
         }
     }
 
@@ -62,6 +67,10 @@ impl LayoutChange {
     pub fn with_token(mut self, name: &str, token: Option<Token>) -> Self {
         self.tokens.push((name.to_owned(), token));
         self
+    }
+
+    pub fn with_access(self, access: Option<Arc<AccessPolicy>>) -> Self {
+        Self { access, ..self }
     }
 
     pub fn with_placement(self, old: &Placement, new: &Placement) -> Self {
@@ -91,6 +100,7 @@ impl LayoutChange {
                 None => tokens.remove(&name),
             };
         }
+        layout.access = self.access.clone().or(layout.access);
         if let Some(change) = &self.placement {
             layout.placement = Arc::new(change.apply(&from.placement));
         }

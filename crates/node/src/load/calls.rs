@@ -62,7 +62,7 @@ impl Call for GetLayout {
             node.log().layout_at_least(now.layout_version).await?;
         }
         // A client has no use for the hashes of other clients' tokens.
-        Ok(Layout { tokens: Default::default(), ..Layout::clone(&node.log().layout()) })
+        Ok(Layout { tokens: Default::default(), access: None, ..Layout::clone(&node.log().layout()) })
     }
 }
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Epoch, Error, NodeId, RandomId, Result};
+use hexad_model::{AccessPolicy, Epoch, Error, NodeId, RandomId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -22,8 +22,9 @@ const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An error names no more nodes than this.
 const NAMED_NODES_MAX: usize = 10;
 
+/// Asks the coordinator to found the cluster. It carries the policy by which the client was let in.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Found;
+pub(super) struct Found(pub AccessPolicy);
 
 impl Message for Found {
     const NAME: &'static str = "node.found";
@@ -56,7 +57,8 @@ impl Bootstrap {
         }
         let no_voter = || Error::Invalid("the cluster's file has no machine to found it on".into());
         let coordinator = self.coordinator().ok_or_else(no_voter)?;
-        match timeout(COORDINATOR_TIMEOUT, self.env().net.call(coordinator, Found)).await {
+        let request = Found(self.0.config.access.clone());
+        match timeout(COORDINATOR_TIMEOUT, self.env().net.call(coordinator, request)).await {
             Ok(Err(error @ Error::Unreachable { .. })) => Err(Error::Unavailable(format!(
                 "founding a cluster takes every node in its file, and {error}"
             ))),
@@ -87,11 +89,16 @@ impl Bootstrap {
     }
 
     /// The coordinator's part.
-    pub(super) async fn found_here(&self) -> Result<Epoch> {
+    pub(super) async fn found_here(&self, access: AccessPolicy) -> Result<Epoch> {
         let (config, me) = (&self.0.config, self.env().node);
         let _claiming = self.0.claiming.lock().await;
         if let Some(identity) = self.0.identity.get() {
             return Err(already_founded(me, identity.epoch));
+        }
+        if access != config.access {
+            return Err(Error::Invalid(format!(
+                "the cluster's file is not the same on every machine: node {me} has other settings for tokens"
+            )));
         }
         // A stale file may list none of the members of a living cluster. They keep calling on this node, though.
         sleep_until(self.0.started + config.settings.founding_delay).await;
@@ -119,7 +126,7 @@ impl Bootstrap {
         }
 
         let shards = initial_placement(&config.founders, config.shards, config.copies)?.shards().len();
-        let founding = Founding { members: config.founders.clone(), shards, copies: config.copies };
+        let founding = Founding { members: config.founders.clone(), shards, copies: config.copies, access };
         let epoch = Epoch::first(RandomId(self.env().random.u128()));
         // A node that misses this still joins. Its folder is only treated with more caution until it has.
         let announce = |seed| timeout(ANNOUNCE_TIMEOUT, self.env().net.call(seed, Announce(epoch)));

@@ -3,7 +3,9 @@
 //! Data from another cluster has valid checksums and plausible commit numbers, so nothing else would notice
 //! it. The file is JSON, so that an operator can read it too.
 
-use hexad_model::{Commit, CopyCount, Epoch, Error, Member, NodeId, Placement, RandomId, Result};
+use hexad_model::{
+    AccessPolicy, Commit, CopyCount, Epoch, Error, Member, NodeId, Placement, RandomId, Result,
+};
 use hexad_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -16,7 +18,7 @@ pub(crate) const COPY_FILE: &str = "identity.copy";
 /// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
 const SUPERSEDED_FILE: &str = "superseded.json";
 /// The version of everything in the folder. A node reads only its own.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// What a cluster was founded with. It is the first commit of its log, and every folder keeps a copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct Founding {
     pub shards: usize,
     /// How many copies each zone had at first.
     pub copies: CopyCount,
+    /// Who might do what at first. It is here, so that the cluster is never without a policy.
+    pub access: AccessPolicy,
 }
 
 impl Founding {
@@ -258,7 +262,12 @@ mod tests {
         Identity::new(
             &config,
             epoch,
-            Founding { members: config.founders.clone(), shards: 2, copies: config.copies },
+            Founding {
+                members: config.founders.clone(),
+                shards: 2,
+                copies: config.copies,
+                access: Default::default(),
+            },
             known_commit,
         )
     }

@@ -6,6 +6,7 @@
 //! reach a member, and takes the cluster's identity from there.
 //!
 //! - `identity` is the file in each folder.
+//! - `access` keeps a node's file from changing who may use the cluster by accident.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
 //! - `founding` is `hexad cluster init`.
 //! - `resumption` is `hexad cluster resume`, and the return of a node that it went on without.
@@ -13,6 +14,7 @@
 //! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
 //! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
 
+mod access;
 mod discovery;
 mod founding;
 mod identity;
@@ -111,6 +113,7 @@ impl Bootstrap {
             identity.given_up = self.other_seeds();
         }
         let saved = env.retry_io(hexad_log::saved_layout).await?;
+        config.access.check_against(identity.access_policy(saved.as_deref()))?;
         let mut census = self.check_against_peers(&identity, saved.as_deref()).await?;
         let missed = self.missed_resumptions(identity.epoch, &mut census).await?;
         self.catch_up_on(&missed, &mut identity).await?;
@@ -153,9 +156,9 @@ impl Bootstrap {
             ready(Ok(()))
         });
         let this = self.clone();
-        net.handle(move |_, Found| {
+        net.handle(move |_, Found(access)| {
             let this = this.clone();
-            async move { this.found_here().await }
+            async move { this.found_here(access).await }
         });
     }
 

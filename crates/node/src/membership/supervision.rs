@@ -12,7 +12,7 @@ use super::{Bootstrap, Identity};
 use crate::node::confirmed_layout;
 use crate::{Node, PlacementOrder};
 
-const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// A running node asks its seeds this many times less often than one that waits to join.
 const PAUSES_PER_CENSUS: u32 = 10;
 
@@ -36,6 +36,7 @@ impl Bootstrap {
         let me = &self.0.config.me;
         let arrival = loop {
             let (point, layout) = confirmed_layout(node.log()).await;
+            self.agree_on_access(node, layout.clone()).await?;
             match layout.placement.member(me.id) {
                 Some(member) if member.is_same_node(me) => break point,
                 // It goes on as it would have without the restart: it holds nothing, and passes requests on.

@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use hexad_log::{Outcome, Record};
-use hexad_model::{Error, Result, Role, Token};
+use hexad_model::{Error, Layout, Result, Role, Token};
 use ring::rand::{SecureRandom, SystemRandom};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -47,12 +47,10 @@ pub fn check_token_name(name: &str) -> Result<()> {
     }
 }
 
-/// The name and role of the token with this hash. The log is asked every time: a node that was paused or cut off
-/// cannot know what has been revoked meanwhile.
-pub async fn find(server: &Server, sha256: &str) -> Result<Option<(String, Role)>> {
-    let layout = server.confirmed_layout().await?;
+/// The name and role of the token with this hash.
+pub fn find(layout: &Layout, sha256: &str) -> Option<(String, Role)> {
     let found = layout.tokens.iter().find(|(_, token)| token.sha256 == sha256);
-    Ok(found.map(|(name, token)| (name.clone(), token.role)))
+    found.map(|(name, token)| (name.clone(), token.role))
 }
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -69,7 +67,7 @@ async fn create(
     Path(name): Path<String>,
     head: Parts,
 ) -> Result<(StatusCode, Json<Value>), Problem> {
-    if server.settings.admin_token_sha256.is_none() {
+    if server.node.access_policy(&server.node.log().layout()).admin_token_sha256.is_none() {
         return Err(Problem::bad_request("this cluster asks for no tokens; see `hexad token first --help`"));
     }
     check_token_name(&name)?;

@@ -1,6 +1,9 @@
 //! Each door is shut: no token, the wrong role, a revoked token, a page from another origin, a stranger on
 //! the peer port, and listening beyond loopback by mistake.
 
+mod launcher;
+mod policy;
+
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
@@ -12,12 +15,24 @@ use hexad_tests::{Builder, Cluster, Port, Request, hexad, wait_until};
 const INSERT: &str = "INSERT DATA { <urn:s> <urn:p> <urn:o> }";
 const ANYTHING: &str = "ASK { ?s ?p ?o }";
 
-/// A cluster that asks for tokens, and its first administrator's.
-fn locked() -> (Builder, String) {
+/// The hash of a first token, and the token.
+fn first_token() -> (String, String) {
     let output = hexad().args(["token", "first"]).output().unwrap();
     let hash = String::from_utf8(output.stderr).unwrap().split('"').nth(1).unwrap().to_owned();
-    let token = String::from_utf8(output.stdout).unwrap().trim().to_owned();
+    (hash, String::from_utf8(output.stdout).unwrap().trim().to_owned())
+}
+
+/// A cluster that asks for tokens, and its first administrator's.
+fn locked() -> (Builder, String) {
+    let (hash, token) = first_token();
     (Cluster::builder().set("http.admin_token_sha256", &format!("'{hash}'")), token)
+}
+
+/// Runs `hexad cluster up`, and gives its complaint if it fails.
+fn try_up(cluster: &Cluster, flags: &[&str]) -> Result<(), String> {
+    let (dir, owner) = (cluster.dir().to_str().unwrap(), format!("--owner={}", std::process::id()));
+    let output = cluster.hexad(&[&["cluster", "up", "--dir", dir, &owner, "--wait=120"], flags].concat());
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into()) }
 }
 
 fn create(cluster: &Cluster, admin: &str, name: &str, role: &str) -> String {

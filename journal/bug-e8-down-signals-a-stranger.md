@@ -1,0 +1,12 @@
+# E8: `hexad cluster down` can signal an unrelated process
+
+Status: fixed
+
+A node ran in a pid namespace of its own, and `down` was run outside. It sent SIGINT to the process that had the same number there. The lock on the pid file proved that the node ran, but not what the number meant.
+
+The launcher no longer reads the number. Each node takes a POSIX record lock on `run/ID.owner`, and the launcher asks the kernel who holds it. The answer is in the asker's namespace, so `down`
+stops the right process from outside a container too. If the holder has no number there, `down` signals nothing, and says where to stop it. `status` and `retire` go the same way.
+
+It costs one more file for each node. Nodes that an older version started must be stopped by that version.
+
+Test: `down_stops_the_node_and_not_the_process_whose_number_is_in_its_file` in `tests/tests/access/launcher.rs`. The reproduction script exited with 1 before, and exits with 0 now.
