@@ -52,7 +52,7 @@ check() { # MACHINE STEP
   export HEXAD_ENDPOINT=https://10.213.0.$1:7878
   on 0 update --token "$writer" "INSERT DATA { $triple }" >/dev/null
   echo "$triple" >>expected.nt
-  on 0 dump --quiet | sort | cmp - <(sort -u expected.nt)
+  on 0 dump --quiet | grep -v '^# hexad dump ' | sort | cmp - <(sort -u expected.nt)
   echo "ok: $2"
   passed=$((passed + 1))
 }
@@ -95,7 +95,7 @@ check 5 "replacing a machine"
 on 0 backup --quiet backup
 on 0 cluster up --dir restored --nodes 1 --owner $$ 2>/dev/null
 on 0 restore --quiet --endpoint http://127.0.0.1:7878 backup
-on 0 dump --quiet --endpoint http://127.0.0.1:7878 | sort | cmp - <(sort -u expected.nt)
+on 0 dump --quiet --endpoint http://127.0.0.1:7878 | grep -v '^# hexad dump ' | sort | cmp - <(sort -u expected.nt)
 check 1 "backing up and restoring"
 
 destroy 2; destroy 5

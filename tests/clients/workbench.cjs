@@ -39,6 +39,8 @@ async function main(url, screenshots) {
   const complete = async (typed, candidate) => {
     await page.keyboard.type(typed);
     await page.locator(".CodeMirror-hint-active", { hasText: candidate }).waitFor();
+    // The editor binds the key only after it has drawn the hints.
+    await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done))));
     await page.keyboard.press("Tab");
   };
   await write("");

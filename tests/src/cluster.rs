@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde::Deserialize;
 use tempfile::TempDir;
 
@@ -40,6 +40,9 @@ pub struct Port {
 
 impl Port {
     pub fn reserve() -> Self {
+        // Tests that run side by side hold more sockets than the usual soft limit of 1,024.
+        let limit = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         let start = std::process::id() as usize * 31 % PORTS.len();
         let free = PORTS.cycle().skip(start).take(PORTS.len()).find_map(|number| {
             let held = TcpListener::bind(("127.255.255.254", number)).ok()?;

@@ -26,6 +26,11 @@ pub use web::{Visit, web_server};
 /// Not a limit that is tested: only how long a test may hang, on a slow machine, before it fails.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// The lines of a dump, without the comments that begin and end it.
+pub fn quad_lines(dump: &str) -> impl Iterator<Item = &str> {
+    dump.lines().filter(|line| !line.starts_with("# hexad dump "))
+}
+
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     let start = Instant::now();
     while !holds() {

@@ -6,7 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use hexad_tests::{Cluster, hexad};
+use hexad_tests::{Cluster, hexad, quad_lines};
+use rustix::process::{Pid, Signal, kill_process};
 
 /// Enough for several pages in each of two shards.
 const QUADS: usize = 150_000;
@@ -20,8 +21,8 @@ fn run(cluster: &Cluster, args: &[&str], status: i32) -> Output {
 
 fn line_set(text: &[u8]) -> BTreeSet<String> {
     let text = str::from_utf8(text).unwrap();
-    let lines: BTreeSet<String> = text.lines().map(str::to_owned).collect();
-    assert_eq!(lines.len(), text.lines().count(), "a quad is in the dump twice");
+    let lines: BTreeSet<String> = quad_lines(text).map(str::to_owned).collect();
+    assert_eq!(lines.len(), quad_lines(text).count(), "a quad is in the dump twice");
     lines
 }
 
@@ -98,7 +99,8 @@ fn a_slow_dump_keeps_its_snapshot_while_everything_is_dropped_and_its_endpoint_d
     let mut command = hexad();
     command.args(["dump", "--threads=1", "--endpoint", cluster.url(1)]).stdout(Stdio::piped());
     let mut slow = command.spawn().unwrap();
-    let mut text = vec![0];
+    // Beyond the first line, which comes before the snapshot is taken.
+    let mut text = vec![0; 100];
     slow.stdout.as_mut().unwrap().read_exact(&mut text).unwrap();
     cluster.update(2, "DROP ALL").ok();
     for round in 1..40 {
@@ -118,7 +120,7 @@ fn a_dump_to_a_file_is_compressed_as_its_name_says_and_loads_again() {
         cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'x' GRAPH <urn:g> { <urn:a> <urn:p> 2 } }").ok();
         let (before, path) = (dump(&cluster), cluster.dir().join(name));
         run(&cluster, &["dump", path.to_str().unwrap()], 0);
-        assert_eq!(std::fs::read(&path).unwrap()[0] == b'<', name == "dump.nq");
+        assert_eq!(std::fs::read(&path).unwrap()[0] == b'#', name == "dump.nq");
         cluster.update(1, "DROP ALL").ok();
         run(&cluster, &["load", path.to_str().unwrap()], 0);
         assert_eq!((before.len(), dump(&cluster)), (2, before));
@@ -135,8 +137,8 @@ fn a_dump_does_not_replace_a_link_and_keeps_a_private_file_private() {
     run(&cluster, &["dump", link.to_str().unwrap()], 1);
     assert!(link.is_symlink());
     run(&cluster, &["dump", file.to_str().unwrap()], 0);
-    let metadata = file.metadata().unwrap();
-    assert_eq!((metadata.len(), metadata.permissions().mode() & 0o777), (0, 0o600));
+    assert!(line_set(&std::fs::read(&file).unwrap()).is_empty());
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
@@ -145,9 +147,9 @@ fn the_output_of_an_interrupted_dump_does_not_load() {
     let mut command = hexad();
     command.args(["dump", "--threads=1", "--endpoint", cluster.url(1)]).stdout(Stdio::piped());
     let mut dump = command.spawn().unwrap();
-    let mut text = vec![0];
+    let mut text = vec![0; 100];
     dump.stdout.as_mut().unwrap().read_exact(&mut text).unwrap();
-    assert!(std::process::Command::new("kill").arg(dump.id().to_string()).status().unwrap().success());
+    kill_process(Pid::from_child(&dump), Signal::TERM).unwrap();
     // The dump cannot end while it is not read, so it has this long to take the signal.
     std::thread::sleep(std::time::Duration::from_millis(500));
     dump.stdout.take().unwrap().read_to_end(&mut text).unwrap();
@@ -161,7 +163,7 @@ fn the_output_of_an_interrupted_dump_does_not_load() {
 fn the_output_of_a_dump_that_cannot_connect_is_not_that_of_an_empty_store() {
     let output = hexad().args(["dump", "--endpoint", "http://127.0.0.1:1"]).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
-    assert_eq!(output.stdout, b"\"<< this dump is incomplete\n");
+    assert_eq!(output.stdout, b"# hexad dump begins\n\"<< this dump is incomplete\n");
 }
 
 #[test]

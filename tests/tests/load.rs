@@ -109,7 +109,7 @@ fn every_syntax_and_compression_loads_and_terms_come_back_as_written() {
     ];
     let mut expected: Vec<&str> = triples.lines().chain(others.iter().map(String::as_str)).collect();
     let dump = String::from_utf8(cluster.hexad(&["dump"]).stdout).unwrap();
-    let mut dumped: Vec<&str> = dump.lines().collect();
+    let mut dumped: Vec<&str> = hexad_tests::quad_lines(&dump).collect();
     expected.sort_unstable();
     dumped.sort_unstable();
     assert!(dumped == expected, "{:.200?}", dumped.iter().map(|line| line.get(..100)).collect::<Vec<_>>());
@@ -157,7 +157,8 @@ fn long_terms_are_merged_read_and_dumped_within_the_budget_and_longer_ones_are_r
     (0..3).for_each(|part| drop(load(part * 24..part * 24 + 24, 2 << 20, 0)));
     let lengths = cluster.select(1, "SELECT (SUM(STRLEN(?o)) AS ?n) { ?s ?p ?o FILTER(CONTAINS(?o, 'x')) }");
     assert_eq!(lengths, [[(72 * (2 << 20)).to_string()]]);
-    assert_eq!(String::from_utf8(cluster.hexad(&["dump"]).stdout).unwrap().lines().count(), 2 * 72);
+    let dump = String::from_utf8(cluster.hexad(&["dump"]).stdout).unwrap();
+    assert_eq!(hexad_tests::quad_lines(&dump).count(), 2 * 72);
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
 
     let complaint = load(100..101, 3 << 20, 1);

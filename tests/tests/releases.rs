@@ -86,7 +86,8 @@ fn check_releases(cluster: &Cluster, token: &[&str]) {
     cluster.kill_all(&cluster.ids());
     cluster.up();
     assert_eq!(versions(cluster, "urn:g"), only(5, 5000));
-    replace("urn:g", &release(cluster, 9, 0));
+    let empty = release(cluster, 9, 0);
+    expect(load(cluster, &["--graph=urn:g", "--replace", "--allow-empty", &empty]).args(token), 0);
     assert_eq!(cluster.select(3, "SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }"), [["<urn:other>"]]);
     assert_eq!(versions(cluster, "urn:other"), only(0, SUBJECTS[0]));
 }
@@ -143,4 +144,20 @@ fn loads_wait_neither_for_a_dead_loader_nor_small_ones_for_a_split() {
     finishes("urn:small", 3, 2000);
     split.kill().unwrap();
     split.wait().unwrap();
+}
+
+#[test]
+fn a_restore_does_not_commit_after_a_write_that_inserted() {
+    let cluster = Cluster::start(1);
+    let restore_beside = |token, update: &str| {
+        let empty_at = cluster.query(1, "ASK { ?s ?p ?o }").commit();
+        cluster.update(1, update).ok();
+        let LoadOutcome::Done(load) = append(&cluster, &LoadRecord::Open { token }) else { panic!() };
+        let take = |step| append(&cluster, &LoadRecord::Step(load, step));
+        take(LoadStep::RequireNoInsertAfter(empty_at));
+        take(LoadStep::PinHubs(Vec::new()));
+        take(LoadStep::Commit(Vec::new()))
+    };
+    assert!(matches!(restore_beside(1, "DROP ALL"), LoadOutcome::Committed(_)));
+    assert!(matches!(restore_beside(2, "INSERT DATA { <urn:s> <urn:p> 1 }"), LoadOutcome::Refused(_)));
 }

@@ -1,6 +1,6 @@
 //! `hexad generate`.
 
-use std::io::{self, ErrorKind};
+use std::io;
 
 use anyhow::{Context, Result};
 
@@ -26,11 +26,8 @@ impl GenerateArgs {
         // pipe refuses this, which is as well.
         #[cfg(target_os = "linux")]
         let _ = rustix::pipe::fcntl_setpipe_size(io::stdout(), 1 << 20);
-        match Graph::new(self.triples, self.seed)?.write(self.part, &mut io::stdout().lock()) {
-            // The reader has had enough, as `head` does.
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
-            result => result.context("cannot write the graph"),
-        }
+        let graph = Graph::new(self.triples, self.seed)?;
+        graph.write(self.part, &mut io::stdout().lock()).context("cannot write the graph")
     }
 }
 

@@ -9,6 +9,7 @@ use oxrdf::{GraphNameRef, Quad};
 use oxrdfio::RdfFormat;
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
+use crate::dump_marks::{Marks, WholeDumps};
 use crate::lines::{Block, Blocks};
 use crate::meter::{Meter, unreadable};
 use crate::plain::{self, PlainLine};
@@ -107,10 +108,19 @@ impl Document {
         matches!(self.format, RdfFormat::NTriples | RdfFormat::NQuads)
     }
 
+    /// Cuts a line-based text into blocks of about `block_bytes`. They end with an error if it is a part of a dump.
+    pub fn blocks<R: Read>(&self, text: R, block_bytes: usize) -> Blocks<impl Read + use<R>> {
+        // A restore reads a backup part by part, and has the manifest to say whether it is whole.
+        Blocks::new(
+            WholeDumps::new(text, if self.is_backup { Marks::Ignored } else { Marks::Anywhere }),
+            block_bytes,
+        )
+    }
+
     /// Reads a whole text. After an error, the sink must discard the quads that it has been given.
     pub fn read(&self, mut text: impl Read, sink: &mut impl Sink) -> Result<()> {
         if self.is_line_based() {
-            let (mut blocks, mut buffer) = (Blocks::new(text, BLOCK_BYTES), Vec::new());
+            let (mut blocks, mut buffer) = (self.blocks(text, BLOCK_BYTES), Vec::new());
             while let Some(block) = blocks.next(buffer, |bytes| sink.reserve(bytes))? {
                 self.read_block(&block, sink)?;
                 buffer = block.text;
@@ -120,7 +130,7 @@ impl Document {
         let mut start = Vec::new();
         text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
         foreign::refuse_by_start(&start)?;
-        let text = start.as_slice().chain(text);
+        let text = WholeDumps::new(start.as_slice().chain(text), Marks::FromFirstLine);
         let mut sink = Scoped { prefix: &self.blank_prefix, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
         match self.format {

@@ -15,12 +15,14 @@
 //! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
 //! xml_results    the answers of `SERVICE` endpoints in XML, whose terms are left to the caller to check
 //! json_ld        JSON-LD, cut into pieces whose cost is known; `places` limits where its contexts come from
+//! dump_marks     the first and last lines of hexad's own dumps, without which they are refused
 //! foreign        names the formats that cannot be read
 //! meter          counts memory and work for all of them
 //! ```
 
 mod compression;
 mod document;
+mod dump_marks;
 mod foreign;
 mod json_ld;
 mod lines;
@@ -34,6 +36,7 @@ mod xml_results;
 
 pub use compression::{decompress, decompress_reserving, format_of_name, is_compressed};
 pub use document::{BlankNodes, Document, RemoteContext, Sink};
+pub use dump_marks::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
 pub use foreign::refuse_by_name;
 pub use lines::{Block, Blocks};
 pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_within};

@@ -71,10 +71,10 @@ fn main() -> ExitCode {
     };
     run(command).unwrap_or_else(|error| {
         let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
-        if error.downcast_ref().is_some_and(is_closed_pipe) {
-            return ExitCode::SUCCESS;
+        // Its reader may have died, so this is a failure. But it may be `head`, so there is no message.
+        if !error.downcast_ref().is_some_and(is_closed_pipe) {
+            eprintln!("error: {error:#}");
         }
-        eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
 }
@@ -85,6 +85,7 @@ fn run(command: Command) -> Result<ExitCode> {
     // These fill every core, and are often run on a machine whose nodes have queries to answer.
     if matches!(command, Command::Load(_) | Command::Dump(_) | Command::Backup(_) | Command::Restore(_)) {
         process::give_way();
+        hexad_load::block_interruptions();
     }
     match command {
         Command::Demo(args) => block_on(demo::run(args))?,

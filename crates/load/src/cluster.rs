@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hexad_model::{Commit, Error, Layout, NodeId, Result, Shard, ShardId};
+use hexad_model::{Commit, Error, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
 use hexad_node::load::{ADDRESSEE_HEADER, Call, GetHistory, GetLayout, History, addressee};
 use parking_lot::Mutex;
@@ -165,10 +165,11 @@ impl Cluster {
             let mut nodes = round()?;
             nodes.sort_by_key(|&node| self.liveness.is_suspect(node));
             for node in nodes {
-                failure = match self.runtime.block_on(self.post_to::<C>(node, request.clone())) {
-                    Ok(reply) => return Ok(reply),
-                    Err(error) => error,
-                };
+                failure =
+                    match self.runtime.block_on(self.post_to::<C>(node, request.clone(), &mut is_in_doubt)) {
+                        Ok(reply) => return Ok(reply),
+                        Err(error) => error,
+                    };
                 is_in_doubt |= matches!(failure, Error::Timeout(_));
                 if !is_transient(&failure) || started.elapsed() > PATIENCE {
                     break 'rounds;
@@ -185,13 +186,19 @@ impl Cluster {
 
     /// One try at one node.
     pub async fn ask<C: Call>(&self, node: NodeId, call: &C) -> Result<C::Reply> {
-        self.post_to::<C>(node, encode(call)?).await
+        self.post_to::<C>(node, encode(call)?, &mut false).await
     }
 
-    async fn post_to<C: Call>(&self, node: NodeId, body: Bytes) -> Result<C::Reply> {
+    /// Sets `is_in_doubt` if there is an answer other than a node's refusal.
+    async fn post_to<C: Call>(&self, node: NodeId, body: Bytes, is_in_doubt: &mut bool) -> Result<C::Reply> {
         let base = self.url_of(node)?;
         let request = self.requests.call::<C>(&base, body).header(ADDRESSEE_HEADER, self.addressee(node));
-        self.liveness.watch(node, &base, async { Reply::to(&base, request).await?.decode::<C>(&base) }).await
+        let exchange = async {
+            let reply = Reply::to(&base, request).await?;
+            *is_in_doubt |= !reply.is_refusal;
+            reply.decode::<C>(&base)
+        };
+        self.liveness.watch(node, &base, exchange).await
     }
 
     /// A request that puts a file at `path` on `node`, whose URL is `base`.
@@ -226,6 +233,8 @@ pub(crate) fn is_transient(error: &Error) -> bool {
 /// [`Error::Unavailable`] if it has not but might later, and [`Error::Invalid`] if it never will.
 pub(crate) struct Reply {
     status: StatusCode,
+    /// Whether a node says that it has not carried the request out. A proxy's status says nothing of that.
+    is_refusal: bool,
     body: Bytes,
 }
 
@@ -239,12 +248,13 @@ impl Reply {
             if error.is_connect() { Error::Unavailable(message) } else { Error::Timeout(message) }
         };
         let response = request.send().await.map_err(broken)?;
-        Ok(Self { status: response.status(), body: response.bytes().await.map_err(broken)? })
+        let is_refusal = response.headers().contains_key(REFUSED_HEADER);
+        Ok(Self { status: response.status(), is_refusal, body: response.bytes().await.map_err(broken)? })
     }
 
     /// The body, if the status is one of success.
     pub fn accept(self, base: &str) -> Result<Bytes> {
-        let Self { status, body } = self;
+        let Self { status, body, .. } = self;
         if status.is_success() {
             return Ok(body);
         }

@@ -8,19 +8,21 @@ use bytesize::ByteSize;
 use hexad_model::{Error, Result};
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{Cluster, Connection};
 use crate::input::contexts::parse_place;
 use crate::input::source::{Source, parse_format};
 use crate::load::{Failure, Inputs, Report, StagedReport};
+use crate::progress::interrupted;
 use crate::settings::Settings;
+use crate::signals;
 
 const NOTHING_CHANGED: u8 = 1;
 /// The exit status of a command that may or may not have committed.
 pub const OUTCOME_UNKNOWN: u8 = 3;
 /// How long an interrupted load has to tell the cluster, which otherwise finds out by itself.
 const INTERRUPTED_GRACE: Duration = Duration::from_secs(10);
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
@@ -37,6 +39,9 @@ pub struct LoadArgs {
     /// Remove what the graph holds in the same commit, so that it then holds exactly these files
     #[arg(long, requires = "graph")]
     replace: bool,
+    /// With --replace, accept a file or stream that gives no statement, and so may empty the graph
+    #[arg(long, requires = "replace")]
+    allow_empty: bool,
     /// Leave out the statements that are invalid, and name each with its file and line
     #[arg(long)]
     lenient: bool,
@@ -84,6 +89,7 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
     let settings = Settings {
         graph: args.graph,
         replaces_graph: args.replace,
+        refuses_empty_sources: args.replace && !args.allow_empty,
         is_lenient: args.lenient,
         context_places: args.contexts_from,
         ..args.resources.settings()
@@ -141,7 +147,6 @@ pub(crate) async fn interruptibly<T: Send + 'static>(
     cluster: Cluster,
     work: impl FnOnce(&Cluster) -> T + Send + 'static,
 ) -> Result<T> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let stop = cluster.stop.clone();
     let (sender, mut outcome) = tokio::sync::oneshot::channel();
     // Not one of tokio's threads, which would keep the process alive if it never came back from a read.
@@ -149,14 +154,19 @@ pub(crate) async fn interruptibly<T: Send + 'static>(
     let crashed = |_| Error::Internal("a thread crashed".into());
     tokio::select! {
         outcome = &mut outcome => return outcome.map_err(crashed),
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        () = next_signal() => {}
     }
-    let interrupted = Error::Invalid("interrupted".into());
-    stop.raise(interrupted.clone());
+    stop.raise(interrupted());
+    signals::take_pending();
     tokio::select! {
         outcome = outcome => outcome.map_err(crashed),
-        _ = tokio::time::timeout(INTERRUPTED_GRACE, interrupt.recv()) => Err(interrupted),
+        _ = tokio::time::timeout(INTERRUPTED_GRACE, next_signal()) => Err(interrupted()),
+    }
+}
+
+async fn next_signal() {
+    while !signals::is_pending() {
+        tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
     }
 }
 

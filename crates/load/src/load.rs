@@ -19,6 +19,9 @@ use crate::settings::Settings;
 use crate::staging::{self, BuiltFile};
 use crate::{input, parallel, runs, small, terms};
 
+/// The processes of a pipeline are signalled one at a time, so a pipe can end this long before our own signal comes.
+const SIGNAL_SPREAD_TIME: Duration = Duration::from_millis(200);
+
 /// What every step needs.
 pub(crate) struct Job<'a> {
     pub session: &'a Session<'a>,
@@ -34,7 +37,7 @@ pub(crate) struct Inputs {
     pub sources: Vec<Source>,
     /// How many quads the sources must hold, if a backup's manifest says.
     pub expected_quads: Option<u64>,
-    /// For a restore, a commit at which the store was empty. No other load may commit after it.
+    /// For a restore, a commit at which the store was empty. Nothing else may be inserted after it.
     pub empty_at: Option<Commit>,
 }
 
@@ -75,7 +78,7 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
         parse(cluster, inputs, settings, &partitions, &space, &mut steps).map_err(Failure::NothingChanged)?;
     let quads = parsed.quad_count;
 
-    // A restore needs the log's check that no other load has committed, and takes terms that a write would refuse.
+    // A restore needs the log's check that nothing else has been inserted, and takes terms that a write would refuse.
     let may_be_write = small::fits_one_write(&parsed) && inputs.empty_at.is_none();
     let session = steps.run("open", Amount::Pieces(1), |progress| match may_be_write {
         true if quads <= small::ALWAYS_WRITTEN_QUADS_MAX => Ok(None),
@@ -120,7 +123,10 @@ fn parse(
         input::parse(&inputs.sources, settings, partitions, space, progress, cluster)
     })?;
     // An interruption also ends the input, which must not be taken for all of it.
-    cluster.stop.check()?;
+    if inputs.sources.iter().any(|source| source.size_bytes.is_none()) {
+        std::thread::sleep(SIGNAL_SPREAD_TIME);
+    }
+    cluster.stop.check_signals()?;
     let quads = parsed.quad_count;
     if let Some(expected) = inputs.expected_quads.filter(|&expected| expected != quads) {
         return Err(Error::Invalid(format!(
@@ -132,7 +138,7 @@ fn parse(
 
 fn write(cluster: &Cluster, parsed: &Parsed, settings: &Settings) -> Result<Commit, Failure> {
     let write = small::as_write(parsed, settings.replaced_graph()).map_err(Failure::NothingChanged)?;
-    cluster.stop.check().map_err(Failure::NothingChanged)?;
+    cluster.stop.check_signals().map_err(Failure::NothingChanged)?;
     cluster.ask_anyone(&write).map_err(|error| match error {
         Error::Timeout(_) => Failure::OutcomeUnknown(error),
         _ => Failure::NothingChanged(error),
@@ -142,7 +148,7 @@ fn write(cluster: &Cluster, parsed: &Parsed, settings: &Settings) -> Result<Comm
 fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut Steps) -> Result<Built> {
     let (session, cluster) = (job.session, job.session.cluster);
     if let Some(commit) = empty_at {
-        session.take(LoadStep::RequireNoLoadAfter(commit))?;
+        session.take(LoadStep::RequireNoInsertAfter(commit))?;
     }
 
     let (numbered, layout) = steps.run("terms", Amount::Pieces(2 * job.partitions.count()), |progress| {
@@ -180,6 +186,7 @@ fn commit(job: &Job<'_>, files: &[Vec<BuiltFile>], progress: &ProgressBar) -> Re
             job.placement.shards().iter().zip(files).filter(|(_, it)| !it.is_empty()).collect();
         let stage = |(shard, files): (&hexad_model::Shard, &Vec<_>)| staging::stage(session, shard.id, files);
         let staged = parallel::map(shards, job.settings.threads, stage)?;
+        session.cluster.stop.check_signals()?;
         was_asked_for = true;
         Ok(LoadStep::Commit(staged))
     });

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use hexad_model::{Error, Result};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::signals;
+
 /// The first reason why the job cannot go on. Threads check it between pieces of work.
 #[derive(Default)]
 pub(crate) struct Stop(OnceLock<Error>);
@@ -19,6 +21,20 @@ impl Stop {
     pub fn check(&self) -> Result<()> {
         self.0.get().map_or(Ok(()), |reason| Err(reason.clone()))
     }
+
+    /// As [`Stop::check`], but sure to see any signal that has been sent by now. It costs a system call.
+    pub fn check_signals(&self) -> Result<()> {
+        // A signal is taken only after it has raised this, so in this order it is seen in one place or the other.
+        if signals::is_pending() {
+            self.raise(interrupted());
+        }
+        self.check()
+    }
+}
+
+/// The error of a job that Ctrl-C or SIGTERM has ended.
+pub(crate) fn interrupted() -> Error {
+    Error::Invalid("interrupted".into())
 }
 
 pub(crate) enum Amount {

@@ -33,6 +33,8 @@ pub(crate) struct Settings {
     pub graph: Option<NamedNode>,
     /// Whether what `graph` holds is removed in the load's commit.
     pub replaces_graph: bool,
+    /// Whether a source that gives no statement is an error.
+    pub refuses_empty_sources: bool,
     /// Whether a quad that names another graph than `graph` is an error.
     pub has_one_graph: bool,
     /// Whether invalid statements are left out, rather than errors.
@@ -53,6 +55,7 @@ impl Settings {
             temp_dir,
             graph: None,
             replaces_graph: false,
+            refuses_empty_sources: false,
             has_one_graph: false,
             is_lenient: false,
             context_places: Vec::new(),

@@ -32,6 +32,8 @@ pub(crate) struct Effect {
     pub key: Option<IdempotencyKey>,
     /// Ids that were given to new terms.
     pub new_ids: Vec<Id>,
+    /// Whether it is a write that inserts any quad.
+    pub inserts_quads: bool,
     pub load: Option<LoadRecord>,
     pub layout: Option<LayoutChange>,
     /// The node that is to get the vote that `layout` takes from another.

@@ -90,8 +90,9 @@ pub enum LoadStep {
     PinHubs(Vec<Id>),
     Commit(Vec<Staged>),
     Abort,
-    /// The load may commit only if no other has since this commit. A restore found the store empty then.
-    RequireNoLoadAfter(Commit),
+    /// The load may commit only if no write or load has inserted a quad since this commit.
+    /// A restore found the store empty then.
+    RequireNoInsertAfter(Commit),
     /// The load's commit will first remove all that this graph holds.
     ClearAtCommit(Id),
 }
@@ -195,6 +196,8 @@ pub(crate) struct Loads {
     open: BTreeMap<LoadId, OpenLoad>,
     committed: BTreeMap<LoadId, Commit>,
     forgotten_through: LoadId,
+    /// The last commit of a write or a load that may have inserted a quad.
+    last_insert: Commit,
     /// When each bucket last adopted a dictionary. Empty until the first.
     terms_adopted_at: Vec<Commit>,
 }
@@ -206,7 +209,7 @@ struct OpenLoad {
     confinement: Option<Confinement>,
     hubs_pinned_at: Option<Commit>,
     cleared_graph: Option<Id>,
-    requires_no_load_after: Option<Commit>,
+    requires_no_insert_after: Option<Commit>,
     numberings: BTreeMap<ShardId, Numbering>,
 }
 
@@ -241,6 +244,11 @@ pub(crate) struct LoadContext<'a> {
 impl Loads {
     pub fn open(&self) -> Vec<LoadId> {
         self.open.keys().copied().collect()
+    }
+
+    /// Notes that this commit inserts quads, so that the store is no longer as a restore found it.
+    pub fn note_insert(&mut self, commit: Commit) {
+        self.last_insert = commit;
     }
 
     pub fn are_hubs_pinned(&self) -> bool {
@@ -314,8 +322,8 @@ impl Loads {
                 LoadOutcome::Done(context.commit)
             }
             LoadStep::Commit(staged) => self.commit(load, staged, context),
-            LoadStep::RequireNoLoadAfter(commit) => {
-                open.requires_no_load_after = Some(commit);
+            LoadStep::RequireNoInsertAfter(commit) => {
+                open.requires_no_insert_after = Some(commit);
                 LoadOutcome::Done(context.commit)
             }
             LoadStep::ClearAtCommit(graph) => {
@@ -370,11 +378,12 @@ impl Loads {
                 "a load pins the hubs, and then names each shard once, in order".into(),
             );
         }
-        if let Some(empty_at) = self.open[&load].requires_no_load_after
-            && self.committed.values().any(|&commit| commit > empty_at)
+        if let Some(empty_at) = self.open[&load].requires_no_insert_after
+            && self.last_insert > empty_at
         {
             return LoadOutcome::Refused(
-                "the cluster is no longer empty: another load or restore has committed".into(),
+                "the cluster is no longer empty: a write, a load or another restore has committed. Keep clients away \
+                 until a restore has ended".into(),
             );
         }
         if let Some(short) = staged.iter().find(|staged| !staged.is_durable(&context.layout.placement)) {
@@ -387,6 +396,7 @@ impl Loads {
         }
         context.effects.cleared_graph = self.open.remove(&load).and_then(|open| open.cleared_graph);
         self.committed.insert(load, context.commit);
+        self.note_insert(context.commit);
         if self.committed.len() > COMMITTED_LOADS_MAX
             && let Some((oldest, _)) = self.committed.pop_first()
         {

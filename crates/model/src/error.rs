@@ -2,6 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The HTTP header by which a node says that it has refused a request, and changed nothing. A status alone may be a
+/// proxy's, given after the request was carried out.
+pub const REFUSED_HEADER: &str = "hexad-refused";
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

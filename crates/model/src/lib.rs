@@ -22,7 +22,7 @@ pub use answer::AnswerRows;
 pub use change::{Commit, GraphTarget, ShardChanges};
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
-pub use error::{Error, Result};
+pub use error::{Error, REFUSED_HEADER, Result};
 pub use groups::Group;
 pub use hubs::{Hub, HubState, Hubs};
 pub use id::{BUCKETS, Bucket, Id, TermKind};

@@ -285,6 +285,25 @@ fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
 
+/// Makes a folder's own name durable, and the name of each folder above it. Any of them may be new.
+pub fn sync_ancestors(folder: &Path) -> Result<()> {
+    let folder = folder.canonicalize().map_err(failed("open", folder))?;
+    for parent in folder.ancestors().skip(1) {
+        let synced = match std::fs::File::open(parent) {
+            Ok(parent) => parent.sync_all(),
+            // A folder that may not be read can be synced only with its whole file system.
+            Err(_) => std::fs::File::open(&folder).and_then(|folder| Ok(rustix::fs::syncfs(folder)?)),
+        };
+        match synced {
+            // A file system above ours may be one that cannot be written, and has nothing to sync.
+            Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) => {
+            }
+            other => other.map_err(failed("sync", parent))?,
+        }
+    }
+    Ok(())
+}
+
 struct Folder {
     root: PathBuf,
     handle: std::fs::File,
@@ -294,6 +313,7 @@ impl Folder {
     fn open(root: &Path) -> Result<Self> {
         // Tokens would mean little if every user of the machine could read the files.
         DirBuilder::new().recursive(true).mode(0o700).create(root).map_err(failed("create", root))?;
+        sync_ancestors(root)?;
         Ok(Self { root: root.to_owned(), handle: std::fs::File::open(root).map_err(failed("open", root))? })
     }
 }

@@ -3,7 +3,7 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use hexad_model::Error;
+use hexad_model::{Error, REFUSED_HEADER};
 use serde_json::json;
 
 /// A parser's complaint can quote a whole request.
@@ -75,6 +75,9 @@ impl IntoResponse for Problem {
         }
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
         let mut response = (self.status, content_type, format!("{body}\n")).into_response();
+        if self.status.is_client_error() || self.status == StatusCode::SERVICE_UNAVAILABLE {
+            response.headers_mut().insert(REFUSED_HEADER, HeaderValue::from_static("nothing-changed"));
+        }
         let (name, value) = match self.status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
             // Basic, because older clients send nothing until they are challenged with it.

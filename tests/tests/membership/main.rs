@@ -255,7 +255,7 @@ fn a_dump_does_not_take_a_stranger_at_a_dead_members_address_for_that_member() {
     let dump = |_| said(hexad().args(["dump", "--quiet", "--endpoint", &machines.url(1)]).output().unwrap());
     let dumps: Vec<_> = (0..10).map(dump).collect();
     said(hexad().args(["cluster", "down", "--dir"]).arg(&stranger).output().unwrap()).unwrap();
-    dumps.into_iter().for_each(|dump| assert_eq!(dump.unwrap().lines().count(), 20));
+    dumps.into_iter().for_each(|dump| assert_eq!(hexad_tests::quad_lines(&dump.unwrap()).count(), 20));
 }
 
 #[test]

@@ -160,7 +160,7 @@ pub fn sort(quads: impl BufRead) -> Result<Contents, Failure> {
     for line in quads.split(b'\n') {
         let line = line.map_err(|error| Failure::Lost(error.to_string()))?;
         let line = String::from_utf8_lossy(&line);
-        if contents.add(&line).is_none() {
+        if !line.starts_with("# hexad dump ") && contents.add(&line).is_none() {
             strange = Some(line.into_owned());
         }
     }

@@ -15,8 +15,10 @@ pub struct Bulk<A: clap::Args> {
 
 impl<A: clap::Args> Bulk<A> {
     pub fn run<F>(self, command: impl FnOnce(Connection, A) -> F) -> Result<F> {
-        let connection =
-            Connection { http: self.endpoint.client()?, endpoint: self.endpoint.base_url().into() };
+        let connection = Connection {
+            http: self.endpoint.client_builder()?.build()?,
+            endpoint: self.endpoint.base_url().into(),
+        };
         Ok(command(connection, self.args))
     }
 }

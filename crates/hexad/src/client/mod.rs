@@ -13,11 +13,20 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 pub use bulk::Bulk;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap};
+use reqwest::redirect::Policy;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 pub use rows::table;
 use serde::Deserialize;
 
 const ORDER_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a node may take beyond a request's own timeout, to say that it has passed.
+const TIMEOUT_GRACE: Duration = Duration::from_secs(10);
+/// Longer than an administrative call waits for the commit log.
+const CALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// A node is taken for frozen when this many pings in a row have each gone unanswered for this long.
+const PINGS_MISSED_MAX: u32 = 5;
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, clap::Args)]
 pub struct Endpoint {
@@ -56,17 +65,37 @@ impl Endpoint {
     }
 
     /// It sends the token with every request.
-    fn client(&self) -> Result<reqwest::Client> {
+    fn client_builder(&self) -> Result<reqwest::ClientBuilder> {
         let mut headers = HeaderMap::new();
         if let Some(token) = &self.token {
             headers.insert(AUTHORIZATION, format!("Bearer {}", token.trim()).parse().context("a bad token")?);
         }
-        Ok(builder(&self.endpoint, self.ca.as_deref())?.default_headers(headers).build()?)
+        // After a redirect, a refusal would say nothing of the first request, which may have committed.
+        Ok(builder(&self.endpoint, self.ca.as_deref())?.default_headers(headers).redirect(Policy::none()))
+    }
+
+    /// Awaits `work`, unless the node stops answering pings first. Only the node knows its default timeout.
+    async fn attend<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let silence = async {
+            let mut missed = 0;
+            while missed < PINGS_MISSED_MAX {
+                tokio::time::sleep(PING_INTERVAL).await;
+                let ping = self.request(Method::GET, "/health", Some(PING_TIMEOUT))?.send().await;
+                missed = if ping.is_err_and(|error| error.is_timeout()) { missed + 1 } else { 0 };
+            }
+            bail!("{} has fallen silent", self.base_url())
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            silent = silence => silent,
+        }
     }
 
     /// A refusal is an error.
     pub async fn call(&self, method: Method, path: &str) -> Result<Response> {
-        checked(self.request(method, path)?.send().await?, "").await
+        let request = self.request(method, path, Some(CALL_TIMEOUT))?;
+        self.attend(async { checked(request.send().await?, "").await }).await
     }
 
     /// Gives an order again and again, for as long as the cluster answers that it is under way.
@@ -77,12 +106,29 @@ impl Endpoint {
         Ok(())
     }
 
-    fn post_sparql(&self, content_type: &str, text: &str) -> Result<RequestBuilder> {
-        Ok(self.request(Method::POST, "/sparql")?.header(CONTENT_TYPE, content_type).body(text.to_owned()))
+    fn post_sparql(
+        &self,
+        content_type: &str,
+        text: &str,
+        timeout_seconds: Option<f64>,
+    ) -> Result<RequestBuilder> {
+        // The node refuses a timeout that is no duration.
+        let timeout = timeout_seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        let request =
+            self.request(Method::POST, "/sparql", timeout.map(|it| it.saturating_add(TIMEOUT_GRACE)))?;
+        Ok(request
+            .query(&[("timeout", timeout_seconds)])
+            .header(CONTENT_TYPE, content_type)
+            .body(text.to_owned()))
     }
 
-    fn request(&self, method: Method, path: &str) -> Result<RequestBuilder> {
-        Ok(self.client()?.request(method, format!("{}{path}", self.base_url())))
+    /// A request that fails once the node has sent nothing for `silence_max`.
+    fn request(&self, method: Method, path: &str, silence_max: Option<Duration>) -> Result<RequestBuilder> {
+        let mut builder = self.client_builder()?;
+        if let Some(silence_max) = silence_max {
+            builder = builder.read_timeout(silence_max);
+        }
+        Ok(builder.build()?.request(method, format!("{}{path}", self.base_url())))
     }
 }
 
@@ -104,6 +150,9 @@ async fn checked(response: Response, text: &str) -> Result<Response> {
             bail!("{detail}\n{}", text::point_at(text, line, column))
         }
         Ok(Problem { detail, .. }) => bail!("{detail} ({status})"),
+        Err(_) if status.is_redirection() => {
+            bail!("the endpoint answered {status}; give the URL that it leads to")
+        }
         Err(_) => bail!("the endpoint answered {status}"),
     }
 }

@@ -56,14 +56,19 @@ impl Format {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let text = args.text.read()?;
+    args.endpoint.attend(print_answer(&args, text)).await
+}
+
+async fn print_answer(args: &Args, text: String) -> Result<()> {
     let format =
         args.format.unwrap_or(if std::io::stdout().is_terminal() { Format::Table } else { Format::Tsv });
-    let text = args.text.read()?;
-    let request =
-        (args.endpoint.post_sparql("application/sparql-query", &text)?.header(ACCEPT, format.accept()))
-            .query(&[("explain", &args.explain)])
-            .query(&[("timeout", args.text.timeout)])
-            .query(&[("stream", args.stream)]);
+    let request = (args
+        .endpoint
+        .post_sparql("application/sparql-query", &text, args.text.timeout)?
+        .header(ACCEPT, format.accept()))
+    .query(&[("explain", &args.explain)])
+    .query(&[("stream", args.stream)]);
     let mut response = checked(request.send().await?, &text).await?;
     let mut out = std::io::stdout().lock();
     if args.explain.is_some() {
@@ -83,6 +88,6 @@ pub async fn run(args: Args) -> Result<()> {
 /// For the demo.
 pub async fn as_table(endpoint: &Endpoint, text: &str) -> Result<String> {
     let request =
-        endpoint.post_sparql("application/sparql-query", text)?.header(ACCEPT, Format::Table.accept());
+        endpoint.post_sparql("application/sparql-query", text, None)?.header(ACCEPT, Format::Table.accept());
     rows::render(&checked(request.send().await?, text).await?.bytes().await?, text)
 }

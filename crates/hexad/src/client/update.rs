@@ -2,9 +2,10 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result};
 use hexad_load::OUTCOME_UNKNOWN;
-use reqwest::StatusCode;
+use hexad_model::REFUSED_HEADER;
+use reqwest::RequestBuilder;
 
 use super::text::Text;
 use super::{Endpoint, checked};
@@ -24,29 +25,41 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let text = args.text.read()?;
     let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-    let request =
-        args.endpoint.post_sparql("application/sparql-update", &text)?.header("Idempotency-Key", &key);
-    let doubt = match request.query(&[("timeout", args.text.timeout)]).send().await {
-        Err(error) if error.is_connect() || error.is_builder() => return Err(error.into()),
-        Err(error) => anyhow!(error),
-        Ok(response) => {
-            let is_in_doubt =
-                response.status().is_server_error() && response.status() != StatusCode::SERVICE_UNAVAILABLE;
-            match checked(response, &text).await {
-                Ok(response) => match response.headers().get("hexad-commit").map(|value| value.to_str()) {
-                    Some(Ok(commit)) => {
-                        println!("Committed as {commit}.");
-                        return Ok(ExitCode::SUCCESS);
-                    }
-                    _ => anyhow!("the endpoint accepted the update but named no commit; is it hexad?"),
-                },
-                Err(error) if is_in_doubt => error,
-                Err(error) => return Err(error),
-            }
+    let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
+    let doubt = match args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await {
+        Ok(Outcome::Committed(commit)) => {
+            println!("Committed as {commit}.");
+            return Ok(ExitCode::SUCCESS);
         }
+        Ok(Outcome::NothingChanged(error)) => return Err(error),
+        Err(doubt) => doubt,
     };
     eprintln!(
         "error: {doubt:#}\nThe outcome is unknown. To settle it, send it again with --idempotency-key {key}"
     );
     Ok(ExitCode::from(OUTCOME_UNKNOWN))
+}
+
+enum Outcome {
+    Committed(String),
+    NothingChanged(anyhow::Error),
+}
+
+/// After an error the outcome is unknown.
+async fn send(request: RequestBuilder, text: &str) -> Result<Outcome> {
+    let response = match request.send().await {
+        Err(error) if error.is_connect() || error.is_builder() => {
+            return Ok(Outcome::NothingChanged(error.into()));
+        }
+        sent => sent?,
+    };
+    // A proxy may answer with any status after it has passed the update on, so only a node's own word counts.
+    let is_refusal = response.headers().contains_key(REFUSED_HEADER);
+    let response = match checked(response, text).await {
+        Err(error) if is_refusal => return Ok(Outcome::NothingChanged(error)),
+        other => other?,
+    };
+    let commit = response.headers().get("hexad-commit").and_then(|value| value.to_str().ok());
+    let commit = commit.context("the endpoint accepted the update but named no commit; is it hexad?")?;
+    Ok(Outcome::Committed(commit.into()))
 }

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use hexad_formats::{DUMP_BEGINS, dump_ends};
 use hexad_model::{Error, Result};
 use parking_lot::Mutex;
 
@@ -28,18 +28,18 @@ pub struct DumpArgs {
 /// Writes one snapshot of the store as N-Quads.
 pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
     let file = args.file.filter(|path| path.as_os_str() != "-");
+    // No output at all would be a valid dump of an empty store, so this comes before anything can fail.
+    if file.is_none() {
+        print(DUMP_BEGINS)?;
+    }
     let connected = Cluster::connect(connection).await;
-    // No output at all would be a valid dump of an empty store.
     if connected.is_err() && file.is_none() {
         mark_incomplete();
     }
     interruptibly(connected?, move |cluster| {
         let Exported { commit, quads } = match file {
             Some(path) => dump_to_file(cluster, &args.options, &path)?,
-            None => match dump_to_standard_output(cluster, &args.options)? {
-                Some(exported) => exported,
-                None => return Ok(()),
-            },
+            None => dump_to_standard_output(cluster, &args.options).inspect_err(|_| mark_incomplete())?,
         };
         if !args.options.quiet {
             eprintln!("Dumped {quads} quads, as of commit {commit}.");
@@ -49,22 +49,17 @@ pub async fn dump(connection: Connection, args: DumpArgs) -> Result<()> {
     .await?
 }
 
-/// `None` if the reader had seen enough, as `head` does.
-fn dump_to_standard_output(cluster: &Cluster, options: &ExportOptions) -> Result<Option<Exported>> {
-    let is_closed = AtomicBool::new(false);
-    let exported = export(cluster, options, |text| {
-        let mut out = io::stdout().lock();
-        let written = out.write_all(text.as_bytes()).and_then(|()| out.flush());
-        Ok(written
-            .inspect_err(|error| is_closed.store(error.kind() == io::ErrorKind::BrokenPipe, Relaxed))?)
-    });
-    if is_closed.into_inner() {
-        return Ok(None);
-    }
-    if exported.is_err() {
-        mark_incomplete();
-    }
-    exported.map(Some)
+fn dump_to_standard_output(cluster: &Cluster, options: &ExportOptions) -> Result<Exported> {
+    let exported = export(cluster, options, print)?;
+    print(&dump_ends(exported.quads))?;
+    Ok(exported)
+}
+
+/// A reader that has gone is an error too, since it cannot be known whether it had seen enough or has died.
+fn print(text: &str) -> Result<()> {
+    let mut out = io::stdout().lock();
+    let written = out.write_all(text.as_bytes()).and_then(|()| out.flush());
+    written.map_err(|error| Error::Invalid(format!("the dump is incomplete: standard output: {error}")))
 }
 
 fn mark_incomplete() {
@@ -72,7 +67,7 @@ fn mark_incomplete() {
     let _ = io::stdout().write_all(INCOMPLETE);
 }
 
-/// The file gets its name only when it is whole. A cut-off dump would be valid N-Quads.
+/// The file gets its name only when it is whole. Other programs would take a cut-off dump for valid N-Quads.
 fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Result<Exported> {
     let failed = |error: io::Error| Error::Disk(format!("{}: {error}", path.display()));
     // A symbolic link, such as /dev/stdout, would itself be replaced, and its target left as it was.
@@ -99,9 +94,9 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
         let bytes = encode(text)?;
         file.lock().write_all(&bytes).map_err(failed)
     };
+    append(DUMP_BEGINS)?;
     let exported = export(cluster, options, append)?;
-    // No bytes at all would not be a valid compressed file.
-    append("")?;
+    append(&dump_ends(exported.quads))?;
     let file = file.into_inner();
     file.as_file().sync_all().map_err(failed)?;
     file.persist(path).map_err(|error| failed(error.error))?;

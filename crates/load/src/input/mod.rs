@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_channel::{Receiver, Sender};
-use hexad_formats::{BlankNodes, Block, Blocks, Document, RemoteContext, Sink};
+use hexad_formats::{BlankNodes, Block, Document, RemoteContext, Sink};
 use hexad_model::{Error, Result, TermParts};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
@@ -64,6 +64,8 @@ struct Input<'a> {
     contexts: Contexts<'a>,
     /// How many statements `--lenient` has left out.
     left_out: AtomicU64,
+    /// How many statements each source has given.
+    quad_counts: Vec<AtomicU64>,
 }
 
 pub(crate) fn parse(
@@ -95,6 +97,7 @@ pub(crate) fn parse(
         large_allowance,
         contexts,
         left_out,
+        quad_counts: sources.iter().map(|_| AtomicU64::new(0)).collect(),
     };
     let parsed = Mutex::new(Parsed::new(partitions));
     let chunks = (0..settings.threads)
@@ -118,7 +121,24 @@ pub(crate) fn parse(
             Some(source) => naming(source, error),
             None => error,
         }),
-        None => finish(parsed.into_inner(), input.left_out.into_inner()),
+        None => {
+            let parsed = finish(parsed.into_inner(), input.left_out.into_inner())?;
+            if settings.refuses_empty_sources {
+                refuse_empty(sources, &input.quad_counts)?;
+            }
+            Ok(parsed)
+        }
+    }
+}
+
+/// A producer or a download that failed leaves a source without statements, which must not replace a release.
+fn refuse_empty(sources: &[Source], quad_counts: &[AtomicU64]) -> Result<()> {
+    match sources.iter().zip(quad_counts).find(|(_, quads)| quads.load(Relaxed) == 0) {
+        Some((source, _)) => Err(Error::Invalid(format!(
+            "{}: it gives no statement. If it is meant to be empty, add --allow-empty",
+            source.name
+        ))),
+        None => Ok(()),
     }
 }
 
@@ -155,6 +175,7 @@ struct ChunkSink<'a, 'c> {
     source: &'a Source,
     chunk: &'a mut ChunkBuilder<'c>,
     allowance: Allowance<'a>,
+    quad_count: u64,
 }
 
 impl Sink for ChunkSink<'_, '_> {
@@ -172,6 +193,7 @@ impl Sink for ChunkSink<'_, '_> {
         if self.input.settings.origin != Origin::Backup {
             triple.into_iter().chain(graph.or(given)).try_for_each(TermParts::check_length)?;
         }
+        self.quad_count += 1;
         self.chunk.push(triple, graph.or(given))
     }
 
@@ -227,7 +249,7 @@ impl Input<'_> {
         }
         let mut allowance = self.allowance();
         let mut blocks = match self.sources[index].read(self.progress, self.settings, &mut allowance) {
-            Ok(text) => Blocks::new(text, BLOCK_BYTES),
+            Ok(text) => self.documents[index].blocks(text, BLOCK_BYTES),
             Err(error) => return self.fail((index, 0), error),
         };
         loop {
@@ -255,6 +277,7 @@ impl Input<'_> {
                 source: &self.sources[place.0],
                 chunk: &mut chunk,
                 allowance: self.allowance(),
+                quad_count: 0,
             };
             let parsed = match text {
                 Text::Block(block) => {
@@ -268,6 +291,7 @@ impl Input<'_> {
                     .read(self.progress, self.settings, &mut sink.allowance)
                     .and_then(|text| document.read(text, &mut sink)),
             };
+            self.quad_counts[place.0].fetch_add(sink.quad_count, Relaxed);
             parsed.unwrap_or_else(|error| self.fail(place, error));
         }
         chunk.spill().unwrap_or_else(|error| self.fail((usize::MAX, 0), error));

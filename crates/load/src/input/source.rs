@@ -11,6 +11,7 @@ use oxrdfio::{JsonLdProfileSet, RdfFormat};
 use walkdir::WalkDir;
 
 use super::allowance::Allowance;
+use crate::export::backup::is_part_of_backup;
 use crate::settings::Settings;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
@@ -72,6 +73,12 @@ impl Source {
         }
         let name = path.display().to_string();
         let metadata = path.metadata().map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
+        if is_part_of_backup(path) {
+            return Err(Error::Invalid(format!(
+                "{name} is a part of a backup, whose blank nodes span its parts. Use `hexad restore`, or join all the \
+                 parts in one stream: `cat BACKUP/part-*.nq.zst | hexad load`"
+            )));
+        }
         if format.is_none() {
             refuse_by_name(&name).map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
         }

@@ -79,6 +79,7 @@ impl Sequencer {
         slices.iter_mut().for_each(|slice| slice.clears.clone_from(&clears));
         self.deliver(slices, draft);
         draft.effect.new_ids = new_terms.into_iter().map(|(_, id)| id).collect();
+        draft.effect.inserts_quads = !inserts.is_empty();
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
     }

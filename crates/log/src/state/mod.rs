@@ -58,6 +58,9 @@ impl State {
         if let Some(record) = &effect.load {
             self.apply_load(commit, record.clone());
         }
+        if effect.inserts_quads {
+            self.loads.note_insert(commit);
+        }
         for &id in &effect.new_ids {
             let kind = id.kind().expect("a new id is a term's");
             *self.counters.get_mut(kind, id.bucket()) = id.counter() + 1;

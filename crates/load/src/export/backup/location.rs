@@ -27,6 +27,8 @@ pub(super) struct Location {
 pub(super) struct Claim<'a> {
     location: &'a Location,
     id: Bytes,
+    /// Whether the store can create a file only if it is absent.
+    can_create: bool,
 }
 
 impl Location {
@@ -90,19 +92,23 @@ impl Location {
             let is_unfinished = self.get(CLAIM).await.is_ok();
             return Err(if is_unfinished { self.claimed_by_another() } else { self.not_empty() });
         }
-        let claim = Claim { location: self, id: format!("{:032x}\n", rand::random::<u128>()).into() };
+        let id = format!("{:032x}\n", rand::random::<u128>()).into();
+        let mut claim = Claim { location: self, id, can_create: true };
         match self.store.put_opts(&Path::from(CLAIM), claim.id.clone().into(), PutMode::Create.into()).await {
             // A request that was sent twice finds its own file, so the content decides.
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
             // Some stores and file systems cannot create a file only if it is absent. The last claim then
             // stands, and the other backups notice before their next write.
-            Err(_) if self.get(CLAIM).await.is_err() => self.put(CLAIM, claim.id.clone()).await?,
+            Err(_) if self.get(CLAIM).await.is_err() => {
+                self.put(CLAIM, claim.id.clone()).await?;
+                claim.can_create = false;
+            }
             Err(_) => {}
         }
         claim.check().await?;
         // A whole backup may have come and gone since the first look.
         if self.files().await?.iter().any(|(name, _)| name != CLAIM) {
-            claim.release([]).await;
+            claim.release().await;
             return Err(self.not_empty());
         }
         Ok(claim)
@@ -110,7 +116,25 @@ impl Location {
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let put = self.store.put(&Path::from(name), bytes.into()).await;
-        put.map(drop).map_err(|error| Error::Disk(format!("{}/{name}: {error}", self.name)))
+        put.map(drop).map_err(|error| self.unwritable(name, error))
+    }
+
+    /// Writes a file, unless another has that name.
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
+        match self.store.put_opts(&Path::from(name), bytes.clone().into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(()),
+            // A request that was sent twice finds its own file.
+            Err(object_store::Error::AlreadyExists { .. })
+                if self.get(name).await.is_ok_and(|it| it == bytes) =>
+            {
+                Ok(())
+            }
+            Err(error) => Err(self.unwritable(name, error)),
+        }
+    }
+
+    fn unwritable(&self, name: &str, error: object_store::Error) -> Error {
+        Error::Disk(format!("{}/{name}: {error}", self.name))
     }
 
     fn unlistable(&self, error: impl std::fmt::Display) -> Error {
@@ -123,7 +147,7 @@ impl Location {
 
     fn claimed_by_another(&self) -> Error {
         Error::Invalid(format!(
-            "{}; another backup is being written there, or was interrupted and can be deleted",
+            "{}; another backup is being written there, or failed or was interrupted; choose a new name",
             self.not_empty()
         ))
     }
@@ -156,20 +180,16 @@ impl Claim<'_> {
     /// Writes a file, unless the claim has been lost: somebody may have emptied the location, and started anew.
     pub async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         self.check().await?;
-        self.location.put(name, bytes.into()).await
+        match self.can_create {
+            true => self.location.create(name, bytes.into()).await,
+            false => self.location.put(name, bytes.into()).await,
+        }
     }
 
-    /// Deletes `files` and then the claim, if it is still ours. What cannot be deleted is left behind: it is
-    /// harmless beside a whole backup, and without a manifest nobody takes it for one.
-    pub async fn release(self, files: impl IntoIterator<Item = String>) {
-        if self.check().await.is_err() {
-            return;
-        }
-        for name in files.into_iter().chain([CLAIM.to_owned()]) {
-            match self.location.store.delete(&Path::from(name)).await {
-                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(_) => return,
-            }
+    /// Deletes the claim, if it is still ours. If that fails it is left behind, which is harmless beside a whole backup.
+    pub async fn release(self) {
+        if self.check().await.is_ok() {
+            let _ = self.location.store.delete(&Path::from(CLAIM)).await;
         }
     }
 
@@ -206,8 +226,10 @@ mod tests {
         let held = second.claim().await.unwrap();
         held.put("part", b"second".into()).await.unwrap();
         assert!(lost.put("part", b"first".into()).await.is_err());
-        lost.release(["part".to_owned()]).await;
-        held.release([]).await;
+        // An upload that was held up after its check of the claim.
+        assert!(first.create("part", "first".into()).await.is_err());
+        lost.release().await;
+        held.release().await;
         assert_eq!(first.files().await.unwrap(), [("part".to_owned(), 6)]);
     }
 }

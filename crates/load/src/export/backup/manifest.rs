@@ -61,10 +61,9 @@ impl Manifest {
             return Err("its manifest is damaged, or has been edited".into());
         }
 
-        let is_part = |name: &str| name.starts_with(PART_PREFIX) && name.ends_with(PART_SUFFIX);
         let mut unlisted: std::collections::BTreeMap<_, _> = files
             .iter()
-            .filter(|(name, _)| is_part(name))
+            .filter(|(name, _)| is_part_name(name))
             .map(|(name, size)| (name.as_str(), *size))
             .collect();
         for (number, part) in manifest.parts.iter().enumerate() {
@@ -80,15 +79,20 @@ impl Manifest {
                 Some(_) => {}
             }
         }
+        // A late upload of an earlier backup can add a part. A manifest with a checksum is known not to have lost it.
         match unlisted.keys().next() {
-            Some(name) => Err(format!("its manifest does not list {name}")),
-            None => Ok(manifest),
+            Some(name) if may_lack_checksum => Err(format!("its manifest does not list {name}")),
+            _ => Ok(manifest),
         }
     }
 
     fn checksum(&self) -> String {
         checksum(&serde_json::to_vec(&(self.commit, self.quads, &self.parts)).expect("plain data"))
     }
+}
+
+pub(super) fn is_part_name(name: &str) -> bool {
+    name.starts_with(PART_PREFIX) && name.ends_with(PART_SUFFIX)
 }
 
 fn part_name(number: usize) -> String {

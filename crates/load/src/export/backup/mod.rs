@@ -4,22 +4,25 @@
 //! their checksums. It holds no ids and no store files, so a cluster of any size or version can restore it, and
 //! so can any other RDF store. A restore is a bulk load that keeps the labels of blank nodes.
 //!
-//! A backup goes only to an empty location, which it claims first, so it never harms another. A restore checks
-//! the manifest, every part and the number of quads before it sends the cluster anything.
+//! A backup goes only to an empty location, which it claims first. It neither replaces nor deletes a part or a
+//! manifest, so no request of its own, however late, harms another. A restore checks the manifest,
+//! every part and the number of quads before it sends the cluster anything.
 
 mod location;
 mod manifest;
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
 use hexad_model::{Commit, Error, Result};
 use hexad_node::load::QuadsAfter;
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
 use self::location::{CLAIM, Claim, Location, MANIFEST};
-use self::manifest::{Manifest, Part};
+use self::manifest::{Manifest, Part, is_part_name};
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::{self, Resources, interruptibly};
@@ -54,16 +57,23 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
     if !args.place.contains("://") {
         std::fs::create_dir_all(&args.place)
             .map_err(|error| Error::Disk(format!("{}: {error}", args.place)))?;
+        hexad_runtime::sync_ancestors(Path::new(&args.place))?;
     }
     let location = Location::open(&args.place)?;
     interruptibly(cluster, move |cluster| {
         let claim = cluster.runtime.block_on(location.claim())?;
         let parts = Mutex::new(Vec::new());
         let written = write_backup(cluster, &args.options, &claim, &parts);
-        // A backup that failed removes its files, so that it can be tried again. The manifest goes first.
-        let files =
-            [MANIFEST.to_owned()].into_iter().chain(parts.into_inner().into_iter().map(|part| part.name));
-        cluster.runtime.block_on(claim.release(files.filter(|_| written.is_err())));
+        // An upload that failed may yet arrive, so the claim stays if there was any: no other backup may come here.
+        let is_place_spent = written.is_err() && !parts.into_inner().is_empty();
+        if is_place_spent {
+            eprintln!(
+                "warning: {} holds an unfinished backup. Delete it, and choose a new name.",
+                location.name
+            );
+        } else {
+            cluster.runtime.block_on(claim.release());
+        }
         let Manifest { quads, commit, parts, .. } = written?;
         if !args.options.quiet {
             let (size, name) =
@@ -82,8 +92,9 @@ fn write_backup(
     claim: &Claim<'_>,
     parts: &Mutex<Vec<Part>>,
 ) -> Result<Manifest> {
-    let put_part = |bytes: Vec<u8>| {
+    let put_part = |mut bytes: Vec<u8>| {
         let mut parts = parts.lock();
+        bytes.splice(..0, compress(if parts.is_empty() { DUMP_BEGINS } else { DUMP_CONTINUES })?);
         let part = Part::new(parts.len(), &bytes);
         parts.push(part.clone());
         drop(parts);
@@ -99,14 +110,22 @@ fn write_backup(
         };
         full.map_or(Ok(()), put_part)
     })?;
-    let last = filling.into_inner();
-    if !last.is_empty() {
-        put_part(last)?;
-    }
+    let mut last = filling.into_inner();
+    last.extend(compress(&dump_ends(quads))?);
+    put_part(last)?;
     let manifest = Manifest::new(commit, quads, parts.lock().clone());
     let json = serde_json::to_vec_pretty(&manifest).map_err(|error| Error::Internal(error.to_string()))?;
     cluster.runtime.block_on(claim.put(MANIFEST, json))?;
     Ok(manifest)
+}
+
+/// Whether a file lies in a backup's folder as one of its parts. Those of older backups bear no mark of their own.
+pub(crate) fn is_part_of_backup(path: &Path) -> bool {
+    let Ok(path) = path.canonicalize() else { return false };
+    let is_our_manifest = |json: String| json.contains("\"format_version\"") && json.contains("\"parts\"");
+    path.file_name().is_some_and(|name| is_part_name(&name.to_string_lossy()))
+        && (path.with_file_name(CLAIM).exists()
+            || std::fs::read_to_string(path.with_file_name(MANIFEST)).is_ok_and(is_our_manifest))
 }
 
 /// Loads a backup into an empty cluster, with the exit codes of a load.

@@ -1,0 +1,198 @@
+//! The comments that begin and end hexad's own dumps and backups, and the check that both are there.
+//!
+//! N-Quads that are cut off between two lines are still valid. So a dump marks what is whole, and a document
+//! that begins a dump without ending it is refused. Marks and lines are only counted, so dumps may be sorted, or
+//! joined end to end.
+
+use std::io::{self, Read};
+
+/// The first line of a dump, and of a backup's first part.
+pub const DUMP_BEGINS: &str = "# hexad dump begins\n";
+/// The first line of a backup's other parts.
+pub const DUMP_CONTINUES: &str = "# hexad dump continues\n";
+const END_PREFIX: &str = "# hexad dump ends after ";
+const END_SUFFIX: &str = " quads";
+/// More than any mark has.
+const LINE_END_BYTES_KEPT: usize = 64;
+
+/// The last line of a dump, and of a backup's last part.
+pub fn dump_ends(quads: u64) -> String {
+    format!("{END_PREFIX}{quads}{END_SUFFIX}\n")
+}
+
+/// Which lines of a text can be marks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Marks {
+    Anywhere,
+    /// None, unless the first line is one. In Turtle, any other may be inside a literal.
+    FromFirstLine,
+    Ignored,
+}
+
+/// Passes a text through, and fails at its end if it holds only a part of a dump.
+pub(crate) struct WholeDumps<R> {
+    text: R,
+    marks: Marks,
+    /// The end of the line that the last read left unfinished.
+    unfinished_line: Vec<u8>,
+    beginnings: u64,
+    endings: u64,
+    is_continued: bool,
+    quads_promised: u64,
+    /// Those that are not marks.
+    lines: u64,
+}
+
+impl<R: Read> WholeDumps<R> {
+    pub fn new(text: R, marks: Marks) -> Self {
+        Self {
+            text,
+            marks,
+            unfinished_line: Vec::new(),
+            beginnings: 0,
+            endings: 0,
+            is_continued: false,
+            quads_promised: 0,
+            lines: 0,
+        }
+    }
+
+    fn scan(&mut self, bytes: &[u8]) {
+        let mut start = 0;
+        for end in memchr::memchr_iter(b'\n', bytes) {
+            if self.unfinished_line.is_empty() {
+                self.count_line(&bytes[start..end]);
+            } else {
+                self.extend_unfinished_line(&bytes[start..end]);
+                self.finish_line();
+            }
+            start = end + 1;
+        }
+        self.extend_unfinished_line(&bytes[start..]);
+    }
+
+    fn extend_unfinished_line(&mut self, bytes: &[u8]) {
+        self.unfinished_line.extend_from_slice(last_bytes(bytes));
+        self.unfinished_line.drain(..self.unfinished_line.len().saturating_sub(LINE_END_BYTES_KEPT));
+    }
+
+    fn finish_line(&mut self) {
+        let line = std::mem::take(&mut self.unfinished_line);
+        self.count_line(&line);
+    }
+
+    /// A mark is known by the end of its line, since it may follow a dump that was cut off within a line.
+    fn count_line(&mut self, line: &[u8]) {
+        let line = last_bytes(line).trim_ascii_end();
+        let may_be_mark =
+            self.marks == Marks::Anywhere || (self.marks == Marks::FromFirstLine && self.lines == 0);
+        if !may_be_mark || line.ends_with(b".") {
+            self.lines += 1;
+        } else if line.ends_with(DUMP_BEGINS.trim_end().as_bytes()) {
+            self.beginnings += 1;
+            self.marks = Marks::Anywhere;
+        } else if line.ends_with(DUMP_CONTINUES.trim_end().as_bytes()) {
+            self.is_continued = true;
+            self.marks = Marks::Anywhere;
+        } else if let Some(quads) = quads_in_ending(line) {
+            self.endings += 1;
+            self.quads_promised = self.quads_promised.saturating_add(quads);
+        } else {
+            self.lines += 1;
+        }
+    }
+
+    fn check_whole(&self) -> Result<(), String> {
+        if self.beginnings == 0 && !self.is_continued {
+            return Ok(());
+        }
+        let is_framed = self.beginnings > 0 && self.endings >= self.beginnings;
+        let problem = if is_framed && self.lines >= self.quads_promised {
+            return Ok(());
+        } else if self.is_continued {
+            "it is only a part of a backup, which `hexad restore` reads".to_owned()
+        } else if is_framed {
+            format!("it is a dump of {} quads, but has only {} lines", self.quads_promised, self.lines)
+        } else {
+            "it is cut off: it begins a dump or a backup, and lacks the line that ends one".to_owned()
+        };
+        Err(format!("{problem}. To load it all the same, remove its lines that begin with `# hexad dump`"))
+    }
+}
+
+impl<R: Read> Read for WholeDumps<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.text.read(buffer)?;
+        self.scan(&buffer[..count]);
+        if count == 0 && !buffer.is_empty() {
+            if !self.unfinished_line.is_empty() {
+                self.finish_line();
+            }
+            self.check_whole().map_err(io::Error::other)?;
+        }
+        Ok(count)
+    }
+}
+
+fn last_bytes(line: &[u8]) -> &[u8] {
+    &line[line.len().saturating_sub(LINE_END_BYTES_KEPT)..]
+}
+
+fn quads_in_ending(line: &[u8]) -> Option<u64> {
+    let line = String::from_utf8_lossy(line.strip_suffix(END_SUFFIX.as_bytes())?);
+    line.rsplit_once(END_PREFIX)?.1.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUAD: &str = "<urn:s> <urn:p> \"# hexad dump begins\" .\n";
+
+    /// Reads in pieces of every size, which must not matter.
+    fn is_whole(text: &str, marks: Marks) -> bool {
+        let read = |piece_bytes| {
+            let (mut reader, mut piece) = (WholeDumps::new(text.as_bytes(), marks), vec![0; piece_bytes]);
+            std::iter::repeat_with(|| reader.read(&mut piece))
+                .find(|it| !matches!(it, Ok(1..)))
+                .unwrap()
+                .is_ok()
+        };
+        assert!((2..100).all(|piece_bytes| read(piece_bytes) == read(1)), "{text}");
+        read(1)
+    }
+
+    fn dump() -> String {
+        [DUMP_BEGINS, QUAD, QUAD, &dump_ends(2)].concat()
+    }
+
+    #[test]
+    fn a_dump_is_refused_wherever_it_is_cut_and_whatever_follows() {
+        let dump = dump();
+        for length in DUMP_BEGINS.len()..dump.len() - 1 {
+            let cut = &dump[..length];
+            assert!(!is_whole(cut, Marks::Anywhere) && !is_whole(cut, Marks::FromFirstLine), "{cut}");
+            assert!(!is_whole(&[cut, &dump].concat(), Marks::Anywhere), "{cut}");
+            assert!(!is_whole(&[QUAD, cut].concat(), Marks::Anywhere), "{cut}");
+        }
+        assert!(!is_whole(&dump.replacen(QUAD, "", 1), Marks::Anywhere));
+    }
+
+    #[test]
+    fn whole_dumps_may_be_joined_sorted_or_added_to() {
+        let sorted = [DUMP_BEGINS, &dump_ends(2), QUAD, QUAD].concat();
+        for text in [dump().repeat(2), sorted, dump() + QUAD, dump().replace('\n', "\r\n"), QUAD.into()] {
+            assert!(is_whole(&text, Marks::Anywhere) && is_whole(&text, Marks::FromFirstLine), "{text}");
+        }
+        assert!(is_whole(&format!("<urn:s> <urn:p> '''\n{DUMP_BEGINS}''' ."), Marks::FromFirstLine));
+    }
+
+    #[test]
+    fn a_backup_is_whole_only_with_all_its_parts() {
+        let parts = [[DUMP_BEGINS, QUAD], [DUMP_CONTINUES, QUAD], [DUMP_CONTINUES, &dump_ends(2)]];
+        for chosen in 1..8 {
+            let text = (0..3).filter(|part| chosen >> part & 1 == 1).flat_map(|part| parts[part]);
+            assert_eq!(is_whole(&text.collect::<String>(), Marks::Anywhere), chosen == 7);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# C10: a proxy's 503 was reported as "nothing changed"
+
+Status: fixed
+
+**How it showed.** A proxy passed a write on and then answered 503. `hexad update` and `hexad load` exited with 1, although the write had committed.
+
+**Cause.** The commands went by the status alone.
+
+**Fix.** A node's 4xx and 503 bear the header `Hexad-Refused`, and the commands believe no other refusal. Anything else after the request was sent, a page with status 200 included,
+is exit status 3. The commands no longer follow redirects, since a refusal at the second address says nothing of the first request.
+
+**Cost.** A proxy's own honest refusal, such as a 413, is now reported as an unknown outcome. An endpoint that redirects must be given by its final URL.
+
+**Test.** `a_proxys_refusal_leaves_the_outcome_unknown` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.

@@ -1,0 +1,13 @@
+# C14: a backup reported success before its folder was durable
+
+Status: fixed
+
+**How it showed.** Under strace, `hexad backup backups/week-1/monday` never synced `week-1` or `backups`.
+
+**Cause.** The folders were made without a sync of their parents. A node made its own folder in the same way.
+
+**Fix.** Both sync every folder above theirs, whether or not it is new (`sync_ancestors`). For one that may not be read they sync the file system.
+
+**Cost.** A few syncs for each backup and each start of a node.
+
+**Test.** `a_backup_syncs_the_name_of_every_folder_that_it_makes` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.

@@ -1,0 +1,14 @@
+# C3: Ctrl-C on a pipeline could commit the part that was read
+
+Status: fixed
+
+**How it showed.** Ctrl-C on `producer | hexad load --replace -` replaced 1,000 triples by 10, with exit status 0.
+
+**Cause.** The signal ended the producer, and so the input. The load learnt of its own signal from an asynchronous task, which could run after the commit.
+
+**Fix.** SIGINT and SIGTERM are blocked in every thread from the start, and have no handler. The load asks the kernel whether one is pending when its input has ended,
+and again just before it commits. A group is signalled one process at a time, so after a pipe it first waits 200 ms.
+
+**Cost.** A load from a pipe takes 200 ms longer.
+
+**Test.** `a_load_that_meets_a_signal_and_the_end_of_its_input_at_once_commits_nothing` in tests/tests/cut_short.rs. The race is rarely lost on several cores, so the test also checks that there is no handler. The reproduction script exits with 1 on 3cbfda1, and with 0 now.

@@ -1,0 +1,15 @@
+# C5: a killed dump loaded as if it were whole
+
+Status: fixed
+
+**How it showed.** `hexad dump > all.nq` was killed, and `hexad load` took the 32,768 quads of 400,000 that it had written.
+
+**Cause.** N-Quads that are cut between two lines are valid, and only a dump that saw its own failure marked it.
+
+**Fix.** A dump begins with a comment, and ends with another that counts its quads. Every reader of documents refuses a text that has more beginnings than endings, or
+fewer lines than the endings count (crates/formats/src/dump_marks.rs). Only counts are compared, so dumps can still be sorted or joined.
+
+**Cost.** A dump has two comment lines, which the tests and the checker that compare dumps line by line now pass over. A dump from which lines were removed on purpose loads only without those comments.
+A dump that 3cbfda1 made has no marks, and is not checked.
+
+**Test.** `a_dump_that_is_cut_between_two_lines_is_refused_by_every_reader` in tests/tests/cut_short.rs, and the tests in dump_marks.rs, which cut at every byte. The reproduction script exits with 1 on 3cbfda1, and with 0 now.

@@ -1,0 +1,16 @@
+# K1: a late request of a failed backup destroyed the next one
+
+Status: fixed
+
+**How it showed.** An upload to S3 was held up, its backup failed, and a second backup to the same place exited with 0. The upload then arrived and replaced a part.
+
+**Cause.** Every backup uses the same names, overwrote files, and deleted them when it failed.
+
+**Fix.** A backup that has begun any upload and fails keeps its claim, so the place is not used again. In case somebody empties and reuses it all the same, parts and manifests are
+created only if they are absent and are never deleted, and a restore passes over a part that a manifest with a checksum does not list.
+On a store that ignores `If-None-Match`, only the claim protects, so the message says to choose a new name.
+
+**Cost.** A backup that fails leaves its files, which the operator deletes.
+
+**Test.** `a_backup_whose_prefix_was_emptied_and_claimed_again_neither_writes_nor_deletes` in crates/load/src/export/backup/location.rs, and the end of
+`a_backup_is_loaded_only_as_one_whole_stream` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.

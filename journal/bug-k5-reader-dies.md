@@ -1,0 +1,13 @@
+# K5: a dump whose reader died exited with 0
+
+Status: fixed
+
+**How it showed.** A dump to a pipe or a socket exited with 0 after 2,137 of 200,000 quads.
+
+**Cause.** A broken pipe was taken to mean that the reader had seen enough. `hexad query`, `hexad generate` and the other commands did the same.
+
+**Fix.** All of them exit with 1. Commands that write to the store still report what happened to the store, whatever becomes of their messages.
+
+**Cost.** `hexad dump | head` fails under `set -o pipefail`.
+
+**Test.** `a_command_whose_reader_goes_away_fails` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.

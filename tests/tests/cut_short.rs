@@ -1,0 +1,236 @@
+//! Commands whose input, output or endpoint ends early. None may take a part for the whole, or report an outcome
+//! that it does not know.
+
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use hexad_tests::{Cluster, Request, hexad, web_server};
+use rustix::process::{Pid, Signal, kill_process};
+
+const REPLACE: [&str; 3] = ["load", "--graph=urn:g", "--replace"];
+
+fn triples(count: usize) -> String {
+    (0..count).map(|n| format!("<urn:s{n}> <urn:p> \"value {n}\" .\n")).collect()
+}
+
+fn size(cluster: &Cluster) -> usize {
+    cluster.select(1, "SELECT * { { ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } } }").len()
+}
+
+fn start(endpoint: &str, args: &[&str]) -> Child {
+    let mut command = hexad();
+    command.env("HEXAD_ENDPOINT", endpoint).args(args);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Gives the command `input`, and returns what it wrote to standard error.
+#[track_caller]
+fn finish(mut command: Child, input: &[u8], status: i32) -> String {
+    // It may have refused before it read.
+    let _ = command.stdin.take().unwrap().write_all(input);
+    let output = command.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(status), "{said}");
+    said
+}
+
+#[track_caller]
+fn run(cluster: &Cluster, args: &[&str], input: impl AsRef<[u8]>, status: i32) -> String {
+    finish(start(cluster.url(1), args), input.as_ref(), status)
+}
+
+#[test]
+fn a_source_without_statements_replaces_nothing_unless_that_is_allowed() {
+    let cluster = Cluster::start(1);
+    let replace =
+        |flags: &[&str], input: &[u8], status| run(&cluster, &[&REPLACE, flags].concat(), input, status);
+    replace(&[], triples(10).as_bytes(), 0);
+    assert!(replace(&[], b"", 1).contains("--allow-empty"));
+    replace(&[], &zstd::encode_all(&b""[..], 1).unwrap(), 1);
+    replace(&["--format=ttl"], b"@prefix : <urn:> .", 1);
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("a.nt"), triples(3)).unwrap();
+    std::fs::write(folder.path().join("b.nt"), "").unwrap();
+    assert!(replace(&[folder.path().to_str().unwrap()], b"", 1).contains("b.nt"));
+    assert_eq!(size(&cluster), 10);
+    replace(&["--allow-empty"], b"", 0);
+    assert_eq!(size(&cluster), 0);
+}
+
+#[test]
+fn a_load_that_meets_a_signal_and_the_end_of_its_input_at_once_commits_nothing() {
+    let cluster = Cluster::start(1);
+    for signal in [Signal::INT, Signal::TERM].repeat(10) {
+        let mut load = start(cluster.url(1), &REPLACE);
+        let (pid, mut input) = (Pid::from_child(&load), load.stdin.take().unwrap());
+        // More than a pipe holds, so the load is reading by the time that it is written.
+        input.write_all((triples(10) + &"# padding\n".repeat(20_000)).as_bytes()).unwrap();
+        let status = std::fs::read_to_string(format!("/proc/{}/status", load.id())).unwrap();
+        let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        let caught = u64::from_str_radix(caught.trim(), 16).unwrap();
+        assert_eq!(caught >> (signal.as_raw() - 1) & 1, 0, "a handler could run after the commit");
+        kill_process(pid, Signal::STOP).unwrap();
+        kill_process(pid, signal).unwrap();
+        drop(input);
+        kill_process(pid, Signal::CONT).unwrap();
+        assert_eq!((load.wait().unwrap().code(), size(&cluster)), (Some(1), 0));
+    }
+}
+
+#[test]
+fn a_dump_that_is_cut_between_two_lines_is_refused_by_every_reader() {
+    let cluster = Cluster::start(1);
+    run(&cluster, &["load"], triples(100), 0);
+    let dump = String::from_utf8(cluster.hexad(&["dump"]).stdout).unwrap();
+    cluster.update(1, "DROP ALL").ok();
+    let cut: String = dump.split_inclusive('\n').take(50).collect();
+    for flag in ["--format=nq", "--format=ttl", "--lenient"] {
+        assert!(run(&cluster, &["load", flag], &cut, 1).contains("cut off"));
+    }
+    let put = cluster.request(1, "PUT", "/store?default").body("application/n-triples", cut);
+    assert_eq!((put.send().status, size(&cluster)), (400, 0));
+    run(&cluster, &["load"], dump, 0);
+    assert_eq!(size(&cluster), 100);
+}
+
+#[test]
+fn a_command_whose_reader_goes_away_fails() {
+    let cluster = Cluster::start(1);
+    run(&cluster, &["load"], triples(20_000), 0);
+    for args in [&["dump"][..], &["query", "SELECT * { ?s ?p ?o }"], &["generate", "--triples=1M"]] {
+        let mut command = start(cluster.url(1), args);
+        command.stdout.take().unwrap().read_exact(&mut [0; 1000]).unwrap();
+        assert_eq!(command.wait().unwrap().code(), Some(1), "{args:?}");
+    }
+}
+
+#[test]
+fn a_backup_is_loaded_only_as_one_whole_stream() {
+    let cluster = Cluster::builder().nodes(1).set("shards", "4").start();
+    // Text that does not compress, so that there are several parts.
+    let noise = || (0..150).map(|_| format!("{:032x}", rand::random::<u128>())).collect::<String>();
+    let person = |n| format!("<urn:s{n}> <urn:lives> _:a{n} .\n_:a{n} <urn:in> \"{}\" .\n", noise());
+    run(&cluster, &["load"], (0..5000).map(person).collect::<String>(), 0);
+    let folder = cluster.dir().join("backup");
+    let place = folder.to_str().unwrap();
+    run(&cluster, &["backup", place], "", 0);
+    cluster.update(1, "DROP ALL").ok();
+
+    assert!(run(&cluster, &["load", place], "", 1).contains("hexad restore"));
+    let parts: Vec<_> =
+        (0..).map_while(|n| std::fs::read(folder.join(format!("part-{n:06}.nq.zst"))).ok()).collect();
+    assert!(parts.len() > 1);
+    for part in &parts {
+        run(&cluster, &["load"], part, 1);
+    }
+    assert_eq!(size(&cluster), 0);
+    run(&cluster, &["load"], parts.concat(), 0);
+    assert_eq!(cluster.select(1, "SELECT ?s { ?s <urn:lives>/<urn:in> ?place }").len(), 5000);
+
+    // A late upload of an earlier backup to the same place.
+    std::fs::write(folder.join(format!("part-{:06}.nq.zst", parts.len())), &parts[0]).unwrap();
+    cluster.update(1, "DROP ALL").ok();
+    run(&cluster, &["restore", place], "", 0);
+    assert_eq!(size(&cluster), 10_000);
+}
+
+/// Prints the name of whatever is synced.
+const SYNC_WATCHER: &str = r#"
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[64], name[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, name, sizeof name - 1) > 0) fprintf(stderr, "synced %s\n", name);
+    return syscall(SYS_fsync, file);
+}"#;
+
+#[test]
+fn a_backup_syncs_the_name_of_every_folder_that_it_makes() {
+    let cluster = Cluster::start(1);
+    let top = cluster.dir().canonicalize().unwrap();
+    std::fs::write(top.join("watch.c"), SYNC_WATCHER).unwrap();
+    let mut compile = Command::new("cc");
+    assert!(
+        compile
+            .args(["-shared", "-fPIC", "-o", "watch.so", "watch.c"])
+            .current_dir(&top)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut backup = hexad();
+    backup.args(["backup", "--endpoint", cluster.url(1)]).arg(top.join("week/monday"));
+    let output = backup.env("LD_PRELOAD", top.join("watch.so")).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    for folder in [top.join("week/monday"), top.join("week"), top] {
+        assert!(said.contains(&format!("synced {}\n", folder.display())), "{said}");
+    }
+}
+
+/// Passes requests on to the node, which it stops once it holds any triple. From then on it answers with `status`.
+fn failing_proxy(status: u16) -> (String, Arc<Cluster>) {
+    let cluster = Arc::new(Cluster::start(1));
+    let behind = Arc::downgrade(&cluster);
+    let mut has_committed = false;
+    let url = web_server(move |mut visit| {
+        let Some(cluster) = behind.upgrade() else { return };
+        let mut reply = (status, Vec::new());
+        if !has_committed {
+            let media_type = if visit.path.starts_with("/sparql") {
+                "application/sparql-update"
+            } else {
+                "application/octet-stream"
+            };
+            let passed = Request::new("POST", format!("{}{}", cluster.url(1), visit.path))
+                .body(media_type, visit.body)
+                .send();
+            has_committed = size(&cluster) > 0;
+            if has_committed {
+                cluster.kill(1);
+            } else {
+                reply = (passed.status, passed.body);
+            }
+        }
+        let (status, body) = reply;
+        let head =
+            format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        let _ = visit.socket.write_all(&[head.as_bytes(), &body].concat());
+    });
+    (url, cluster)
+}
+
+#[test]
+fn a_proxys_refusal_leaves_the_outcome_unknown() {
+    for status in [503, 429, 408] {
+        let (proxy, _cluster) = failing_proxy(status);
+        let said = finish(start(&proxy, &["update"]), b"INSERT DATA { [] <urn:p> 1 }", 3);
+        assert!(said.contains("--idempotency-key"), "{said}");
+    }
+    let (proxy, _cluster) = failing_proxy(403);
+    finish(start(&proxy, &["load"]), triples(10).as_bytes(), 3);
+}
+
+#[test]
+fn commands_end_when_their_node_is_frozen() {
+    // The kernel takes its connections, as it does a frozen node's.
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", frozen.local_addr().unwrap());
+    let update = "INSERT DATA { <urn:s> <urn:p> 1 }";
+    let commands = [
+        (&["query", "ASK {}", "--timeout=1"][..], 1),
+        (&["query", "ASK {}"], 1),
+        (&["update", update, "--timeout=1"], 3),
+        (&["update", update], 3),
+        (&["cluster", "shards"], 1),
+        (&["token", "list"], 1),
+    ];
+    for (mut command, status) in commands.map(|(args, status)| (start(&url, args), status)) {
+        hexad_tests::wait_until("the command has ended", || command.try_wait().unwrap().is_some());
+        assert_eq!(command.wait().unwrap().code(), Some(status));
+    }
+}
