@@ -1,5 +1,7 @@
 # A voter that stays away
 
+*A start without a voter and `hexad cluster resume` have since been removed, since both lost writes. See [A2](bug-a2-start-without-the-last-copy.md) and [A3](bug-a3-interrupted-resume.md).*
+
 **Problem.** All 99 machines of a cluster were restarted, and one voter's did not come back. The other 98 answered 503
 until somebody acted. So did three voters of which one was gone and one was restarting. Both followed from the
 [rule for restarts](restarts.md): a voter cannot tell whether its disk is an old copy, so the missing one may hold the

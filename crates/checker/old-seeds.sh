@@ -8,7 +8,7 @@ main_job=(--timed --nodes 30 --triples 30000000 --rest-ms 100)
 cluster=(--shards=14 --set=log_retained_bytes=64000000 --set=hub_entries_min=20000)
 
 run --seed 1007 --faults disks
-run --seed 6006 --faults operations,resume-without-shard --also rivals --rest-ms 80
+run --seed 6006 --faults operations,lose-shard --also rivals --rest-ms 80
 run --seed 1003 --faults large "${main_job[@]}" --seconds 400 --rate 80 --write-rate 25000 -- "${cluster[@]}"
 run --seed 2003 --faults outages "${main_job[@]}" --seconds 300 --rate 50 --write-rate 15000 -- "${cluster[@]}"
 

@@ -4,7 +4,6 @@
 //! SIGINT stops it at once, which is as safe as any crash.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -275,22 +274,13 @@ impl Plan {
         tokio::select! {
             biased;
             reason = bootstrap.env().halted() => return Err(reason.into()),
-            reason = bootstrap.expelled() => {
-                return Err(if bootstrap.must_start_again() { start_again() } else { reason.into() });
-            }
+            reason = bootstrap.expelled() => return Err(reason.into()),
             served = Server::run(node.clone(), self.http, listener, stop) => served?,
         }
         node.hand_over().await;
         tracing::info!("drained");
         Ok(())
     }
-}
-
-/// Replaces this process by a new one with the same id and arguments. It returns only if that fails.
-fn start_again() -> anyhow::Error {
-    let exec = |program| std::process::Command::new(program).args(std::env::args_os().skip(1)).exec();
-    let error = std::env::current_exe().map_or_else(|error| error, exec);
-    anyhow::Error::new(error).context("this node has to start again, and cannot do so by itself")
 }
 
 fn remove_durably(path: &Path) -> std::io::Result<()> {

@@ -34,7 +34,6 @@ mod state;
 mod storage;
 mod voter;
 
-pub use self::client::outage::HALF_MISSING_ADVICE;
 pub use client::{Log, LogStatus, saved_layout};
 pub use config::LogConfig;
 pub use feed::Feed;
@@ -46,4 +45,3 @@ pub use record::{
     IdempotencyKey, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write,
 };
 pub use sequencer::ClearRoom;
-pub use voter::Assessment;

@@ -24,8 +24,8 @@ use crate::parameters::{Parameters, header_text};
 use crate::{Problem, Server, Settings, hosts};
 
 /// What an operator or a loader asks during an outage. None of it reads or changes data.
-const PATHS_WITHOUT_LOG: [&str; 6] =
-    ["/metrics", "/admin/cluster", "/admin/init", "/admin/resume", GetHistory::PATH, GetLayout::PATH];
+const PATHS_WITHOUT_LOG: [&str; 5] =
+    ["/metrics", "/admin/cluster", "/admin/init", GetHistory::PATH, GetLayout::PATH];
 /// How long those wait for the log, before they go by the policy that the node last heard of.
 const BRIEF_CONFIRMATION: Duration = Duration::from_millis(300);
 

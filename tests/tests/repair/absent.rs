@@ -35,8 +35,21 @@ fn insert(cluster: &Cluster, at: NodeId, predicate: &str, count: usize) {
     }
 }
 
+/// Waits until node `at` names the `missing` machines, and then sends it a write. It must refuse every request.
+fn assert_waits(cluster: &Cluster, at: NodeId, missing: &[NodeId]) {
+    let names_them = || {
+        let reply = cluster.query(at, COUNT);
+        assert!(!reply.is_ok(), "it must not guess");
+        let names = |id| reply.text().contains(&format!("node {id} (zone "));
+        reply.status == 503 && missing.iter().all(names) && reply.text().contains("`hexad recover`")
+    };
+    wait_until("the error names the missing machines", names_them);
+    assert_eq!(cluster.update(at, "INSERT DATA { <urn:0> <urn:refused> 1 }").status, 503);
+    wait_until("the error still names them", names_them);
+}
+
 #[test]
-fn the_default_cluster_restarts_without_one_machine_while_a_zone_is_old_or_empty() {
+fn the_default_cluster_waits_for_one_machine_while_a_zone_is_old_or_empty() {
     let cluster = Cluster::start(6);
     under_load(&cluster, &cluster.ids(), |ledger| {
         ledger.entries(20);
@@ -51,58 +64,69 @@ fn the_default_cluster_restarts_without_one_machine_while_a_zone_is_old_or_empty
                 if is_empty { fs::remove_dir_all(folder).unwrap() } else { image.restore(folder) }
             }
             cluster.ids().into_iter().filter(|&id| id != away).for_each(|id| cluster.restart(id));
-            ledger.entries(30);
+            assert_waits(&cluster, 3, &[away]);
             cluster.up();
+            ledger.entries(30);
         }
     });
 }
 
 #[test]
-fn three_nodes_name_the_command_that_goes_on_without_one_which_then_sets_aside_what_it_alone_held() {
+fn three_nodes_wait_for_the_one_that_alone_holds_some_writes_and_name_it() {
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "100ms").start();
     insert(&cluster, 1, "kept", 5);
     cluster.kill(2);
     let image = Image::of(cluster.data_dir(2));
     cluster.up();
     cluster.kill(3);
-    insert(&cluster, 1, "lost", 20);
+    insert(&cluster, 1, "rare", 20);
     cluster.pause(1);
     cluster.kill(2);
     image.restore(cluster.data_dir(2));
     [2, 3].into_iter().for_each(|id| cluster.restart(id));
 
-    let mut detail = String::new();
-    wait_until("the error names a command", || {
-        let reply = cluster.query(2, COUNT);
-        assert!(!reply.is_ok(), "it must not guess");
-        detail = reply.text();
-        reply.status == 503 && detail.contains("cluster resume")
-    });
-    assert!(detail.contains("node 1 (zone a, "), "{detail}");
+    assert_waits(&cluster, 2, &[1]);
     let status = cluster.hexad(&["cluster", "status", "--dir", cluster.dir().to_str().unwrap()]).stdout;
-    assert!(String::from_utf8(status).unwrap().contains("--without 1`"));
-
-    let command = detail.split('`').find(|part| part.starts_with("hexad ")).unwrap();
-    let resumed = cluster.hexad(&Vec::from_iter(command.split(' ').skip(1)));
+    assert!(String::from_utf8(status).unwrap().contains("node 1 (zone a, "));
+    // No command and no request ends the wait.
     assert!(
-        resumed.status.success() && String::from_utf8_lossy(&resumed.stdout).contains("risk"),
-        "{resumed:?}"
+        !cluster
+            .hexad(&["cluster", "resume", "--without", "1", "--endpoint", cluster.url(2)])
+            .status
+            .success()
     );
-    insert(&cluster, 3, "new", 3);
+    assert!(!cluster.request(2, "POST", "/admin/resume?without=1").send().is_ok());
 
     // It wakes with its connections open, and ahead of the others.
     cluster.resume(1);
-    wait_until("node 1 has set its log aside", || cluster.data_dir(1).join("set-aside/1/log/voter").is_dir());
     cluster.wait_ready();
+    insert(&cluster, 3, "new", 3);
     for id in 1..=3 {
-        assert_eq!(cluster.select(id, COUNT), [["<urn:kept>", "5"], ["<urn:new>", "3"]]);
+        assert_eq!(
+            cluster.select(id, COUNT),
+            [["<urn:kept>", "5"], ["<urn:new>", "3"], ["<urn:rare>", "20"]]
+        );
     }
 }
 
-/// A loader keeps term ids from commits that a resumption may drop. If it went on, it would commit quads whose ids
+/// The three replicas of a shard are half of the voters, so the other shard stops with it.
+#[test]
+fn the_default_cluster_names_the_nodes_of_a_shard_that_is_down_and_serves_again_when_they_return() {
+    let cluster = Cluster::start(6);
+    insert(&cluster, 1, "kept", 20);
+    cluster.kill_all(&[1, 2, 3]);
+    assert_waits(&cluster, 4, &[1, 2, 3]);
+    assert!(cluster.query(4, COUNT).text().contains("no replica of shard 0000-2048"));
+    cluster.up();
+    for id in 1..=6 {
+        assert_eq!(cluster.select(id, COUNT), [["<urn:kept>", "20"]]);
+    }
+}
+
+/// A loader keeps term ids from commits that a recovery may drop. If it went on, it would commit quads whose ids
 /// name no term, or another.
 #[test]
-fn a_load_that_began_before_a_resumption_is_not_listened_to_after_it() {
+fn a_load_that_began_before_a_recovery_is_not_listened_to_after_it() {
     let cluster = Cluster::start(3);
     let addressee_now = || {
         let reply = cluster.request(2, "POST", GetHistory::PATH).bare_body(Vec::new()).send().ok();
@@ -116,9 +140,11 @@ fn a_load_that_began_before_a_resumption_is_not_listened_to_after_it() {
     call(&before).ok();
 
     cluster.down();
-    [2, 3].into_iter().for_each(|id| cluster.restart(id));
-    let resume = ["cluster", "resume", "--without", "1", "--endpoint", cluster.url(2)];
-    wait_until("the cluster has resumed", || cluster.hexad(&resume).status.success());
+    fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+    let recovered = cluster.hexad(&["recover", "--dir", cluster.dir().to_str().unwrap()]);
+    let says_what_goes = String::from_utf8_lossy(&recovered.stdout).contains("only the absent folders hold");
+    assert!(recovered.status.success() && says_what_goes, "{recovered:?}");
+    cluster.up();
 
     wait_until("a new load is answered", || call(&addressee_now()).is_ok());
     let refusal = call(&before);

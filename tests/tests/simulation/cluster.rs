@@ -124,15 +124,6 @@ impl Cluster {
         starting.detach();
     }
 
-    /// Does for each node what its real process does by itself, on finding that the cluster was resumed without it.
-    pub async fn keep_starting_again(&self) -> ! {
-        loop {
-            let ids = self.ids().into_iter();
-            ids.filter(|id| self.bootstraps.borrow()[id].0.must_start_again()).for_each(|id| self.start(id));
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    }
-
     pub fn has_one_zone(&self) -> bool {
         self.config.zones == 1
     }

@@ -1,7 +1,7 @@
 //! One run in which the power fails everywhere under load, and one voter's machine stays away.
 //!
-//! With six voters the cluster must take writes again unaided, although a zone's disks may be old or empty. With
-//! three it must do so once an operator has resumed it. Either way the missing machine then returns.
+//! The cluster must refuse every request, and name that machine. A zone's disks may be old or empty. When the machine
+//! returns, the cluster must take writes again unaided.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -9,18 +9,20 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::NodeId;
-use hexad_node::{Node, ResumeOptions};
+use hexad_node::Node;
 use hexad_runtime::sim::{DiskImage, World};
 use tokio::time::{Instant, sleep};
 
-use crate::clients;
 use crate::cluster::Cluster;
 use crate::history::History;
 use crate::scenario::{eventually, recover};
+use crate::{clients, requests};
 
 const ROUNDS: usize = 2;
 const CLIENTS: usize = 2;
 const SECOND: Duration = Duration::from_secs(1);
+/// How many times the cluster must refuse, each after trying for about four seconds.
+const REFUSALS: usize = 3;
 
 pub async fn run(world: World, seed: u64) -> History {
     let nodes = [6, 6, 3, 7, 6, 9, 4, 15][seed as usize % 8];
@@ -47,11 +49,7 @@ pub async fn run(world: World, seed: u64) -> History {
         futures::join!(faults, join_all((0..2 * CLIENTS).map(|it| client(it < CLIENTS)))).0?;
         recover(&cluster).await
     };
-    let failure = tokio::select! {
-        biased;
-        outcome = strike_and_recover => outcome.err(),
-        never = cluster.keep_starting_again() => never,
-    };
+    let failure = strike_and_recover.await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     History { failure: panic.or(failure), ..cluster.history.take() }
 }
@@ -97,22 +95,26 @@ async fn strike(cluster: &Cluster, voter_count: usize) -> Result<(), String> {
         }
 
         let any_other = || *random.choose(&others).expect("there are nodes");
-        if voter_count == 3 {
-            let options = ResumeOptions::default();
-            let resume = async move |node: Arc<Node>| {
-                node.resume(&[away], options, Instant::now() + 20 * SECOND).await
-            };
-            let resumes = async || cluster.on(any_other(), 30 * SECOND, resume).await.is_ok();
-            eventually(cluster, "resume at an operator's word", resumes).await?;
-        }
         let number = clients::new_write(cluster);
-        let writes = async || clients::send(cluster, number, any_other()).await;
-        eventually(cluster, &format!("take a write without node {away}"), writes).await?;
+        for _ in 0..REFUSALS {
+            let read = clients::read(cluster, requests::WHOLE_STORE[0], any_other());
+            if futures::join!(read, clients::send(cluster, number, any_other())) != (false, false) {
+                return Err(format!("the cluster went on without node {away}"));
+            }
+        }
+        let names_it = async || {
+            let confirm = async |node: Arc<Node>| node.log().read_commit().await;
+            let outcome = cluster.on(any_other(), 10 * SECOND, confirm).await;
+            outcome.is_err_and(|error| error.to_string().contains(&format!("node {away} (zone ")))
+        };
+        eventually(cluster, &format!("name node {away}"), names_it).await?;
         cluster.count(&format!("cold starts of {voter_count} voters with a zone's disks {disks}"), 1);
 
         sleep(random.duration(Duration::ZERO, 5 * SECOND)).await;
         world.heal();
         cluster.start(away);
+        let writes = async || clients::send(cluster, number, any_other()).await;
+        eventually(cluster, &format!("take a write with node {away} back"), writes).await?;
     }
     eventually(cluster, "become whole", &is_whole).await
 }

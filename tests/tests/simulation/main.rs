@@ -53,7 +53,7 @@ fn the_promises_hold_under_faults() {
 }
 
 #[test]
-fn a_cluster_starts_cold_without_one_voter() {
+fn a_cluster_that_starts_cold_without_one_voter_waits_for_it() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| cold_starts::run(world, seed).await))
             .map_err(|_| "it panicked".into())

@@ -30,10 +30,9 @@ no_attempt_check() {
 
 # A voter that finds a log on its disk trusts it, as in plain Raft.
 vote_on_restart() {
-    replace crates/log/src/voter/mod.rs 'abstention: Abstention::default(),' \
-        'abstention: if applied > 1 { Abstention::over() } else { Abstention::default() },'
+    replace crates/log/src/voter/mod.rs 'Abstention::new(' 'if applied > 1 { Abstention::over } else { Abstention::new }('
     replace crates/log/src/voter/abstention.rs 'impl Abstention {' \
-        'impl Abstention { pub fn over() -> Self { Self { stage: Stage::Over, ..Self::default() } }'
+        'impl Abstention { pub fn over(_: Position, _: &HardState, _: bool) -> Self { Self { stage: Stage::Over, ..Self::default() } }'
 }
 
 read_before_catching_up() {
@@ -76,7 +75,7 @@ found_on_an_empty_folder() {
 
 # Voters whose disks are unmounted count as if they had never held anything.
 trust_empty_folders() {
-    replace crates/log/src/voter/survey.rs 'if blank >= majority(voters.len()) &&' 'if false &&'
+    replace crates/log/src/voter/survey.rs '!allows_stand_ins(' 'false && !allows_stand_ins('
 }
 
 # A voter is known by its number alone, and a process that has been replaced goes on.

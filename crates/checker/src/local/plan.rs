@@ -68,12 +68,8 @@ pub enum Kind {
     ColdStart,
     /// One of six voters restarts while a zone is down.
     RestartInOutage,
-    /// Two zones restart without the third, and go on by `hexad cluster resume`.
-    Resume,
-    /// `hexad cluster resume` where it would drop commits that a running node has seen. Some node must be no voter.
-    UnsafeResume,
-    /// `lose-shard`, and then `hexad cluster resume` if that has stopped the log.
-    ResumeWithoutShard,
+    /// Two zones restart without the third.
+    RestartWithoutZone,
     /// `hexad cluster init` on nodes whose folders have been emptied.
     FoundAgain,
     /// The folders of another cluster that has the same name.
@@ -86,8 +82,8 @@ pub enum Kind {
     Flood,
     /// Frozen nodes are replaced at other addresses, and then wake on the far side of a partition.
     Replace,
-    /// Exactly half of six voters stop, and the others go on by `hexad cluster resume --confirm-stopped`.
-    ResumeHalf,
+    /// Exactly half of six voters stop.
+    LoseHalf,
     /// Two zones are lost for good, and a node of the third had been cut off.
     RecoverLagging,
     /// Each zone gets a second copy and gives it up again, both during storms.
@@ -123,10 +119,10 @@ const CHANGES: &str =
     "grow,split,stormy-split,stay-dead:node,stay-dead:leader,retire:leader,hogs,recover,empty-majority,storm";
 /// Restarts without a voter, and an operator's mistakes. It needs six voters.
 const OPERATIONS: &str = "cold-start:node,cold-start:leader,restart-in-outage:zone,restart-in-outage:leader-zone,\
-    resume:zone,resume:leader-zone,found-again:zone,namesake:zone,unreadable:leader,unreadable:zone,unreadable:all,\
-    unreadable:all,recover-damaged,flood:leader";
+    restart-without-zone:zone,restart-without-zone:leader-zone,found-again:zone,namesake:zone,unreadable:leader,\
+    unreadable:zone,unreadable:all,unreadable:all,recover-damaged,flood:leader";
 /// Voters that are replaced or left behind. It needs six voters.
-const TAKEOVERS: &str = "replace:leader,replace:zone,replace:leader-zone,resume-half:zone,resume-half:leader-zone,\
+const TAKEOVERS: &str = "replace:leader,replace:zone,replace:leader-zone,lose-half:zone,lose-half:leader-zone,\
     recover-lagging:node,recover-lagging:leader";
 /// Some of each, for clusters so large that all of them would take too long.
 const LARGE: &str = "kill:leader-zone,pause:node,pause:zone,cut:leader,cut:leader-zone,no-calls-in:zone,mute:node,\

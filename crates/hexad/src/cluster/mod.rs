@@ -5,7 +5,6 @@ mod folder;
 mod init;
 mod limits;
 mod pid_file;
-mod resume;
 mod retire;
 mod shards;
 mod status;
@@ -41,8 +40,6 @@ pub enum Command {
     },
     /// Move some nodes' data to the others, then stop them and take them out of the cluster for good
     Retire(retire::Args),
-    /// Go on without voters that the commit log is waiting for, if no node knows of a write that would be lost
-    Resume(resume::Args),
     /// List the shards, and the nodes that hold them
     Shards(crate::client::Endpoint),
     /// Split a shard in two while it serves, and wait until that is done
@@ -73,7 +70,6 @@ impl Command {
             Self::Up(args) => up::run(*args).await,
             Self::Init(endpoint) => init::run(&endpoint).await,
             Self::Status { dir, json } => status::print(&Folder::new(&dir)?, json).await,
-            Self::Resume(args) => resume::run(args).await,
             Self::Retire(args) => retire::run(args).await,
             Self::Shards(endpoint) => shards::list(&endpoint).await,
             Self::Split { shard, endpoint } => shards::split(&endpoint, shard).await,

@@ -80,8 +80,6 @@ pub(crate) struct Shared {
     pub is_folder_new: AtomicBool,
     /// See [`Log::keep_entries_after`].
     pub keep_entries_after: AtomicU64,
-    /// The voters that an operator has told this node's voter not to wait for.
-    pub waived: Mutex<Vec<NodeId>>,
     /// The latest leader that this node has heard of, and its term.
     leader: Mutex<Option<(NodeId, u64)>>,
     contact: Mutex<Contact>,
@@ -107,7 +105,6 @@ impl Log {
             clear_room: Mutex::default(),
             relays: Relays::default(),
             known_term: AtomicU64::new(0),
-            waived: Mutex::default(),
             leader: Mutex::default(),
             contact: Mutex::new(Contact::new()),
             reader: Reader::default(),
@@ -234,10 +231,6 @@ impl Log {
     /// The last that this node has heard of.
     pub fn leader(&self) -> Option<NodeId> {
         self.0.leader().map(|(leader, _)| leader)
-    }
-
-    pub(crate) fn shared(&self) -> &Shared {
-        &self.0
     }
 
     /// Why this node's voter cannot write to its disk, if it has one that cannot.

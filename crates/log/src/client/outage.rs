@@ -5,28 +5,23 @@ use std::collections::BTreeMap;
 use hexad_model::{NodeId, Placement};
 
 use crate::state::majority;
+use crate::voter::allows_stand_ins;
 
 pub(super) const NO_LEADER: &str = "the commit log has no leader that a majority confirms";
-
-/// What an operator must vouch for before half of the voters go on without the other half.
-pub const HALF_MISSING_ADVICE: &str = "The cluster cannot tell whether they are down or only out of reach, and if both \
-    halves go on, the writes of one are lost. With --confirm-stopped you vouch that those nodes are stopped, that they \
-    have not been resumed themselves, and that you will start them only while they can reach a node that went on and \
-    still has its disk";
 
 /// Where a voter stood when it was last asked to confirm a snapshot.
 pub(super) enum Standing {
     /// It did not answer, for this reason if one is known.
     Missing(Option<String>),
-    /// It has restarted, and has not yet heard from enough others. It may have found that commits are lost.
-    Surveying {
+    /// It has not caught up since it started. It may have found that commits are lost.
+    Restarted {
         problem: Option<String>,
     },
     InTerm(u64),
 }
 
-/// The body of a 503. `endpoint` is this node's URL, for the command that it may suggest.
-pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing>, endpoint: &str) -> String {
+/// The body of a 503.
+pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing>) -> String {
     let mut facts = Vec::new();
     let (mut missing, mut is_waiting, mut problem) = (Vec::new(), false, None);
     for (&voter, standing) in voters {
@@ -35,7 +30,7 @@ pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing
                 missing.push(voter);
                 reason.clone().unwrap_or_else(|| format!("node {voter} does not answer"))
             }
-            Standing::Surveying { problem: its_own } => {
+            Standing::Restarted { problem: its_own } => {
                 (is_waiting, problem) = (true, problem.or(its_own.as_ref()));
                 format!("node {voter} has restarted")
             }
@@ -70,16 +65,13 @@ pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing
             ". It waits for {machines}, where the only copy of an acknowledged write may be if another disk is \
              old or empty. "
         );
-        let mut flag = "";
-        if is_half {
-            text += &format!("They are half of the voters. {HALF_MISSING_ADVICE}. ");
-            flag = " --confirm-stopped";
-        }
-        text += &format!(
-            "To go on without what is down, and accept that risk, run `hexad cluster resume --endpoint \
-             {endpoint}{flag} --without {}`",
-            id_list(&missing)
-        );
+        text += match allows_stand_ins(placement, &missing) {
+            true => {
+                "Start what is down. Only for a disk that is gone for good, start an empty node in its place. "
+            }
+            false => "Start what is down. Empty nodes can take the place of some of them, but not of all. ",
+        };
+        text += "Or stop every node and run `hexad recover`, which drops the writes that only the absent folders hold";
     }
     text
 }
@@ -91,9 +83,4 @@ pub(crate) fn name_machines(placement: &Placement, nodes: &[NodeId]) -> String {
         None => format!("node {node}"),
     };
     nodes.iter().map(name).collect::<Vec<_>>().join(" and ")
-}
-
-/// As the command line takes them: "3,6".
-pub(crate) fn id_list(nodes: &[NodeId]) -> String {
-    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(",")
 }

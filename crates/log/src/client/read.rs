@@ -229,13 +229,13 @@ fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
     let standing = |voter: NodeId| match latest.get(&voter) {
         None => Standing::Missing(None),
         Some(Err(error)) => Standing::Missing(Some(error.to_string())),
-        Some(Ok(Err(Surveying { problem }))) => Standing::Surveying { problem: problem.clone() },
+        Some(Ok(Err(Surveying { problem }))) => Standing::Restarted { problem: problem.clone() },
+        Some(Ok(Ok(reply))) if !reply.is_voting => Standing::Restarted { problem: None },
         Some(Ok(Ok(reply))) => Standing::InTerm(reply.news.term),
     };
     let layout = shared.layouts.current();
     let voters = layout.placement.voters().map(|voter| (voter.id, standing(voter.id))).collect();
-    let endpoint = layout.placement.member(shared.env.node).map_or("URL", |me| &me.http);
-    let outage = outage::describe(&layout.placement, &voters, endpoint);
+    let outage = outage::describe(&layout.placement, &voters);
     *shared.reader.outage.lock() = Some(outage.clone());
     Error::Unavailable(outage)
 }

@@ -91,18 +91,6 @@ impl Sequencer {
         Some(self.finish(draft))
     }
 
-    /// Takes the vote from all of `nodes` at once, which is safe only once they have been shut out of the cluster.
-    pub fn dismiss_voters(&mut self, nodes: &[NodeId], time_ms: u64) -> Proposal {
-        let mut draft = self.draft(time_ms);
-        let layout = &self.state.layout;
-        let new = nodes.iter().fold((*layout.placement).clone(), |new, &node| with_vote(&new, node, false));
-        draft.effect.layout =
-            Some(LayoutChange::new(layout, draft.commit).with_placement(&layout.placement, &new));
-        // This only marks the entry as a change of voters. Who votes afterwards is read from the layout.
-        draft.voter_change = nodes.first().copied().map(VoterChange::Remove);
-        self.finish(draft)
-    }
-
     pub(super) fn start_hubs(&mut self, objects: &[Id], draft: &mut Draft) -> Verdict {
         let layout = &self.state.layout;
         if self.state.loads.are_hubs_pinned() || !layout.placement.splitting.is_empty() {

@@ -21,6 +21,8 @@ use crate::record::Counters;
 
 /// The commit at which a cluster is founded. It holds no quads.
 pub(crate) const FOUNDING_COMMIT: Commit = 1;
+/// The Raft term of that commit, in which nobody leads.
+pub(crate) const FOUNDING_TERM: u64 = 1;
 
 /// So 16,384 appends are remembered, or those of four minutes. The outcome of one sent again later is unknown.
 const REQUEST_GENERATIONS: usize = 4;

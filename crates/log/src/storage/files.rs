@@ -30,6 +30,8 @@ pub(crate) struct HardState {
     pub vote: u64,
     /// A commit that this log is known to have held before it was cut at a damaged entry.
     pub lost_through: Commit,
+    /// While its log ends before this, the voter only stands in for a disk that was lost.
+    pub stand_in_until: Position,
 }
 
 impl RaftSnapshot {

@@ -27,7 +27,7 @@ mod writer;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
+use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::Disk;
 use parking_lot::Mutex;
 use raft::prelude::{ConfState, Entry, Snapshot};
@@ -132,15 +132,6 @@ impl Store {
     pub fn term_of_entry(&self, index: Commit) -> Option<u64> {
         let tail = self.tail.lock();
         (tail.snapshot.index < index && index <= tail.last).then(|| tail.term(index))
-    }
-
-    /// The Raft terms of the entries that the log holds.
-    pub fn terms(&self) -> RaftTerms {
-        let (tail, mut terms) = (self.tail.lock(), RaftTerms::default());
-        for first in [&tail.snapshot].into_iter().chain(&tail.terms) {
-            terms.push(first.index, first.term);
-        }
-        terms
     }
 
     pub fn last(&self) -> Position {

@@ -6,27 +6,28 @@
 //! 1. It ignores Raft, until a [survey](super::survey) gives it a *floor*: a log position at least as new as
 //!    anything that it may have helped to commit, and a term at least as high as any that it promised.
 //! 2. It takes entries, but stands for nothing, and backs only a candidate whose log has reached the floor.
-//! 3. Its own synced log has reached the floor, and it is an ordinary voter.
+//! 3. Its own synced log has reached the floor, and it is *admitted*: an ordinary voter.
 //!
 //! The other voters, for their part, count only its latest [incarnation](crate::incarnation).
 
-use std::sync::atomic::Ordering;
-
 use hexad_model::{Commit, Error, NodeId, Result};
-use raft::prelude::{EntryType, Message, MessageType};
+use protobuf::Message as _;
+use raft::prelude::{ConfChange, ConfChangeType, EntryType, Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 
 use super::messages::SurveyReply;
 use super::{IN_FLIGHT_MAX, LEASE_TICKS, Voter};
 use crate::incarnation::{CrashVector, Incarnation};
-use crate::storage::{Position, node_id, raft_id};
+use crate::storage::{HardState, Job, Position, node_id, raft_id};
 
-/// A lone voter skips up to this many terms at each start.
-const SKIPPED_TERMS_MAX: u64 = 1 << 20;
+/// A voter that cannot rule out that every disk is old skips up to this many terms.
+const SKIPPED_TERMS_MAX: u64 = 1 << 32;
 
 #[derive(Default)]
 pub(super) struct Abstention {
     stage: Stage,
+    /// Whether the voter began on an empty folder, in place of one that may have voted, and has not been admitted since.
+    is_stand_in: bool,
     /// The incarnations whose votes and acknowledgements Raft holds.
     counted: CrashVector,
     /// The newest commit that a leader has announced.
@@ -43,6 +44,12 @@ enum Stage {
 }
 
 impl Abstention {
+    /// For a voter whose log ends at `last`.
+    pub fn new(last: Position, hard_state: &HardState, is_folder_new: bool) -> Self {
+        let is_stand_in = (last.index == 0 && is_folder_new) || last < hard_state.stand_in_until;
+        Self { is_stand_in, ..Self::default() }
+    }
+
     pub fn has_surveyed(&self) -> bool {
         self.stage != Stage::Surveying
     }
@@ -80,32 +87,35 @@ impl Voter {
     pub(super) fn answer_survey(&self) -> SurveyReply {
         let raft = &self.raw.raft;
         let unapplied = self.store.cached(self.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
-        let changes_voters = unapplied.iter().any(|it| it.get_entry_type() == EntryType::EntryConfChange);
+        let changes: Vec<_> =
+            unapplied.iter().filter(|it| it.get_entry_type() == EntryType::EntryConfChange).collect();
+        let parsed = changes.iter().filter_map(|entry| ConfChange::parse_from_bytes(&entry.data).ok());
+        let additions = parsed.filter(|change| change.change_type == ConfChangeType::AddNode);
         SurveyReply {
             term: raft.term,
             incarnations: self.shared.incarnations.vector(),
             last: self.last(),
-            terms: self.store.terms(),
             lost_through: self.hard_state.lost_through,
             lost_entry: Some(self.store.synced_at_start).filter(|&synced| synced > self.last()),
-            is_blank: self.last().index == 0 && self.shared.is_folder_new.load(Ordering::Relaxed),
+            is_stand_in: self.abstention.is_stand_in,
             is_abstaining: !self.abstention.is_over(),
             is_leader: self.is_leader(),
             hears_leader: self.is_leader()
                 || (raft.leader_id != INVALID_ID && raft.election_elapsed < LEASE_TICKS),
-            voters: (!changes_voters).then(|| self.raft_voters()),
+            voters: changes.is_empty().then(|| self.raft_voters()),
+            newcomers: additions.filter_map(|change| node_id(change.node_id)).collect(),
             layout_version: self.shared.layouts.current().version,
         }
     }
 
-    pub(super) fn accept_floor(&mut self, floor: Position, term: u64) {
+    pub(super) fn accept_floor(&mut self, floor: Position, term: u64, is_vouched_for: bool) {
         self.abstention.problem = None;
         match self.abstention.stage {
             Stage::Surveying => {
-                // Nothing keeps two copies of a lone voter's folder from going on separately. With terms of their
-                // own, their entries can at least be told apart when they meet.
-                let is_alone = self.shared.layouts.voters() == [self.shared.env.node];
-                let skipped = if is_alone { self.shared.env.random.below(SKIPPED_TERMS_MAX) } else { 0 };
+                // Old copies of every folder look like a restart, and would elect in the terms that the originals went
+                // on to use. With terms of their own, the entries of the two histories can be told apart when they meet.
+                let skipped =
+                    if is_vouched_for { 0 } else { self.shared.env.random.below(SKIPPED_TERMS_MAX) };
                 let raft = &mut self.raw.raft;
                 raft.become_follower(term.max(raft.term) + skipped, INVALID_ID);
                 // It may have voted in this term, so it does not vote in it again.
@@ -116,6 +126,16 @@ impl Voter {
             Stage::Below(earlier) => self.abstention.stage = Stage::Below(floor.min(earlier)),
             Stage::Over => {}
         }
+        if let (Stage::Below(floor), true) = (self.abstention.stage, self.abstention.is_stand_in) {
+            self.save_stand_in_until(floor);
+        }
+    }
+
+    /// The note reaches the disk before any entry that is taken after this.
+    fn save_stand_in_until(&mut self, floor: Position) {
+        if std::mem::replace(&mut self.hard_state.stand_in_until, floor) != floor {
+            self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() });
+        }
     }
 
     pub(super) fn end_abstention_if_due(&mut self) {
@@ -124,7 +144,8 @@ impl Voter {
         let synced = Position { term: log.term(log.persisted).unwrap_or(0), index: log.persisted };
         if synced >= floor {
             tracing::info!(term = self.raw.raft.term, last = self.last().index, "caught up; voting again");
-            self.abstention.stage = Stage::Over;
+            (self.abstention.stage, self.abstention.is_stand_in) = (Stage::Over, false);
+            self.save_stand_in_until(Position::default());
             if self.shared.layouts.voters() == [self.shared.env.node] {
                 // The removal of the last other voter is committed, even if no later entry came to say so.
                 let log = &mut self.raw.raft.raft_log;
@@ -144,7 +165,6 @@ impl Voter {
         let is_forked = newest > state.layout.version
             && self.abstention.is_over()
             && self.applied == self.last().index
-            && self.dismissed.is_empty()
             && self.raft_voters() == [self.shared.env.node];
         if !is_forked {
             return Ok(());

@@ -156,10 +156,7 @@ impl Voter {
         let Some(leader) = &mut self.leader else { return };
         let time_ms = leader.time_ms();
         let owes_entry = std::mem::take(&mut leader.owes_entry);
-        let change = match self.dismissed.is_empty() {
-            true => leader.sequencer.crown_heir(time_ms),
-            false => Some(leader.sequencer.dismiss_voters(&self.dismissed, time_ms)),
-        };
+        let change = leader.sequencer.crown_heir(time_ms);
         // To allow trimming up to commit 0 is to do nothing.
         if let Some(proposal) =
             change.or_else(|| owes_entry.then(|| leader.sequencer.allow_trimming(0, time_ms)))
@@ -178,7 +175,7 @@ impl Voter {
     /// Nothing is proposed while a change of voters is on its way. So whatever follows the change is committed by
     /// a majority of the new voters, which the [arithmetic of a restart](super::quorum) counts on.
     pub(super) fn is_changing_voters(&self) -> bool {
-        self.raw.raft.pending_conf_index > self.applied || !self.dismissed.is_empty()
+        self.raw.raft.pending_conf_index > self.applied
     }
 
     pub(super) fn append(&mut self, Request { append, filed, reply }: Request) {

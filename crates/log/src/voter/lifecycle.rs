@@ -21,12 +21,12 @@ use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
     Append, AppendReply, Canvass, DiskHealth, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal,
-    ReportDurable, Seen, Survey, SurveyReply, Surveying, Waiver,
+    ReportDurable, Seen, Survey, SurveyReply, Surveying,
 };
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
 use crate::incarnation::Incarnation;
-use crate::state::{FOUNDING_COMMIT, State, voters};
+use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State, voters};
 use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
@@ -65,7 +65,7 @@ async fn open(shared: &Shared, failed_starts: &mut usize) -> Result<Opened> {
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
-    let (mut failed_starts, mut dismissed) = (0, Vec::new());
+    let mut failed_starts = 0;
     loop {
         let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
         if !has_vote(&shared.layouts.current()) {
@@ -75,24 +75,19 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             discarded.await;
         }
         let (disk, config) = (shared.env.disk.clone(), shared.config.clone());
-        let result =
-            match run(&shared, opened.take(), std::mem::take(&mut dismissed), &mut failed_starts).await {
-                Stop::Found => {
-                    tracing::info!("founding the commit log");
-                    let position = Position { term: 1, index: FOUNDING_COMMIT };
-                    let snapshot = RaftSnapshot { position, state: State::founding(&config.founding) };
-                    shared.env.tasks.blocking(move || snapshot.write(&disk)).await
-                }
-                Stop::Dismissed => {
-                    tracing::info!("no longer a voter");
-                    Ok(())
-                }
-                Stop::Restart { without } => {
-                    dismissed = without;
-                    Ok(())
-                }
-                Stop::Failed(error) => Err(error),
-            };
+        let result = match run(&shared, opened.take(), &mut failed_starts).await {
+            Stop::Found => {
+                tracing::info!("founding the commit log");
+                let position = Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT };
+                let snapshot = RaftSnapshot { position, state: State::founding(&config.founding) };
+                shared.env.tasks.blocking(move || snapshot.write(&disk)).await
+            }
+            Stop::Dismissed => {
+                tracing::info!("no longer a voter");
+                Ok(())
+            }
+            Stop::Failed(error) => Err(error),
+        };
         match result {
             Ok(()) => {}
             Err(error @ Error::UnknownFormat(_)) => return shared.env.halt(error),
@@ -123,12 +118,7 @@ async fn discard_log(shared: &Shared) {
     }
 }
 
-async fn run(
-    shared: &Arc<Shared>,
-    opened: Option<Opened>,
-    dismissed: Vec<NodeId>,
-    failed_starts: &mut usize,
-) -> Stop {
+async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut usize) -> Stop {
     let opened = match opened {
         Some(opened) => Ok(opened),
         None => open(shared, failed_starts).await,
@@ -139,9 +129,6 @@ async fn run(
         Ok(voter) => voter,
         Err(error) => return Stop::Failed(error),
     };
-    // A waiver is for the restart that the operator saw, and not for a later one.
-    shared.waived.lock().clone_from(&dismissed);
-    voter.dismissed = dismissed;
     shared.incarnations.renew();
     *shared.voter.lock() = Some(voter.handle());
     let helpers = [
@@ -205,8 +192,6 @@ fn serve(shared: &Arc<Shared>) {
         std::future::ready(Ok(Seen { commit, term, layout_version: node.layouts.current().version }))
     });
     let node = shared.clone();
-    net.handle(move |_, Waiver(voters)| std::future::ready(pass(&node, Input::Waiver(voters))));
-    let node = shared.clone();
     net.handle(move |from, probe: Probe| answer_probe(node.clone(), from, probe));
     let node = shared.clone();
     net.handle(move |from, survey: Survey| answer_survey(node.clone(), from, survey));
@@ -264,7 +249,7 @@ async fn answer_survey(shared: Arc<Shared>, from: NodeId, survey: Survey) -> Res
     shared.incarnations.merge(&survey.incarnations)?;
     shared.incarnations.save(from).await;
     let (reply, answer) = oneshot::channel();
-    pass(&shared, Input::Survey { from, reply })?;
+    pass(&shared, Input::Survey(reply))?;
     answer.await.map_err(|_| shared.unreachable("its voter has stopped"))
 }
 
@@ -276,14 +261,15 @@ async fn answer_probe(
     if probe.awaits_lead {
         let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
     }
-    let View { news, leads, is_fresh, has_surveyed, problem, .. } = shared.voter()?.view.borrow().clone();
+    let View { news, leads, is_fresh, has_surveyed, is_voting, problem, .. } =
+        shared.voter()?.view.borrow().clone();
     if !has_surveyed {
         return Ok(Err(Surveying { problem }));
     }
     // After the view, so that they include every incarnation which had been told of a term as old as the view's.
     let incarnations = shared.incarnations.vector();
     let caller = shared.incarnations.note_caller(from, probe.caller);
-    Ok(Ok(ProbeReply { news, leads, is_fresh, incarnations, caller }))
+    Ok(Ok(ProbeReply { news, leads, is_fresh, is_voting, incarnations, caller }))
 }
 
 /// Counts a record from when it arrives until it is answered.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hexad_model::{Commit, NodeId, RaftTerms, ShardId};
+use hexad_model::{Commit, NodeId, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,8 @@ pub(crate) struct ProbeReply {
     pub leads: Option<Vec<NodeId>>,
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
+    /// Whether it has caught up since it started.
+    pub is_voting: bool,
     pub incarnations: CrashVector,
     /// The latest incarnation that it knows of the caller, which need not be a voter.
     pub caller: Incarnation,
@@ -170,23 +172,6 @@ pub(crate) struct Seen {
     pub layout_version: Commit,
 }
 
-impl Seen {
-    /// Whether a log that ends at `end` lacks a commit. It may be long enough, and yet be a deposed leader's.
-    pub fn is_beyond(self, end: Position) -> bool {
-        self.commit.max(self.layout_version) > end.index || self.term > end.term
-    }
-}
-
-/// Tells a voter that has restarted not to wait for these others.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Waiver(pub Vec<NodeId>);
-
-impl Message for Waiver {
-    const NAME: &'static str = "log.waiver";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    type Reply = ();
-}
-
 /// From a voter that has restarted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Survey {
@@ -199,19 +184,20 @@ pub(crate) struct Survey {
 pub(crate) struct SurveyReply {
     pub term: u64,
     pub last: Position,
-    /// The Raft terms of the entries that it holds.
-    pub terms: RaftTerms,
     pub lost_through: Commit,
     /// An entry that it had synced, and then lost to damage. It may or may not have been committed.
     pub lost_entry: Option<Position>,
-    /// Whether its folder is new and its log empty, so that it says nothing of what this voter once acknowledged.
-    pub is_blank: bool,
+    /// Whether it began on an empty folder and has not caught up, so that it says nothing of what this voter once
+    /// acknowledged.
+    pub is_stand_in: bool,
     pub is_abstaining: bool,
     pub is_leader: bool,
     /// Whether it leads, or has lately heard from a leader.
     pub hears_leader: bool,
     /// The voters according to its own log. `None` if that holds a change of voters that it has not applied.
     pub voters: Option<Vec<NodeId>>,
+    /// The nodes to which such changes give a vote.
+    pub newcomers: Vec<NodeId>,
     pub layout_version: Commit,
     pub incarnations: CrashVector,
 }

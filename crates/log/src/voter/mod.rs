@@ -9,7 +9,6 @@
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey`, `quorum` and `abstention` keep a voter whose disk may be old from harming a committed entry.
-//! - `waiver` lets an operator end a survey's wait for a missing voter.
 //!
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
@@ -25,9 +24,9 @@ mod replication;
 mod scrub;
 mod survey;
 mod trimming;
-mod waiver;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
@@ -42,10 +41,10 @@ use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
 use self::messages::{DiskHealth, News, SurveyReply};
+pub(crate) use self::quorum::allows_stand_ins;
 use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
-pub use self::waiver::Assessment;
 use crate::client::Shared;
 use crate::incarnation::Incarnation;
 use crate::state::{State, voters};
@@ -108,13 +107,8 @@ enum Input {
     Append(Request),
     Pin(NodeId, messages::Pin),
     Durable(NodeId, Vec<(ShardId, Commit)>),
-    Survey {
-        from: NodeId,
-        reply: oneshot::Sender<SurveyReply>,
-    },
+    Survey(oneshot::Sender<SurveyReply>),
     Surveyed(Finding),
-    /// An operator says not to wait for these voters.
-    Waiver(Vec<NodeId>),
     /// The job that the writer was given last is done, or has failed and is being retried.
     Synced(Result<()>),
     HardStateDamaged,
@@ -129,10 +123,6 @@ enum Stop {
     /// No voter has a log, and this one is to begin it.
     Found,
     Dismissed,
-    /// It is to start again at once, and not to count these voters.
-    Restart {
-        without: Vec<NodeId>,
-    },
     Failed(Error),
 }
 
@@ -148,8 +138,6 @@ struct Voter {
     abstention: Abstention,
     leader: Option<Leader>,
     removal: Removal,
-    /// Voters that Raft does not count, on an operator's word, although the layout still lists them.
-    dismissed: Vec<NodeId>,
     syncs: Syncs,
     is_short_of_room: bool,
     /// Moves the Raft snapshot forward.
@@ -190,7 +178,11 @@ impl Voter {
         removal.note(&store.cached(applied + 1, Commit::MAX, usize::MAX).unwrap_or_default());
         Ok(Self {
             removal,
-            dismissed: Vec::new(),
+            abstention: Abstention::new(
+                store.last(),
+                &hard_state,
+                shared.is_folder_new.load(Ordering::Relaxed),
+            ),
             syncs: Syncs::start(&shared, store.clone(), inputs.clone()),
             memory: shared.env.memory.empty(Pool::Log),
             shared,
@@ -199,7 +191,6 @@ impl Voter {
             state,
             applied,
             hard_state,
-            abstention: Abstention::default(),
             leader: None,
             is_short_of_room: false,
             trimming: None,
@@ -256,14 +247,11 @@ impl Voter {
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
-            // A dismissed voter is back, so a majority of all the voters may form, and only that may commit.
-            Input::Survey { from, .. } if self.dismissed.contains(&from) => {
-                return Err(Stop::Restart { without: Vec::new() });
-            }
-            Input::Waiver(voters) => self.take_waiver(voters)?,
-            Input::Survey { reply, .. } => drop(reply.send(self.answer_survey())),
+            Input::Survey(reply) => drop(reply.send(self.answer_survey())),
             Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),
-            Input::Surveyed(Finding::Floor { floor, term }) => self.accept_floor(floor, term),
+            Input::Surveyed(Finding::Floor { floor, term, is_vouched_for }) => {
+                self.accept_floor(floor, term, is_vouched_for)
+            }
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.problem = Some(problem),
             Input::Synced(result) => self.synced(result),
             Input::HardStateDamaged => {

@@ -1,108 +1,63 @@
 //! The quorum arithmetic of a restart: whose answers are enough to learn of every committed entry.
 //!
-//! A committed entry is on a majority of the voters. It can stay hidden from a [survey](super::survey) only if
-//! every voter of that majority is either missing or has lost it with its disk. So a survey is enough if
+//! A committed entry was synced by a majority, and a log that ends at or after the end of one which holds it holds it
+//! too. So it is enough that one voter which still has the entry answers a [survey](super::survey). A voter that has
+//! just started cannot tell whether its disk is an old copy, and nothing here guesses how many are. That leaves two
+//! cases:
 //!
-//! ```text
-//! missing voters + voters that may have lost data  <  majority
-//! ```
+//! - **Every voter answers.** Then so does any holder that is left.
+//! - **A majority answers, and each of them is admitted**, which means that its [abstention](super::abstention) is
+//!   over. One of them was in the entry's majority. That one has either run ever since, or has reached a floor of its
+//!   own, which covered the entry by the same argument.
 //!
-//! A voter that has been running since it caught up has lost nothing. One that has just started cannot tell
-//! whether its disk is an old copy. The log allows for two such disks, or for all of one zone's if those are
-//! more. Six voters, two in each zone, are the fewest that can then do without one: 1 + 2 < 4.
+//! A *stand-in* is an empty folder in a voter's place. It answers, and so declares that voter's disk lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use hexad_model::{Commit, NodeId, Placement};
+use hexad_model::{NodeId, Placement};
 
 use super::messages::SurveyReply;
-use crate::state::{FOUNDING_COMMIT, majority, voters_of};
+use crate::state::{majority, voters_of};
 use crate::storage::Position;
-
-/// The fewest disks that are allowed for as being old, however small the zones are.
-const OLD_DISKS_MIN: usize = 2;
 
 /// Why the newest log among some answers holds every committed entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Basis {
     AllVoters,
-    /// A leader has answered, and so has a majority that follows it.
-    Leader,
-    /// Every majority includes a voter that has answered and has not restarted.
-    RunningVoters,
-    /// Every majority includes more voters that have answered than may have an old disk.
-    EnoughDisks,
-    /// It may not, but an operator has [accepted that](super::waiver).
-    Waiver,
-}
-
-impl Basis {
-    /// Whether a missing voter may be the leader, and so may have a later log than any that answers.
-    pub fn may_lack_leader(self) -> bool {
-        matches!(self, Self::RunningVoters | Self::EnoughDisks | Self::Waiver)
-    }
+    AdmittedMajority,
 }
 
 /// Judges the `replies` of the voters of `placement`. `None` if they are not enough.
-///
-/// `is_waived` says that an operator has named every voter that is missing.
-pub(super) fn basis(
-    placement: &Placement,
-    replies: &BTreeMap<NodeId, SurveyReply>,
-    is_waived: bool,
-) -> Option<Basis> {
-    let may_hide_resumption = may_hide_resumption(placement, replies);
-    let replies: &[SurveyReply] = &replies.values().cloned().collect::<Vec<_>>();
+pub(super) fn basis(placement: &Placement, replies: &BTreeMap<NodeId, SurveyReply>) -> Option<Basis> {
     let voters = voters_of(placement);
-    let (missing, majority) = (voters.len().saturating_sub(replies.len()), majority(voters.len()));
-    if missing == 0 {
+    if voters.iter().all(|voter| replies.contains_key(voter)) {
         return Some(Basis::AllVoters);
     }
     if has_confirmed_leader(replies, voters.len()) {
-        return Some(Basis::Leader);
+        return Some(Basis::AdmittedMajority);
     }
     // A leader that works will answer, and one without a majority soon steps down by itself.
-    if replies.iter().any(|reply| reply.hears_leader) {
+    if replies.values().any(|reply| reply.hears_leader) {
         return None;
     }
-    if is_waived {
-        return Some(Basis::Waiver);
-    }
-    if replies.len() < majority || may_hide_resumption {
-        return None;
-    }
-    // The count below is only about these voters. Around a change, entries are committed by a majority of others.
-    let newest = replies.iter().map(|reply| reply.last).max()?;
-    if !replies.iter().any(|reply| reply.last == newest && reply.voters.as_ref() == Some(&voters)) {
-        return None;
-    }
-
-    let restarted = || replies.iter().filter(|reply| reply.is_abstaining);
-    if missing + restarted().count() < majority {
-        return Some(Basis::RunningVoters);
-    }
-    let in_zone = |zone: &str| placement.voters().filter(|voter| voter.zone == zone).count();
-    let largest_zone = placement.voters().map(|voter| in_zone(&voter.zone)).max()?;
-    let known_losses = restarted().filter(|it| it.last.index == 0 || it.last.index < it.lost_through).count();
-    let may_have_lost_data = known_losses.max(largest_zone).max(OLD_DISKS_MIN);
-    (missing + may_have_lost_data < majority).then_some(Basis::EnoughDisks)
+    // The count is only about these voters. Around a change, entries are committed by a majority of others.
+    let newest = replies.values().map(|reply| reply.last).max()?;
+    let has_same_voters =
+        |reply: &SurveyReply| reply.last == newest && reply.voters.as_ref() == Some(&voters);
+    (replies.values().any(has_same_voters) && has_admitted_majority(replies, voters.len()))
+        .then_some(Basis::AdmittedMajority)
 }
 
-/// Whether the voters that are missing or empty may have gone on by themselves, as half of the voters can with a
-/// [waiver](super::waiver). The empty ones would have forgotten it, and would help the rest to a second history.
-///
-/// The log must ride out one zone that is down while another is empty. That looks the same, so it is not counted.
-fn may_hide_resumption(placement: &Placement, replies: &BTreeMap<NodeId, SurveyReply>) -> bool {
-    let (mut missing_zones, mut empty_zones, mut count) = (BTreeSet::new(), BTreeSet::new(), 0);
-    for voter in placement.voters() {
-        match replies.get(&voter.id) {
-            None => missing_zones.insert(&voter.zone),
-            Some(reply) if reply.last.index == 0 => empty_zones.insert(&voter.zone),
-            Some(_) => continue,
-        };
-        count += 1;
-    }
-    count * 2 >= placement.voters().count() && (missing_zones.len() > 1 || empty_zones.len() > 1)
+/// Whether most of the `voters` have answered and are admitted. The one that asks never is.
+pub(super) fn has_admitted_majority(replies: &BTreeMap<NodeId, SurveyReply>, voters: usize) -> bool {
+    replies.values().filter(|reply| !reply.is_abstaining).count() >= majority(voters)
+}
+
+/// Whether a leader has answered, and so has an admitted majority that is in its term.
+pub(super) fn has_confirmed_leader(replies: &BTreeMap<NodeId, SurveyReply>, voters: usize) -> bool {
+    let term = replies.values().map(|reply| reply.term).max();
+    let backers = || replies.values().filter(|reply| !reply.is_abstaining && Some(reply.term) == term);
+    backers().any(|reply| reply.is_leader) && backers().count() >= majority(voters)
 }
 
 /// Whether an entry after `newest`, which some voter has lost to damage, may have been committed.
@@ -110,34 +65,24 @@ fn may_hide_resumption(placement: &Placement, replies: &BTreeMap<NodeId, SurveyR
 /// It was not if too many voters have sound logs without it, as when a deposed leader alone had it. This is the rule
 /// of protocol-aware recovery (Alagappan and others, FAST 2018).
 pub(super) fn may_have_lost_a_commit(
-    replies: &[SurveyReply],
+    replies: &BTreeMap<NodeId, SurveyReply>,
     newest: Position,
-    missing: usize,
     voters: usize,
 ) -> bool {
     let has_lost_it = |reply: &SurveyReply| reply.lost_entry.is_some_and(|lost| lost > newest);
-    let may_have_had_it = replies.iter().filter(|reply| has_lost_it(reply) || reply.last.index == 0).count();
-    replies.iter().any(has_lost_it) && missing + may_have_had_it >= majority(voters)
+    let may_have_had_it =
+        |reply: &&SurveyReply| has_lost_it(reply) || reply.is_stand_in || reply.last.index == 0;
+    let missing = voters.saturating_sub(replies.len());
+    replies.values().any(has_lost_it)
+        && missing + replies.values().filter(may_have_had_it).count() >= majority(voters)
 }
 
-/// Why the log may not go on from `replies`, if most of the voters have empty folders although `known_commit` was made.
-pub(super) fn too_many_empty_folders(
-    replies: &[SurveyReply],
-    known_commit: Commit,
-    voters: usize,
-) -> Option<String> {
-    let blank = replies.iter().filter(|reply| reply.is_blank).count();
-    (blank >= majority(voters) && known_commit > FOUNDING_COMMIT).then(|| {
-        format!(
-            "{blank} of the {voters} voters have started on empty folders, and their own may hold commits that the \
-             others lack. If those disks are only unmounted, put them back; if they are gone for good, stop \
-             every node and run `hexad recover`"
-        )
-    })
-}
-
-pub(super) fn has_confirmed_leader(replies: &[SurveyReply], voters: usize) -> bool {
-    let term = replies.iter().map(|reply| reply.term).max();
-    let backers = || replies.iter().filter(|reply| !reply.is_abstaining && Some(reply.term) == term);
-    backers().any(|reply| reply.is_leader) && backers().count() >= majority(voters)
+/// Whether the log may go on with empty folders in place of the voters `emptied`.
+///
+/// A majority may have committed without the rest. And if half may be replaced, then so may the other half, and each
+/// makes a history of its own. The disks of one zone must be replaceable all the same.
+pub(crate) fn allows_stand_ins(placement: &Placement, emptied: &[NodeId]) -> bool {
+    let voters = placement.voters().count();
+    let is_one_zone = emptied.windows(2).all(|pair| placement.zone_of(pair[0]) == placement.zone_of(pair[1]));
+    emptied.len() * 2 < voters || (emptied.len() * 2 == voters && is_one_zone)
 }

@@ -147,7 +147,6 @@ impl Voter {
     /// Does all that Raft has to be done, short of waiting.
     pub(super) fn advance(&mut self) -> Result<()> {
         loop {
-            self.discount_dismissed()?;
             self.end_abstention_if_due();
             self.check_is_not_forked()?;
             self.follow_role()?;

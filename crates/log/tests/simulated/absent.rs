@@ -1,8 +1,9 @@
 //! Restarts in which a voter stays away. Voters `z` and `z + 3` are zone `z`'s.
 
-use hexad_model::NodeId;
+use hexad_log::Record;
+use hexad_model::{Error, NodeId};
 use hexad_runtime::sim::{self, DiskImage, World};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, SECOND, assert_only_errors, insert, quad};
 
@@ -27,10 +28,35 @@ async fn restart_all_but(cluster: &mut Cluster, away: &[NodeId]) {
     }
 }
 
+/// For `seconds`, every read and write at `node` must be refused with an error that names the `missing` machines.
+async fn assert_waits(cluster: &Cluster, node: NodeId, missing: &[NodeId], seconds: u32) {
+    let until = Instant::now() + seconds * SECOND;
+    while Instant::now() < until {
+        let (read, write) =
+            tokio::join!(cluster.log(node).read_commit(), cluster.append(node, Record::Write(insert(99))));
+        for outcome in [read.map(drop), write.map(drop)] {
+            let Err(Error::Unavailable(reason)) = outcome else { panic!("not refused: {outcome:?}") };
+            assert!(missing.iter().all(|it| reason.contains(&format!("node {it} (zone "))), "{reason}");
+            assert!(reason.contains("`hexad recover`"), "{reason}");
+        }
+    }
+}
+
+/// Starts the `absent` nodes. The log must then come back unaided, with exactly these writes.
+async fn assert_comes_back(cluster: &mut Cluster, absent: &[NodeId], writes: &[u64]) {
+    for &node in absent {
+        cluster.restart(node).await;
+    }
+    cluster.settle().await;
+    for node in cluster.ids() {
+        assert_eq!(cluster.inserted(node).await, Vec::from_iter(writes.iter().copied().map(quad)));
+    }
+}
+
 /// Every voter that can stay away, with every zone that can lose its disks. Those that lag are chosen so that as
 /// few copies of the last write are left as can be: often only one.
 #[test]
-fn six_voters_start_without_one_while_a_zone_is_old_or_empty() {
+fn six_voters_wait_for_one_while_a_zone_is_old_or_empty() {
     for seed in sim::seeds(0..54) {
         sim::run(seed, async |world| {
             let (away, zone, disks) = (seed as NodeId % 6, seed as NodeId / 6 % 3, seed / 18 % 3);
@@ -45,12 +71,9 @@ fn six_voters_start_without_one_while_a_zone_is_old_or_empty() {
                 }
             }
             restart_all_but(&mut cluster, &[away]).await;
-            cluster.settle().await;
+            assert_waits(&cluster, sound[0], &[away], 60).await;
+            assert_comes_back(&mut cluster, &[away], &[1, 2]).await;
             cluster.write(sound[0], insert(3)).await;
-            assert_eq!(cluster.inserted(sound[1]).await, [1, 2, 3].map(quad), "seed {seed}");
-
-            cluster.restart(away).await;
-            cluster.settle().await;
             assert_eq!(cluster.inserted(away).await, [1, 2, 3].map(quad), "seed {seed}");
         });
     }
@@ -58,8 +81,10 @@ fn six_voters_start_without_one_while_a_zone_is_old_or_empty() {
 
 #[test]
 fn six_voters_wait_if_those_that_are_away_may_hold_the_last_copy() {
-    // A zone is away and another is old; or one voter is away and three disks are plainly empty.
-    for (away, old, empty) in [(&[0, 3][..], &[1, 4][..], &[][..]), (&[0], &[], &[1, 3, 4])] {
+    // A zone is away and another is old; or one voter is away and three disks are plainly empty, or are old.
+    for (away, old, empty) in
+        [(&[0, 3][..], &[1, 4][..], &[][..]), (&[0], &[], &[1, 3, 4]), (&[0], &[1, 3, 4], &[])]
+    {
         sim::run(1, async |world| {
             let (mut cluster, images) = write_twice_and_cut_power(world, [2, 5]).await;
             old.iter().for_each(|&node| cluster.world.disk(node).restore(&images[node as usize]));
@@ -76,21 +101,61 @@ fn six_voters_wait_if_those_that_are_away_may_hold_the_last_copy() {
     }
 }
 
+/// The fourth holder answers their surveys, and is gone before it has been elected and has sent them the write.
 #[test]
-fn of_six_voters_one_can_restart_empty_while_a_zone_is_down() {
-    for seed in 0..12 {
+fn restarted_voters_do_not_lower_their_floor_while_the_voter_that_set_it_is_away() {
+    for seed in sim::seeds(0..4) {
+        sim::run(seed, async |world| {
+            let (mut cluster, images) = write_twice_and_cut_power(world, [2, 5]).await;
+            [1, 3, 4].into_iter().for_each(|node| cluster.world.disk(node).restore(&images[node as usize]));
+            restart_all_but(&mut cluster, &[]).await;
+            sleep(SECOND * 4 / 10).await;
+            cluster.world.crash(0);
+            assert_waits(&cluster, 1, &[0], 20).await;
+            assert_comes_back(&mut cluster, &[0], &[1, 2]).await;
+        });
+    }
+}
+
+/// The three that run may be processes that have been replaced, which only the fourth could have told them.
+#[test]
+fn of_six_voters_one_that_restarts_waits_for_a_zone_that_is_down_but_not_for_one_voter() {
+    for (seed, down_count) in (0..12).flat_map(|seed| [(seed, 2), (seed, 1)]) {
         sim::run(seed, async |world| {
             let mut cluster = Cluster::start(world, 6, 6).await;
             let (zone, restarted) = (seed as NodeId % 3, (seed as NodeId + 1) % 3 + seed as NodeId / 6 * 3);
-            [zone, zone + 3].into_iter().for_each(|node| cluster.world.kill(node));
+            let down = &[zone, zone + 3][..down_count];
+            down.iter().for_each(|&node| cluster.world.kill(node));
             cluster.write(restarted, insert(1)).await;
             cluster.world.kill(restarted);
             cluster.world.disk(restarted).wipe();
             cluster.restart(restarted).await;
+            if down_count == 2 {
+                assert_waits(&cluster, restarted, down, 10).await;
+                assert_comes_back(&mut cluster, down, &[1]).await;
+            }
             cluster.write(restarted, insert(2)).await;
             assert_eq!(cluster.inserted(restarted).await, [1, 2].map(quad));
         });
     }
+}
+
+/// Until the change is known to be committed, the other three do not count the fourth. It may have helped to commit.
+#[test]
+fn voters_wait_for_a_node_that_was_being_given_a_vote_but_not_for_its_log() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 3).await;
+        let (leader, followers) = (cluster.leader(), crate::cluster::followers(&cluster));
+        cluster.write(leader, insert(1)).await;
+        let record = crate::cluster::change_of_votes(cluster.log(leader), &[(3, true)]).await.unwrap();
+        sleep(SECOND).await;
+        followers.into_iter().for_each(|node| cluster.world.crash(node));
+        assert!(cluster.log(leader).append(record, Instant::now() + SECOND / 10).await.is_err());
+        (0..6).for_each(|node| cluster.world.crash(node));
+        restart_all_but(&mut cluster, &[3]).await;
+        assert_waits(&cluster, leader, &[3], 10).await;
+        assert_comes_back(&mut cluster, &[3], &[1]).await;
+    });
 }
 
 /// Between the two halves of a swap there are five voters, and a write is on as few as three.
@@ -107,7 +172,7 @@ fn voters_whose_log_ends_in_a_change_of_voters_do_not_count_on_the_old_majority(
         [old, also_old].into_iter().for_each(|node| cluster.world.disk(node).fail_syncs(true));
         let record = crate::cluster::change_of_votes(cluster.log(away), &[(leaving, false)]).await.unwrap();
         [leaving, laggard].into_iter().for_each(|node| cluster.world.crash(node));
-        let deadline = tokio::time::Instant::now() + SECOND / 10;
+        let deadline = Instant::now() + SECOND / 10;
         assert!(cluster.log(away).append(record, deadline).await.is_err());
         cluster.world.crash(witness);
         [old, also_old].into_iter().for_each(|node| cluster.world.disk(node).fail_syncs(false));
@@ -123,23 +188,44 @@ fn voters_whose_log_ends_in_a_change_of_voters_do_not_count_on_the_old_majority(
     });
 }
 
-/// More is lost here than six voters allow for, and none of those that run can tell.
+/// Commits three writes on four of six voters, and cuts the power. Gives the disks as they were before the writes.
+async fn write_on_four_and_cut_power(cluster: &Cluster) -> Vec<DiskImage> {
+    sleep(SECOND).await;
+    let images = (0..6).map(|node| cluster.world.disk(node).image()).collect();
+    [2, 5].into_iter().for_each(|node| cluster.world.isolate(node));
+    for number in 0..3 {
+        cluster.write(0, insert(number)).await;
+    }
+    (0..6).for_each(|node| cluster.world.crash(node));
+    cluster.world.heal();
+    images
+}
+
+#[test]
+fn voters_wait_for_the_one_whose_commits_they_would_go_on_without() {
+    sim::run(1, async |world| {
+        let mut cluster = Cluster::start(world, 6, 6).await;
+        let images = write_on_four_and_cut_power(&cluster).await;
+        [1, 3, 4].into_iter().for_each(|node| cluster.world.disk(node).restore(&images[node as usize]));
+        restart_all_but(&mut cluster, &[0]).await;
+        assert_waits(&cluster, 1, &[0], 60).await;
+        assert_comes_back(&mut cluster, &[0], &[0, 1, 2]).await;
+    });
+}
+
+/// Every disk that had the writes is old, so none of those that run can tell. Then one newer disk is put back.
 #[test]
 fn a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them() {
     sim::run(1, async |world| {
         let mut cluster = Cluster::start(world, 6, 6).await;
-        sleep(SECOND).await;
-        let images = [1, 3, 4].map(|node| (node, cluster.world.disk(node).image()));
-        [2, 5].into_iter().for_each(|node| cluster.world.isolate(node));
-        for number in 0..3 {
-            cluster.write(0, insert(number)).await;
-        }
-        (0..6).for_each(|node| cluster.world.crash(node));
-        cluster.world.heal();
-        images.iter().for_each(|(node, image)| cluster.world.disk(*node).restore(image));
-        restart_all_but(&mut cluster, &[0]).await;
+        let images = write_on_four_and_cut_power(&cluster).await;
+        let newer = cluster.world.disk(0).image();
+        [0, 1, 3, 4].into_iter().for_each(|node| cluster.world.disk(node).restore(&images[node as usize]));
+        restart_all_but(&mut cluster, &[]).await;
         cluster.settle().await;
 
+        cluster.world.crash(0);
+        cluster.world.disk(0).restore(&newer);
         let bytes = cluster.world.disk(0).used_bytes();
         cluster.restart(0).await;
         let reason = tokio::time::timeout(10 * SECOND, cluster.nodes[&0].0.halted()).await.unwrap();
@@ -150,14 +236,14 @@ fn a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them() {
 }
 
 #[test]
-fn a_waiver_is_refused_if_the_only_log_left_is_long_but_a_deposed_leaders() {
+fn an_empty_stand_in_does_not_end_the_wait_if_the_only_log_left_is_long_but_a_deposed_leaders() {
     sim::run(1, async |world| {
         let mut cluster = Cluster::start(world, 6, 3).await;
         sleep(SECOND).await;
         let (deposed, [away, old]) = (cluster.leader(), crate::cluster::followers(&cluster));
         let image = cluster.world.disk(old).image();
         cluster.world.isolate(deposed);
-        let unanswered = (10..30).map(|it| cluster.append(deposed, hexad_log::Record::Write(insert(it))));
+        let unanswered = (10..30).map(|it| cluster.append(deposed, Record::Write(insert(it))));
         futures::future::join_all(unanswered).await;
         cluster.write(3, insert(1)).await;
 
@@ -166,7 +252,13 @@ fn a_waiver_is_refused_if_the_only_log_left_is_long_but_a_deposed_leaders() {
         cluster.world.heal();
         cluster.restart(old).await;
         sleep(3 * SECOND).await;
-        let refusal = cluster.log(deposed).assess_waiver(&[away]).await.unwrap_err();
-        assert!(refusal.to_string().contains("writes would be lost"), "{refusal}");
+        let disk = cluster.world.disk(away).image();
+        cluster.world.disk(away).wipe();
+        cluster.restart(away).await;
+        assert_waits(&cluster, deposed, &[], 20).await;
+
+        cluster.world.crash(away);
+        cluster.world.disk(away).restore(&disk);
+        assert_comes_back(&mut cluster, &[away], &[1]).await;
     });
 }

@@ -66,28 +66,23 @@ impl Call for GetLayout {
     }
 }
 
-/// One sequence of commits. A recovery or a resumption begins another, in which the same commit numbers, load ids
+/// One sequence of commits. A recovery begins another, in which the same commit numbers, load ids
 /// and term ids may mean something else. So a client must not carry what it learned in one history into the next.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct History {
     epoch: Epoch,
-    /// The digest of the resumptions in force.
-    resumptions: u128,
 }
 
 impl History {
     /// The history that `node` is in now.
     pub fn of(node: &Node) -> Self {
-        Self { epoch: node.identity().epoch, resumptions: node.env().net.resumptions() }
+        Self { epoch: node.identity().epoch }
     }
 }
 
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.resumptions {
-            0 => write!(f, "{}", self.epoch),
-            digest => write!(f, "{}, resumed as {digest:032x}", self.epoch),
-        }
+        self.epoch.fmt(f)
     }
 }
 

@@ -48,8 +48,6 @@ pub(super) enum Presence {
         commit: Commit,
         /// `None` while it is starting.
         layout_version: Option<Commit>,
-        /// The digest of the resumptions that it has in force.
-        resumptions: u128,
     },
 }
 
@@ -205,7 +203,6 @@ impl Bootstrap {
             epoch: identity.epoch,
             commit: commit.max(layout_version.unwrap_or(0)),
             layout_version,
-            resumptions: self.env().net.resumptions(),
         }
     }
 

@@ -9,7 +9,6 @@
 //! - `access` keeps a node's file from changing who may use the cluster by accident.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
 //! - `founding` is `hexad cluster init`.
-//! - `resumption` is `hexad cluster resume`, and the return of a node that it went on without.
 //! - `survivors` holds a recovered folder back until the recovery has reached every machine.
 //! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
 //! - [`Bootstrap`] takes a process through these steps to a running [`Node`].
@@ -18,7 +17,6 @@ mod access;
 mod discovery;
 mod founding;
 mod identity;
-mod resumption;
 mod supervision;
 mod survivors;
 
@@ -35,8 +33,6 @@ use self::discovery::{AskAddress, AskFounding, AskPresence, Census};
 use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
 pub use self::identity::{Founding, Identity};
-pub(crate) use self::resumption::{FILE as RESUMPTIONS_FILE, Resumption, read as read_resumptions};
-pub use self::resumption::{ResumeOptions, Resumed};
 use crate::{Node, NodeConfig};
 
 /// A node's process from its first moment, when it may not yet belong to any cluster.
@@ -59,9 +55,6 @@ struct Shared {
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
     expulsion: SetOnce<Error>,
-    /// As they are on the disk.
-    resumptions: Mutex<Vec<Resumption>>,
-    has_missed_resumption: OnceLock<()>,
 }
 
 impl Bootstrap {
@@ -81,8 +74,6 @@ impl Bootstrap {
             log: OnceLock::new(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
-            resumptions: Mutex::default(),
-            has_missed_resumption: OnceLock::new(),
         }))
     }
 
@@ -105,7 +96,6 @@ impl Bootstrap {
             self.wait_for_survivors(identity.epoch, &survivors).await;
             self.adopt(identity);
         }
-        self.load_resumptions().await?;
         // Not before the folder has been read: a node must never say that it is empty when it is not.
         self.answer_peers();
         let mut identity = self.join().await.clone();
@@ -114,9 +104,7 @@ impl Bootstrap {
         }
         let saved = env.retry_io(hexad_log::saved_layout).await?;
         config.access.check_against(identity.access_policy(saved.as_deref()))?;
-        let mut census = self.check_against_peers(&identity, saved.as_deref()).await?;
-        let missed = self.missed_resumptions(identity.epoch, &mut census).await?;
-        self.catch_up_on(&missed, &mut identity).await?;
+        let census = self.check_against_peers(&identity, saved.as_deref()).await?;
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
         self.check_is_not_running(identity.epoch, &census).await?;
 

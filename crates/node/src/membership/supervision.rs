@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_model::{Error, Result};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::discovery::Census;
 use super::{Bootstrap, Identity};
@@ -79,22 +79,16 @@ impl Bootstrap {
         }
     }
 
-    /// Asks the seeds whenever they may know more than the log: when it is out of reach or does not list them all, and
-    /// when a peer says that one of the two has missed a resumption.
+    /// Asks the seeds whenever they may know more than the log: when it is out of reach or does not list them all.
     /// Returns only if they show that this node holds another history than the cluster's.
     async fn watch_seeds(&self, node: &Node) -> Result<Infallible> {
         loop {
-            // The first pause is always taken, so that a stream of refusals does not flood the seeds.
-            let pause = self.discovery_pause();
-            sleep(pause).await;
-            let refusal = self.env().net.refused_for_resumptions();
-            let was_refused = timeout(pause * (PAUSES_PER_CENSUS - 1), refusal).await.is_ok();
+            sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
             let layout = node.log().layout();
             let lists_all = self.other_seeds().iter().all(|&seed| layout.placement.member(seed).is_some());
-            if was_refused || !lists_all || !node.log().status().is_in_touch {
-                let mut census = Census::of_sample(self).await;
+            if !lists_all || !node.log().status().is_in_touch {
+                let census = Census::of_sample(self).await;
                 self.check_belongs(node.identity(), &census).await?;
-                self.check_resumptions(node.identity().epoch, &mut census).await?;
                 census.tell_layouts(node);
             }
         }

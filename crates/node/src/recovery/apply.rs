@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::holders::Holder;
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::{IDENTITY_COPY_FILE, IDENTITY_FILE, RESUMPTIONS_FILE};
+use crate::membership::{IDENTITY_COPY_FILE, IDENTITY_FILE};
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
@@ -228,9 +228,7 @@ impl Plan {
 fn keep_original(disk: &Disk) -> Result<String> {
     let unfinished = format!("{WORK_FOLDER}/original");
     disk.create_dir(&unfinished)?;
-    for name in
-        REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE, IDENTITY_COPY_FILE, RESUMPTIONS_FILE])
-    {
+    for name in REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE, IDENTITY_COPY_FILE]) {
         if disk.exists(name)? {
             disk.hard_link_all(name, format!("{unfinished}/{name}"))?;
         }

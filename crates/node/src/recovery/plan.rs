@@ -76,21 +76,8 @@ impl Plan {
         // A folder stays stopped while its epoch is lower than one that it has met.
         epoch.number =
             reports.iter().filter_map(|it| Some(it.superseded_by?.number)).fold(epoch.number, u32::max);
-        let old_epoch = reports[0].identity.epoch;
         let founding = Layout::new(FOUNDING_VERSION, reports[0].identity.founding.placement()?);
-        let as_written = by_node(reports)?;
-        let (mut reports, mut doubts) = (as_written.clone(), Vec::new());
-        let resumptions = as_written.values().flat_map(|report| report.resumptions.iter().flatten());
-        for resumption in resumptions.filter(|it| it.is_in_force && it.epoch == old_epoch) {
-            for (node, report) in &mut reports {
-                if report.leave_out_dropped(resumption) {
-                    doubts.push(format!(
-                        "node {node}: the cluster was resumed without it from commit {}, so its later commits are not used",
-                        resumption.last_commit
-                    ));
-                }
-            }
-        }
+        let (reports, mut doubts) = (by_node(reports)?, Vec::new());
         let histories = committed_histories(reports.values())?;
         let logs = reports.iter().filter_map(|(&node, report)| {
             let entries = report.log.entries.as_ref()?;
@@ -146,7 +133,7 @@ impl Plan {
             report.staged.iter().map(|file| file.0).filter(|&load| load <= commit).collect()
         };
         let kept_loads = reports.iter().map(|(&node, report)| (node, loads_of(report))).collect();
-        Ok(Self { commit, newest_seen, doubts, epoch, reports: as_written, holders, kept_loads, restart })
+        Ok(Self { commit, newest_seen, doubts, epoch, reports, holders, kept_loads, restart })
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.

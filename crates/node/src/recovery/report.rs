@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
 use crate::Identity;
-use crate::membership::{Resumption, read_resumptions};
 use crate::replicas::folders::{self, Folder};
 
 /// What one folder holds.
@@ -29,37 +28,12 @@ pub struct Report {
     pub(super) damage: Vec<String>,
     /// The staged files of bulk loads that pass every check.
     pub(super) staged: Vec<(LoadId, ShardId, String)>,
-    /// The resumptions that the folder has taken part in or caught up on. `None` if that record is damaged.
-    pub(super) resumptions: Option<Vec<Resumption>>,
 }
 
 impl Report {
     /// Whether two reports found the same in a folder, as they do unless its node has run in between.
     pub fn is_same_as(&self, other: &Self) -> bool {
         *self == Self { nonce: self.nonce, ..other.clone() }
-    }
-
-    /// Leaves out what `resumption` dropped, if this folder missed it. Returns whether there was anything.
-    ///
-    /// The cluster has used those commit numbers again, perhaps in the same Raft term, so nothing else tells them apart.
-    pub(super) fn leave_out_dropped(&mut self, resumption: &Resumption) -> bool {
-        if self.resumptions.as_ref().is_none_or(|own| own.iter().any(|it| it.id == resumption.id)) {
-            return false;
-        }
-        let store_count = self.stores.len();
-        self.stores.retain(|store| resumption.keeps(&store.lineage.terms, store.durable));
-        for (_, lineage) in &mut self.damaged_stores {
-            lineage.take_if(|(lineage, durable)| !resumption.keeps(&lineage.terms, *durable));
-        }
-        let log = self
-            .log
-            .entries
-            .take_if(|log| (log.terms.term_at(log.last).unwrap_or(0), log.last) > resumption.last_entry);
-        self.staged.retain(|&(load, ..)| load <= resumption.last_commit);
-        self.log.layouts.retain(|layout| layout.version <= resumption.last_commit);
-        self.log.known_committed = self.log.known_committed.min(resumption.last_commit);
-        self.identity.known_commit = self.identity.known_commit.min(resumption.last_commit);
-        log.is_some() || self.stores.len() < store_count
     }
 }
 
@@ -106,13 +80,6 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
     }
     let later = identity.superseded_by(root)?;
     damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
-    let resumptions = match read_resumptions(&env.disk) {
-        Err(error @ Error::Corrupt(_)) => {
-            damage.push(error.to_string());
-            None
-        }
-        read => Some(read?),
-    };
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
     Ok(Some(Report {
         identity,
@@ -123,7 +90,6 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
         damaged_stores,
         damage,
         staged,
-        resumptions,
     }))
 }
 

@@ -6,6 +6,7 @@
 //!
 //! `HEXAD_SEEDS=0..100` runs each test with those seeds, and `HEXAD_SEEDS=7` replays one.
 
+mod absent;
 mod audit;
 mod confined;
 mod failover;
@@ -16,7 +17,6 @@ mod moves;
 mod recovery;
 mod repair;
 mod replaced;
-mod resume;
 mod traffic;
 mod unreadable;
 mod writes;

@@ -7,21 +7,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use hexad_model::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::watch;
 
 use super::addresses::Source;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Shared, TrafficClass};
 
 /// Travels in the header, where every later format can find it.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct Hello {
     cluster: String,
     epoch: Option<Epoch>,
-    resumptions: u128,
     from: NodeId,
     to: NodeId,
     /// Where the sender listens, for a receiver that has only an old address for it, or none.
@@ -34,8 +32,6 @@ struct Refusal {
     reason: String,
     /// The refusing node's, if that is the reason.
     epoch: Option<Epoch>,
-    /// Whether the reason is that one of the two nodes has missed a resumption.
-    resumptions_differ: bool,
 }
 
 type Verdict = Result<(), Refusal>;
@@ -66,9 +62,6 @@ pub(super) async fn greet(
         network.handlers.clear();
         let _ = network.superseded_by.set(theirs);
     }
-    if refusal.resumptions_differ {
-        network.refused_for_resumptions.notify_one();
-    }
     Err(malformed(format!("refused: {}", refusal.reason)))
 }
 
@@ -83,20 +76,10 @@ pub(super) async fn answer(
     peer.map_err(|refusal| malformed(refusal.reason))
 }
 
-/// Completes when a connection must be closed because what its handshake agreed on no longer holds. `resumptions`
-/// was subscribed to before that handshake.
-pub(super) async fn outdated(resumptions: &mut watch::Receiver<u128>, is_discovery: bool) -> io::Result<()> {
-    if is_discovery || resumptions.changed().await.is_err() {
-        return std::future::pending().await;
-    }
-    Err(io::Error::other("the cluster has been resumed"))
-}
-
 pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass) -> Vec<u8> {
     frame(&Hello {
         cluster: network.cluster.clone(),
         epoch: network.epoch.get().copied(),
-        resumptions: *network.resumptions.borrow(),
         from: network.node,
         to,
         address: network.addresses.candidates(network.node).into_iter().next(),
@@ -109,7 +92,7 @@ fn frame(payload: &impl Serialize) -> Vec<u8> {
 }
 
 fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
-    let refuse = |reason| Err(Refusal { reason, epoch: None, resumptions_differ: false });
+    let refuse = |reason| Err(Refusal { reason, epoch: None });
     if frame.message_type != FORMAT_VERSION {
         return refuse(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
     }
@@ -148,14 +131,7 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
         let name = |epoch: Option<Epoch>| epoch.map_or("no cluster yet".to_owned(), |it| it.to_string());
         let reason =
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
-        return Err(Refusal { reason, epoch, resumptions_differ: false });
-    }
-    if hello.resumptions != *network.resumptions.borrow() && !hello.is_discovery {
-        let reason = format!(
-            "the cluster was resumed without node {} or node {}, which has yet to catch up on that",
-            hello.from, network.node
-        );
-        return Err(Refusal { reason, epoch: None, resumptions_differ: true });
+        return Err(Refusal { reason, epoch });
     }
     Ok(Peer { id: hello.from, is_discovery: hello.is_discovery })
 }

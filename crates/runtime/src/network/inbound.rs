@@ -43,7 +43,6 @@ pub(super) async fn serve(
     traffic_class: TrafficClass,
     stream: impl Future<Output = io::Result<Stream>>,
 ) {
-    let mut resumptions = network.resumptions.subscribe();
     let greeting = async {
         let Stream { reader, mut writer } = stream.await?;
         let mut reader = FrameReader::new(reader, &network.arriving);
@@ -67,7 +66,6 @@ pub(super) async fn serve(
     });
     let outcome = tokio::select! {
         biased;
-        outcome = handshake::outdated(&mut resumptions, peer.is_discovery) => outcome,
         outcome = connection.outbox.drain_into(&mut writer) => outcome,
         outcome = connection.read_requests(&mut reader) => outcome,
         () = connection.watch() => Ok(()),

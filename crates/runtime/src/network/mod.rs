@@ -35,7 +35,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::SetOnce;
 
 use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
@@ -145,9 +145,6 @@ struct Shared {
     superseded_by: SetOnce<Epoch>,
     /// Set while [`Network::has_duplicate_at`] runs.
     seeks_duplicate: AtomicBool,
-    /// See [`Network::set_resumptions`].
-    resumptions: watch::Sender<u128>,
-    refused_for_resumptions: Notify,
     tasks: Tasks,
     dialer: Box<dyn Dialer>,
     handlers: Handlers,
@@ -186,8 +183,6 @@ impl Network {
             epoch: OnceLock::new(),
             superseded_by: SetOnce::new(),
             seeks_duplicate: AtomicBool::new(false),
-            resumptions: watch::Sender::new(0),
-            refused_for_resumptions: Notify::new(),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
             handlers: Handlers::default(),
@@ -323,24 +318,6 @@ impl Network {
     /// any other traffic class is used.
     pub fn set_epoch(&self, epoch: Epoch) {
         assert_eq!(*self.0.epoch.get_or_init(|| epoch), epoch, "a process stays in one epoch");
-    }
-
-    /// From now on only peers that give the same `digest` are connected to, except on [`TrafficClass::Discovery`]. If it
-    /// has changed, the other connections are closed. It stands for the times that the cluster has gone on without
-    /// some nodes, which may hold commits whose numbers have been used again.
-    pub fn set_resumptions(&self, digest: u128) {
-        self.0.resumptions.send_if_modified(|own| std::mem::replace(own, digest) != digest);
-    }
-
-    /// The last that was given to [`Network::set_resumptions`], or zero.
-    pub fn resumptions(&self) -> u128 {
-        *self.0.resumptions.borrow()
-    }
-
-    /// Waits until a peer that this node dials refuses it for having other resumptions, or returns at once if one
-    /// has since the last call. Either of the two may be the one that is behind.
-    pub async fn refused_for_resumptions(&self) {
-        self.0.refused_for_resumptions.notified().await;
     }
 
     /// Waits until a peer that this node dials is in a later epoch of the same cluster, and gives that epoch. By

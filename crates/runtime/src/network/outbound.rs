@@ -196,7 +196,6 @@ struct Running {
 impl Running {
     async fn run(&mut self) {
         let (connection, network) = (&*self.connection, &*self.network);
-        let mut resumptions = network.resumptions.subscribe();
         let connect_to = async |address: Option<String>| {
             let dialling = network.dialer.dial(connection.peer, address.clone(), connection.traffic_class);
             let Stream { reader, mut writer } = timeout(DIAL_TIMEOUT, dialling).await??;
@@ -233,7 +232,6 @@ impl Running {
         self.was_connected = true;
         let outcome = tokio::select! {
             biased;
-            outcome = handshake::outdated(&mut resumptions, connection.traffic_class == TrafficClass::Discovery) => outcome,
             outcome = connection.outbox.drain_into(&mut writer) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
             outcome = connection.watch() => outcome,

@@ -7,18 +7,16 @@ use std::time::Duration;
 
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
-use axum::http::request::Parts;
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
 use hexad_model::{Error, Member, NodeId};
-use hexad_node::{NodeStatus, PlacementOrder, ResumeOptions, Resumed};
+use hexad_node::{NodeStatus, PlacementOrder};
 use hexad_runtime::{Message, Pool, TrafficClass};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
-use crate::parameters::Parameters;
 use crate::running::JobSummary;
 use crate::{Problem, Server, resident_bytes};
 
@@ -77,7 +75,6 @@ pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route("/admin/cluster", get(cluster))
         .route("/admin/init", post(init))
-        .route("/admin/resume", post(resume))
         .route("/admin/nodes/{node}", delete(retire))
         .route("/admin/nodes/{node}/requests/{id}", delete(cancel))
 }
@@ -89,22 +86,6 @@ async fn init(State(server): State<Arc<Server>>) -> Problem {
         StatusCode::CONFLICT,
         format!("the cluster has been founded already: this node belongs to {epoch}"),
     )
-}
-
-/// Goes on without the voters in `without=ID,…`. A 409 says why that is refused, and then nothing has changed.
-async fn resume(State(server): State<Arc<Server>>, head: Parts) -> Result<Json<Resumed>, Problem> {
-    let mut parameters = Parameters::of_url(&head)?;
-    let without = parameters.take("without")?;
-    let without =
-        without.ok_or_else(|| Problem::bad_request("name the missing voters, as in without=3,6"))?;
-    let without: Vec<NodeId> = without.split(',').map(node_id).collect::<Result<_, _>>()?;
-    let options = ResumeOptions {
-        is_dry_run: parameters.take_flag("dry-run")?.unwrap_or(false),
-        confirms_stopped: parameters.take_flag("confirm-stopped")?.unwrap_or(false),
-    };
-    let deadline = server.deadline(Instant::now(), parameters.take_timeout()?);
-    parameters.refuse_unknown("a request to resume")?;
-    Ok(Json(server.node.resume(&without, options, deadline).await?))
 }
 
 /// A node that does not answer has a `report` of null.

@@ -1,4 +1,4 @@
-//! The two commands that may give up writes: `hexad cluster resume` and `hexad recover`.
+//! Voters that stay away, and the one command that may give up writes: `hexad recover`.
 //!
 //! Each loss that is accepted here is entered in the ledger's exceptions, with the last commit that must be kept.
 //! Where every write still has a copy on a disk that the command reads, there is no exception.
@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hexad_model::{BUCKETS, Commit, Error, NodeId};
+use hexad_model::{BUCKETS, Commit, NodeId};
 use hexad_node::recovery::{Plan, Report};
-use hexad_node::{Node, ReplicaState, ResumeOptions};
+use hexad_node::{Node, ReplicaState};
 use hexad_runtime::sim::DiskImage;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::ledger::{self, Loss};
 use super::{Operator, SECOND, Verdict, Workload};
@@ -21,8 +21,9 @@ use crate::disaster::{apply, reports};
 type Files = BTreeMap<String, Vec<u8>>;
 
 impl Operator<'_> {
-    /// The power fails, and a voter or its whole zone stays away. Another zone's disks may be old or empty.
-    pub(super) async fn go_on_without_voters(&self) -> Verdict {
+    /// The power fails, and a voter or its whole zone stays away. Another zone's disks may be old or empty. The log
+    /// must wait, and no loss is excused.
+    pub(super) async fn keep_voters_away(&self) -> Verdict {
         let cluster @ Cluster { world, random, .. } = self.cluster;
         let Some(layout) = cluster.layout() else { return Ok(()) };
         let mut voters: Vec<NodeId> = layout.placement.voters().map(|it| it.id).collect();
@@ -43,59 +44,36 @@ impl Operator<'_> {
         laggards.for_each(|&id| world.isolate(id));
         self.wait(3000).await;
 
+        let before = cluster.layout();
         self.switch_off(&cluster.ids());
-        let moment = cluster.history.borrow_mut().tick();
         world.heal();
         damaged.iter().zip(&images).for_each(|(&id, image)| world.disk(id).restore(image));
         tracing::info!(?away, ?damaged, is_old, "the power is back");
         self.switch_on(&present).await;
         self.wait(6000).await;
 
-        let mut is_resumed = false;
         for _ in 0..4 {
             let id = *random.choose(&present).expect("there are other zones");
-            match self.resume(id, away.clone()).await {
-                Ok((last_commit, is_done)) => {
-                    if !damaged.is_empty() {
-                        self.exceptions.borrow_mut().losses.push(Loss { moment, last_kept: last_commit });
-                    }
-                    is_resumed = is_done;
+            let confirm = async |node: Arc<Node>| {
+                let point = node.log().read_commit().await?;
+                node.log().layout_at_least(point.layout_version).await
+            };
+            // A fault may have taken the votes from those nodes just before the power failed.
+            if let (Ok(after), Some(before)) = (cluster.on(id, 20 * SECOND, confirm).await, &before) {
+                let votes = |id: &&NodeId| {
+                    [before, &after].iter().all(|it| it.placement.voters().any(|voter| voter.id == **id))
+                };
+                if let Some(voter) = away.iter().find(votes) {
+                    return Err(format!("the log went on without voter {voter}"));
                 }
-                Err(refusal) => tracing::info!(%refusal, "not resumed"),
-            }
-            if is_resumed {
-                break;
             }
             self.wait(2000).await;
         }
         let disks = if damaged.is_empty() { "sound" } else { "old or empty" };
-        cluster
-            .count(&format!("resumes {} with {disks} disks", if is_resumed { "done" } else { "refused" }), 1);
+        cluster.count(&format!("waits for voters with {disks} disks"), 1);
         self.wait(4000).await;
         self.switch_on(&away).await;
         Ok(())
-    }
-
-    /// A dry run, and then the command. Gives the last commit that it promises, and whether it has surely ended.
-    async fn resume(&self, id: NodeId, away: Vec<NodeId>) -> Result<(Commit, bool), Error> {
-        let layout = self.cluster.node(id)?.log().layout();
-        let without: Vec<NodeId> =
-            layout.placement.voters().map(|it| it.id).filter(|it| away.contains(it)).collect();
-        let run = async |is_dry_run| {
-            let without = without.clone();
-            let resume = async move |node: Arc<Node>| {
-                // The machines that are away have no power.
-                let options = ResumeOptions { is_dry_run, confirms_stopped: true };
-                node.resume(&without, options, Instant::now() + 8 * SECOND).await
-            };
-            self.cluster.on(id, 20 * SECOND, resume).await
-        };
-        let promised = run(true).await?.last_commit;
-        match run(false).await {
-            Ok(resumed) => Ok((resumed.last_commit, true)),
-            Err(Error::Timeout(_)) => Ok((promised, false)),
-            Err(refusal) => Err(refusal),
-        }
     }
 
     /// Some zones are lost, or none, and the operator recovers from the rest. Reports from a drill may be lying about.

@@ -52,7 +52,7 @@ enum Round {
     SwapFolders,
     MountForeignFolders,
     ReplaceFrozenNode,
-    Resume,
+    KeepVotersAway,
     Recover,
 }
 
@@ -92,11 +92,7 @@ pub async fn run(world: World, seed: u64, workload: Workload) -> History {
         told_to_retire: RefCell::default(),
         exceptions: RefCell::default(),
     };
-    let failure = tokio::select! {
-        biased;
-        outcome = operator.work() => outcome.err(),
-        never = cluster.keep_starting_again() => never,
-    };
+    let failure = operator.work().await.err();
     let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
     let history = History { failure: panic.or(failure), ..cluster.history.take() };
     if workload == Workload::Mixed {
@@ -152,7 +148,7 @@ impl Operator<'_> {
             (SwapFolders, usize::from(nodes > 1)),
             (MountForeignFolders, 2 * usize::from(zones > 2 && !self.foreign_folders.borrow().is_empty())),
             (ReplaceFrozenNode, 3 * usize::from(zones > 2)),
-            (Resume, 2 * usize::from(zones > 2)),
+            (KeepVotersAway, 2 * usize::from(zones > 2)),
             (Recover, 3 * usize::from(self.workload == Workload::Ledger)),
         ];
         let rounds: Vec<Round> =
@@ -178,7 +174,7 @@ impl Operator<'_> {
             Round::SwapFolders => self.under_load(None, self.swap_folders()).await,
             Round::MountForeignFolders => self.under_load(faults(), self.mount_foreign_folders()).await,
             Round::ReplaceFrozenNode => self.under_load(faults(), self.replace_frozen_node()).await,
-            Round::Resume => self.under_load(faults(), self.go_on_without_voters()).await,
+            Round::KeepVotersAway => self.under_load(faults(), self.keep_voters_away()).await,
             Round::Recover => self.recover().await,
         }
     }

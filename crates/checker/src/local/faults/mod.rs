@@ -169,7 +169,7 @@ impl Nemesis<'_> {
             Kind::Revoke => self.revoke(blow),
             Kind::Stranger => self.stranger(blow),
             Kind::HardCase | Kind::HardCaseEmpty => self.hard_case(blow),
-            Kind::LoseShard | Kind::ResumeWithoutShard => self.lose_shard(blow),
+            Kind::LoseShard => self.lose_shard(blow),
             Kind::Storm | Kind::DiskStorm => self.storm(blow),
             Kind::StormyMove => self.stormy_move(blow),
             Kind::Grow => self.cluster.grow(1, &[]),
@@ -178,15 +178,14 @@ impl Nemesis<'_> {
             Kind::Recover | Kind::EmptyMajority => self.lose_two_zones(blow),
             Kind::ColdStart => self.cold_start(blow),
             Kind::RestartInOutage => self.restart_in_outage(blow),
-            Kind::Resume => self.resume(blow),
-            Kind::UnsafeResume => self.unsafe_resume(blow),
+            Kind::RestartWithoutZone => self.restart_without_zone(blow),
             Kind::FoundAgain => self.found_again(blow),
             Kind::Namesake => self.namesake(blow),
             Kind::Unreadable => self.unreadable(blow),
             Kind::RecoverDamaged => self.recover_damaged(blow),
             Kind::Flood => self.flood(blow),
             Kind::Replace => self.replace(blow),
-            Kind::ResumeHalf => self.resume_half(blow),
+            Kind::LoseHalf => self.lose_half(blow),
             Kind::RecoverLagging => self.recover_lagging(blow),
             Kind::Copies => self.change_copies(blow),
         }
@@ -284,8 +283,7 @@ impl Nemesis<'_> {
         let (struck, spared) = split(&blow.all, |node| holders.contains(&node.id));
         let has_quorum = 2 * voters(holders) < blow.all.iter().filter(|node| node.voter).count();
         let names = lost.into_iter().map(|(name, _)| name.clone()).collect();
-        let resumes = !has_quorum && blow.fault.kind == Kind::ResumeWithoutShard;
-        let due = match (kept.is_empty(), has_quorum || resumes) {
+        let due = match (kept.is_empty(), has_quorum) {
             (true, _) => Due::Nothing,
             (false, true) => Due::Without(names),
             (false, false) => Due::WithoutQuorum(names),
@@ -293,12 +291,6 @@ impl Nemesis<'_> {
         let ask: Vec<_> = spared.iter().map(Node::endpoint).collect();
         let questions: Vec<_> = (0..32).map(Question::Point).chain([Question::Everything; 3]).collect();
         self.cluster.kill(&struck)?;
-        if resumes {
-            sleep(HOLD);
-            run(self
-                .resume_command(spared.first().context("a node is spared")?, &struck)
-                .arg("--confirm-stopped"))?;
-        }
         let blow = Blow { struck, spared, all: Vec::new(), fault: blow.fault };
         self.window(&blow, due, || {
             sleep(HOLD);

@@ -1,4 +1,4 @@
-//! Voters that the cluster goes on without: replaced processes that wake, half of the voters left behind, and a node that
+//! Voters that are replaced or lost: replaced processes that wake, half of the voters down, and a node that
 //! lags when its zone is all that is left.
 
 use std::path::Path;
@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use super::{Blow, HOLD, Nemesis, isolate, split};
 use crate::history::{Due, Promise};
 use crate::local::cluster::Node;
-use crate::local::{network, run};
+use crate::local::network;
 use crate::record::{PATIENCE, eventually};
 
 impl Nemesis<'_> {
@@ -93,9 +93,9 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    /// A zone's voters and one more are killed. The other three must wait until the operator vouches that those are stopped.
+    /// A zone's voters and one more are killed. The other three must wait until those are back.
     /// This happens twice, and the second time the three restart too. No disk is harmed, so no acknowledged write may be lost.
-    pub(super) fn resume_half(&mut self, blow: &Blow) -> Result<()> {
+    pub(super) fn lose_half(&mut self, blow: &Blow) -> Result<()> {
         for all_restart in [false, true] {
             let all = self.wait_for_voters(6)?;
             let (voters, _) = split(&all, |node| node.voter);
@@ -103,19 +103,7 @@ impl Nemesis<'_> {
             rest.shuffle(&mut self.random);
             away.extend(rest.pop());
             self.cluster.kill(if all_restart { &voters } else { &away })?;
-            let mut resume = self.resume_command(&rest[0], &away);
-            let blow = Blow { struck: away.clone(), spared: Vec::new(), all: Vec::new(), fault: blow.fault };
-            self.window(&blow, Due::OnlyErrors, || {
-                self.cluster.start(&rest)?;
-                self.hold(&blow, 2 * HOLD)?;
-                let refusal =
-                    run(&mut resume).err().context("half of the voters do not go on unconfirmed")?;
-                ensure!(refusal.to_string().contains("--confirm-stopped"), "it names the flag: {refusal}");
-                self.hold(&blow, HOLD)
-            })?;
-            run(resume.arg("--confirm-stopped"))?;
-            ensure!(self.clients.wait_for_writes(), "writes go on with half of the voters");
-            self.cluster.start(&away)?;
+            self.wait_for_absent(blow, &away, &rest)?;
         }
         Ok(())
     }

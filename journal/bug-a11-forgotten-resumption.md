@@ -1,0 +1,11 @@
+# A11: The half that a `hexad cluster resume` left behind gets a majority from one zone's old disks
+
+Status: fixed
+
+**How it showed.** Half of the voters were resumed and took a write. Later all but one started, with one zone on older copies, and answered without it.
+
+**The cause.** Only the resumed disks recorded the resumption, and a start did not wait for all of them.
+
+**The fix and its cost** are those of [A2](bug-a2-start-without-the-last-copy.md) and [A3](bug-a3-interrupted-resume.md). Either is enough.
+
+**The test.** replicas: `emptied_voters_do_not_give_a_majority_to_the_half_that_was_left_behind`. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.

@@ -1,0 +1,14 @@
+# A6: Each half of the voters can go on with empty stand-ins for the other half
+
+Status: fixed
+
+**How it showed.** Three of six voters started empty and a write was acknowledged. Then their disks came back and the other three started empty. The cluster answered without the write.
+
+**The cause.** The log waited only if the empty voters were a majority. Three of six are none, and nor are the other three.
+
+**The fix.** It also waits if exactly half are stand-ins, unless those are all in one zone (`allows_stand_ins`). One zone's disks must stay replaceable, so in a cluster of *two* zones each can still be emptied in turn.
+The two histories then have different terms, and a folder of one is not taken for the other's.
+
+**The cost.** Three of six voters that are emptied at once wait for one of their disks, or for `hexad recover`.
+
+**The test.** replicas: `voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones`. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.

@@ -1,0 +1,11 @@
+# H9: On six nodes, losing all replicas of one shard stops the other shard too
+
+Status: fixed
+
+**How it showed.** With nodes 1, 2 and 3 killed, every query got a 503, which advised `hexad cluster resume`.
+
+**The cause.** Those nodes are half of the voters. Two shards divide six nodes in two, and one half always has at least half of any set of voters. An explicit error is all that promise 4 asks.
+
+**The fix.** The default stays. The 503 and the README now say that the cluster waits for those nodes. It costs nothing more than [A3](bug-a3-interrupted-resume.md).
+
+**The test.** repair: `the_default_cluster_names_the_nodes_of_a_shard_that_is_down_and_serves_again_when_they_return`. There is no reproduction script.
