@@ -38,3 +38,13 @@ fn build() -> PathBuf {
         .find_map(|message| message["executable"].as_str().map(PathBuf::from))
         .expect("cargo names the binary")
 }
+
+/// Compiles C into a library in `folder`. With `LD_PRELOAD`, its functions take the place of the system's.
+pub fn preloadable(folder: &Path, source: &str) -> PathBuf {
+    let (source_path, library) = (folder.join("preloaded.c"), folder.join("preloaded.so"));
+    std::fs::write(&source_path, source).unwrap();
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source_path]).arg("-ldl");
+    assert!(compile.status().unwrap().success(), "the library does not compile");
+    library
+}

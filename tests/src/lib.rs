@@ -18,7 +18,7 @@ mod web;
 
 use std::time::{Duration, Instant};
 
-pub use binary::{binary, hexad};
+pub use binary::{binary, hexad, preloadable};
 pub use cluster::{Builder, Cluster, NodeId, NodeStatus, Port};
 pub use http::{Reply, Request};
 pub use web::{Visit, web_server};

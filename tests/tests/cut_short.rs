@@ -3,10 +3,10 @@
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::sync::Arc;
 
-use hexad_tests::{Cluster, Request, hexad, web_server};
+use hexad_tests::{Cluster, Request, hexad, preloadable, web_server};
 use rustix::process::{Pid, Signal, kill_process};
 
 const REPLACE: [&str; 3] = ["load", "--graph=urn:g", "--replace"];
@@ -152,19 +152,9 @@ int fsync(int file) {
 fn a_backup_syncs_the_name_of_every_folder_that_it_makes() {
     let cluster = Cluster::start(1);
     let top = cluster.dir().canonicalize().unwrap();
-    std::fs::write(top.join("watch.c"), SYNC_WATCHER).unwrap();
-    let mut compile = Command::new("cc");
-    assert!(
-        compile
-            .args(["-shared", "-fPIC", "-o", "watch.so", "watch.c"])
-            .current_dir(&top)
-            .status()
-            .unwrap()
-            .success()
-    );
     let mut backup = hexad();
     backup.args(["backup", "--endpoint", cluster.url(1)]).arg(top.join("week/monday"));
-    let output = backup.env("LD_PRELOAD", top.join("watch.so")).output().unwrap();
+    let output = backup.env("LD_PRELOAD", preloadable(&top, SYNC_WATCHER)).output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{said}");
     for folder in [top.join("week/monday"), top.join("week"), top] {

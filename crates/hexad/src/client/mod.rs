@@ -7,11 +7,15 @@ mod text;
 pub mod token;
 pub mod update;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use bulk::Bulk;
+use hexad_runtime::Names;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap};
 use reqwest::redirect::Policy;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
@@ -48,9 +52,23 @@ fn parse_endpoint(url: &str) -> Result<String> {
     Ok(url.into())
 }
 
+/// Keeps the answers of the name server, so that a slow one does not make nodes look silent.
+struct RememberedNames;
+
+impl Resolve for RememberedNames {
+    fn resolve(&self, name: Name) -> Resolving {
+        static NAMES: LazyLock<Names> = LazyLock::new(Names::default);
+        Box::pin(async move {
+            let found = NAMES.resolve(name.as_str()).await?;
+            // The URL's port takes the place of 0.
+            Ok(Box::new(found.into_iter().map(|host| SocketAddr::new(host, 0))) as Addrs)
+        })
+    }
+}
+
 /// The system's authorities take long to read, and may be missing, so they are read only if they are needed.
 pub fn builder(url: &str, authority: Option<&Path>) -> Result<reqwest::ClientBuilder> {
-    let builder = reqwest::Client::builder();
+    let builder = reqwest::Client::builder().dns_resolver(RememberedNames);
     let Some(path) = authority else {
         return Ok(if url.starts_with("https") { builder } else { builder.tls_certs_only([]) });
     };

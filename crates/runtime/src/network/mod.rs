@@ -16,6 +16,7 @@ mod frame;
 mod handlers;
 mod handshake;
 mod inbound;
+mod names;
 mod outbound;
 mod outbox;
 mod read_ahead;
@@ -42,6 +43,7 @@ use self::backlog::Backlog;
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
+pub use self::names::Names;
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
 use crate::{Tasks, ThreadPool};
@@ -131,6 +133,9 @@ pub(crate) trait Dialer: Send + Sync {
         address: Option<String>,
         traffic_class: TrafficClass,
     ) -> BoxFuture<'_, io::Result<Stream>>;
+
+    /// Says that `address` may be dialled later.
+    fn expect(&self, _address: &str) {}
 }
 
 #[derive(Clone)]
@@ -291,11 +296,13 @@ impl Network {
 
     /// Says where the cluster's membership has `node`. Later connections try that address among others.
     pub fn set_address(&self, node: NodeId, address: &str) {
+        self.0.dialer.expect(address);
         self.0.addresses.set(node, Source::Membership, address);
     }
 
     /// Says where this node's own configuration has `node`.
     pub fn set_configured_address(&self, node: NodeId, address: &str) {
+        self.0.dialer.expect(address);
         self.0.addresses.set(node, Source::Configuration, address);
     }
 

@@ -20,7 +20,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::inbound::GREETING_TIMEOUT;
 use super::strangers::Strangers;
-use super::{Dialer, Network, Stream, TrafficClass};
+use super::{Dialer, Names, Network, Stream, TrafficClass};
 use crate::{EnvConfig, Tasks, ThreadPool};
 
 /// Every node of a large cluster may dial at the same moment.
@@ -52,7 +52,7 @@ impl Network {
             &config.cluster,
             config.memory_bytes,
             tasks,
-            Tcp { own_address: address.ip(), tls: config.tls.clone() },
+            Tcp { own_address: address.ip(), tls: config.tls.clone(), names: Names::default() },
         );
         network.set_address(config.node, &address.to_string());
         let strangers = Strangers::new(config.memory_bytes);
@@ -98,9 +98,28 @@ impl Network {
 struct Tcp {
     own_address: IpAddr,
     tls: Option<PeerTls>,
+    names: Names,
+}
+
+impl Tcp {
+    async fn resolve(&self, address: &str) -> io::Result<SocketAddr> {
+        if let Ok(numeric) = address.parse() {
+            return Ok(numeric);
+        }
+        let (host, port) = host_and_port(address).ok_or(io::ErrorKind::InvalidInput)?;
+        let found = self.names.resolve(host).await?;
+        let best = found.into_iter().min_by_key(|peer| peer.is_ipv4() != self.own_address.is_ipv4());
+        Ok(SocketAddr::new(best.ok_or(io::ErrorKind::AddrNotAvailable)?, port))
+    }
 }
 
 impl Dialer for Tcp {
+    fn expect(&self, address: &str) {
+        if let (Err(_), Some((host, _))) = (address.parse::<SocketAddr>(), host_and_port(address)) {
+            self.names.prefetch(host);
+        }
+    }
+
     fn dial(
         &self,
         _: NodeId,
@@ -109,10 +128,7 @@ impl Dialer for Tcp {
     ) -> BoxFuture<'_, io::Result<Stream>> {
         Box::pin(async move {
             let address = address.ok_or_else(|| io::Error::other("its address is not known"))?;
-            let peer = lookup_host(&address)
-                .await?
-                .min_by_key(|peer| peer.is_ipv4() != self.own_address.is_ipv4())
-                .ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let peer = self.resolve(&address).await?;
             let socket = socket_for(peer)?;
             // One-way rows are not followed by pings. Without this, a connection that was cut would go on
             // swallowing them for as long as the kernel backs off: minutes after the network has healed.
@@ -152,8 +168,13 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
+fn host_and_port(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
+}
+
 fn host_name(address: &str) -> io::Result<ServerName<'static>> {
-    let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
+    let host = host_and_port(address).map_or(address, |(host, _port)| host);
     ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 

@@ -1,0 +1,15 @@
+# G5: a silent name server made a healthy cluster fail every request
+
+Status: fixed
+
+**How it showed.** Six nodes were ready, the name server fell silent, and every query and update failed.
+
+**Cause.** Each connection looked its peer up afresh.
+
+**Fix.** A node looks up each peer as soon as it learns of it, dials the last address that it was told, and refreshes that in the background. There is one look-up at a time for each name,
+on at most 16 threads of their own, so none takes a thread that the log needs.
+
+**Cost.** Addresses are not kept on disk, so a node that starts while the name server is silent waits for it.
+
+**Test.** `a_known_address_is_used_while_the_name_server_is_silent_or_fails_and_follows_a_move` in crates/runtime/src/network/names.rs, and
+`a_cluster_works_while_its_name_server_is_slow_or_silent` in tests/tests/names.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
