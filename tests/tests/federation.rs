@@ -1,5 +1,6 @@
 //! `SERVICE` passes bindings along, to allowed endpoints and no others.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::sync::mpsc::{Receiver, channel};
 
@@ -226,8 +227,10 @@ fn silent_does_not_hide_that_a_request_was_too_large() {
         let triples: String = (start..start + 100).map(|n| format!("<urn:{long}{n}> <in> [] . ")).collect();
         cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
     }
+    // With a blank node in the answers, all rows are sent again in one request.
+    remote.update(1, &format!("INSERT DATA {{ <urn:{long}0> <in> [] }}")).ok();
     let query = |endpoint: &str| {
-        let service = format!("SERVICE SILENT <{endpoint}/sparql> {{ ?s <in> ?b FILTER(RAND() < 1) }}");
+        let service = format!("SERVICE SILENT <{endpoint}/sparql> {{ ?s <in> ?b }}");
         format!("SELECT (COUNT(?b) AS ?n) {{ ?s <in> [] {service} }}")
     };
     let reply = cluster.query(1, &query(remote.url(1)));
@@ -235,9 +238,8 @@ fn silent_does_not_hide_that_a_request_was_too_large() {
     assert_eq!(cluster.select(1, &query("http://127.0.0.1:1")), [["0"]]);
 
     // A blank node that nothing reads is no reason to send all rows at once.
-    let service =
-        format!("SERVICE <{}/sparql> {{ BIND(BNODE() AS ?b) OPTIONAL {{ ?s ?p ?o }} }}", remote.url(1));
-    assert_eq!(cluster.select(1, &format!("SELECT (COUNT(*) AS ?n) {{ ?s <in> [] {service} }}")), [["3000"]]);
+    let service = format!("SERVICE <{}/sparql> {{ ?s <in> ?b }}", remote.url(1));
+    assert_eq!(cluster.select(1, &format!("SELECT (COUNT(*) AS ?n) {{ ?s <in> [] {service} }}")), [["1"]]);
 }
 
 #[test]
@@ -370,4 +372,58 @@ fn a_service_inside_exists_is_answered_for_each_row_or_refused() {
     let update = format!("DELETE {{ ?s <n> ?n }} WHERE {{ ?s <n> ?n FILTER NOT EXISTS {{ {service} }} }}");
     assert_eq!(cluster.update(1, &update).status, 400);
     assert_eq!(cluster.select(1, &query("")).concat(), ["1", "3", "5"]);
+}
+
+const NO_SOLUTION: &str = "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n\
+                           {\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}";
+
+#[test]
+fn silent_does_not_mix_requests_that_worked_with_requests_that_failed() {
+    let mut called = HashSet::new();
+    let web = web_server(move |Visit { path, mut socket, .. }| {
+        let reply = if called.insert(path) { NO_SOLUTION } else { "HTTP/1.0 429 Too Many Requests\r\n\r\n" };
+        write!(socket, "{reply}").unwrap();
+    });
+    let endpoints = [0, 1, 2].map(|number| format!("{web}/{number}"));
+    let cluster =
+        Cluster::builder().flag("--shards=3").set("http.services", &format!("{endpoints:?}")).start();
+    let triples: String = (0..1000).map(|n| format!("<urn:{n}> <n> {n} . ")).collect();
+    cluster.update(1, &format!("INSERT DATA {{ {triples} <urn:0> <m> 0 }}")).ok();
+    let count =
+        |pattern: String| cluster.query(1, &format!("SELECT (COUNT(*) AS ?all) {{ ?s <n> ?n {pattern} }}"));
+
+    assert_eq!(count(format!("SERVICE SILENT <{web}/0> {{ ?s <p> ?o }}")).ok().rows(), [["1000"]]);
+    let by_variable = count(format!("VALUES ?at {{ <{web}/1> }} SERVICE SILENT ?at {{ ?s <p> ?o }}"));
+    assert_eq!(by_variable.ok().rows(), [["1000"]]);
+    // The rows that bind `?m` and those that do not are tested apart.
+    let reply = count(format!(
+        "OPTIONAL {{ ?s <m> ?m }} FILTER EXISTS {{ SERVICE SILENT <{web}/2> {{ ?m <p> ?o }} }}"
+    ));
+    assert!(reply.status == 400 && reply.text().contains("failed others"), "{}", reply.text());
+}
+
+#[test]
+fn values_are_sent_only_with_plain_triple_patterns() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        queries.send(String::from_utf8(body).unwrap()).unwrap();
+        write!(socket, "{NO_SOLUTION}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    cluster.update(1, &format!("INSERT DATA {{ <a> <at> <{web}/> . <b> <at> <{web}/> }}")).ok();
+    for (pattern, takes_values) in [
+        ("?s <p> ?o . { ?o <q> ?at }", true),
+        ("OPTIONAL { ?s <p> ?at }", false),
+        ("?s <p>* ?o", false),
+        ("?o <p> ?x MINUS { ?s <p> ?x }", false),
+        ("?s <p> ?o { FILTER(!BOUND(?s)) }", false),
+        ("BIND(?s AS ?o) ?s <p> ?x", false),
+        ("SELECT ?s { ?s <p> ?o }", false),
+    ] {
+        for call in [format!("SERVICE <{web}/> {{ {pattern} }}"), format!("SERVICE ?at {{ {pattern} }}")] {
+            cluster.query(1, &format!("SELECT * {{ ?s <at> ?at {call} }}")).ok();
+            let sent: Vec<bool> = received.try_iter().map(|query| query.contains("VALUES")).collect();
+            assert_eq!(sent, [takes_values], "{call}");
+        }
+    }
 }

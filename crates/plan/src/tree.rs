@@ -167,8 +167,6 @@ pub struct Service {
     /// There are no statistics on an endpoint, so the query's author decides: one that is written first in its
     /// group is called first. Any other is called last, with the bindings of all the rest.
     pub leads: bool,
-    /// Whether the endpoint may give other solutions each time that it is asked, though its data is the same.
-    pub may_vary: bool,
     /// Inside `EXISTS`: the variables for which joining the endpoint's solutions with a value is not the same as
     /// putting that value in the pattern, such as one that only a filter reads. Only the join can be asked for.
     pub substituted_only: VarSet,
@@ -183,6 +181,9 @@ pub struct Remote {
     pub pattern: String,
     pub columns: Vec<RemoteColumn>,
     pub is_silent: bool,
+    /// Whether the rows' values may be sent along. Many engines put a `VALUES` block into the pattern after it, and only
+    /// for plain triple patterns is that the same as the join that the standard asks for.
+    pub takes_values: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

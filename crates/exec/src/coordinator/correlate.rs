@@ -3,16 +3,15 @@
 //! A [`Star`] around one of the row's own values is tried in place, on that value's shard. For anything else the
 //! rows wait while their distinct keys go through the pattern, and what comes back is joined with them. So the
 //! pattern is evaluated only for keys that occur, unless it has far fewer solutions than there are rows.
-//! `SERVICE` is here because it sends its keys out in the same way.
 
 use futures::future::BoxFuture;
-use hexad_model::{Error, Inline, Result};
-use hexad_plan::{Formula, Kind, Plan, Service, Var, VarSet, order};
+use hexad_model::{Inline, Result};
+use hexad_plan::{Formula, Kind, Plan, Var, VarSet, order};
 use hexad_sparql::{Arithmetic, Expr, Function};
 
 use super::star::Star;
 use super::{Coordinator, Fragment, RequiredProperties};
-use crate::operator::{Call, JoinKind, Op, Operand};
+use crate::operator::{JoinKind, Op, Operand};
 
 /// With fewer rows than this to test, it is not worth asking how large a pattern is by itself.
 const ALONE_ROWS_MIN: f64 = 5_000.0;
@@ -161,7 +160,7 @@ impl Coordinator<'_> {
 
     /// The rows; their distinct values for the variables in `read`; and the keys on which to join those back.
     /// A variable that is unbound in some rows may get bound on the way, so a copy of it is the key.
-    async fn seed(
+    pub(super) async fn seed(
         &mut self,
         mut rows: Fragment,
         read: &VarSet,
@@ -176,73 +175,6 @@ impl Coordinator<'_> {
         }
         let (rows, seed) = self.with_keys(rows, &keys.union(&shared), required).await?;
         Ok((rows, seed, keys))
-    }
-
-    /// Sends each different combination of the rows' values for `vars` to the endpoint once.
-    pub(super) async fn service(
-        &mut self,
-        rows: Fragment,
-        service: &Service,
-        vars: &VarSet,
-        required: &RequiredProperties,
-    ) -> Result<Fragment> {
-        let miscounted = service.miscounted_by_join.iter().filter(|_| required.counted);
-        if let Some(var) =
-            service.substituted_only.with(miscounted).intersection(&required.outer).iter().next()
-        {
-            return Err(Error::Invalid(format!(
-                "?{} comes from outside an EXISTS, and a SERVICE inside that can be sent its value only to match \
-                 triples: move the FILTER, BIND, OPTIONAL, MINUS, DISTINCT or LIMIT that depends on it out of the SERVICE",
-                self.program.names[var]
-            )));
-        }
-        let (rows, seed, keys) = self.seed(rows, vars, &required.and(vars)).await?;
-        let (endpoint, address) = (self.fresh_var(), self.operand(service.endpoint));
-        let endpoint_text = self.program.slot_text(service.endpoint);
-        let kept =
-            RequiredProperties { vars: keys.union(vars), counted: true, ..RequiredProperties::default() };
-        let call = |seed: Fragment, is_single_request| {
-            let call = Op::Call(Call {
-                endpoint,
-                endpoint_text: endpoint_text.clone(),
-                remote: service.remote.clone(),
-                is_single_request,
-            });
-            seed.assign(endpoint, address).binds(vars, &VarSet::default()).then(call).project(&kept)
-        };
-        if seed.is_unit() {
-            let found = call(seed, true);
-            return if rows.is_unit() {
-                Ok(found)
-            } else {
-                self.join_on(rows, found, &keys, JoinKind::Inner, required).await
-            };
-        }
-
-        // Many small requests are kinder to the endpoint, but their answers must add up to one. They may not if the
-        // pattern leaves the endpoint a choice, or if they have blank nodes, whose labels hold for one answer only.
-        let seed = self.share(seed, &kept).await?;
-        if !service.may_vary {
-            let found = self.share(call(seed.clone(), false), &kept).await?;
-            let from_endpoint = vars.difference(&seed.certain).intersection(&required.vars);
-            if seed.rows <= 1.0 || !self.has_blank_node(found.clone(), &from_endpoint).await? {
-                return self.join_on(rows, found, &keys, JoinKind::Inner, required).await;
-            }
-        }
-        let by_endpoint = seed.vars.intersection(&service.endpoint.var().into_iter().collect());
-        let found = call(self.gather(seed, &by_endpoint).await?, true);
-        self.join_on(rows, found, &keys, JoinKind::Inner, required).await
-    }
-
-    /// Whether any row has a blank node for one of `vars`.
-    async fn has_blank_node(&mut self, rows: Fragment, vars: &VarSet) -> Result<bool> {
-        if vars.is_empty() {
-            return Ok(false);
-        }
-        let tests = vars.iter().map(|var| Expr::Call(Function::IsBlank, vec![Expr::Column(var)]));
-        let first =
-            rows.then(Op::Filter(Expr::Or(tests.collect()))).then(Op::Slice { offset: 0, limit: Some(1) });
-        Ok(!self.share(first, &RequiredProperties::default()).await?.is_empty())
     }
 
     /// `left_scope` is what the left pattern itself binds.

@@ -257,7 +257,7 @@ impl Coordinator<'_> {
         let input = self.share(input, &inner_want.and(&inner.mentions)).await?;
         // Each graph costs stages of its own, so those that no row names are left out.
         if let Some(var) = name.var().filter(|&var| input.certain.contains(var)) {
-            let mut named = self.graph_names(input.clone(), var).await?;
+            let mut named = self.distinct_values(input.clone(), var).await?;
             named.sort_unstable();
             graphs.retain(|graph| named.binary_search(graph).is_ok());
         }
@@ -281,15 +281,19 @@ impl Coordinator<'_> {
         }
         let var = self.fresh_var();
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();
-        self.graph_names(Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0), var)
-            .await
+        self.distinct_values(
+            Fragment::new(Start::Given(sources), VarSet::of(var), Location::Scattered, 1.0),
+            var,
+        )
+        .await
     }
 
-    /// Brings each different graph name that the rows have for `var` to the coordinator.
-    async fn graph_names(&mut self, rows: Fragment, var: Var) -> Result<Vec<Id>> {
+    /// Brings each different graph or endpoint that the rows have for `var` to the coordinator.
+    pub(super) async fn distinct_values(&mut self, rows: Fragment, var: Var) -> Result<Vec<Id>> {
         let listed = self.distinct(rows, &VarSet::of(var)).await?;
         let (buffer, mut grant, mut graphs) = (self.collect(listed).await?, self.context.grant(), Vec::new());
-        grant.reserve_required(buffer.rows * size_of::<Fragment>(), "visiting each named graph")?;
+        grant
+            .reserve_required(buffer.rows * size_of::<Fragment>(), "visiting each named graph or endpoint")?;
         let mut batches = operator::read(&self.context, buffer);
         while let Some(batch) = batches.try_next().await? {
             graphs.extend_from_slice(&batch.column(var));

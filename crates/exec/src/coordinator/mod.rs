@@ -5,7 +5,7 @@
 //! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
 //!
 //! `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
-//! places each one. `correlate` has `OPTIONAL`, `EXISTS`, `MINUS` and `SERVICE`, `equality` the joins on `=`,
+//! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `service` has `SERVICE`, `equality` the joins on `=`,
 //! `range` turns comparisons into seeks, `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` makes it happen. `answer` turns the last rows into text, and `ending` frees what is left.
@@ -27,6 +27,7 @@ mod progress;
 mod pushdown;
 mod range;
 mod replicate;
+mod service;
 mod stage;
 mod star;
 mod statistics;
@@ -216,6 +217,7 @@ struct Coordinator<'a> {
     /// The most stack that it has used, once that is more than a thread keeps anyway, and the memory for it.
     deep_stack_bytes: &'a AtomicUsize,
     deep_stack: Grant,
+    silent_failures: service::SilentFailures,
 }
 
 impl<'a> Coordinator<'a> {
@@ -252,6 +254,7 @@ impl<'a> Coordinator<'a> {
             ending,
             trace: Trace::default(),
             nesting: 0,
+            silent_failures: service::SilentFailures::default(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/): a join with another endpoint's solutions.
 //!
-//! The rows' values go along as a `VALUES` block, a few hundred to a request, so that the endpoint sends only
+//! If the pattern [takes values](Remote::takes_values), the rows' values go along as a `VALUES` block, a few hundred to a request, so that the endpoint sends only
 //! solutions that join. Each row carries its number, which comes back with its solutions and says whose they
 //! are, even where a value was `UNDEF`. The shards that hold the rows make the requests.
 
@@ -47,6 +47,8 @@ pub(crate) struct Call {
     /// The endpoint as the query writes it, for error messages.
     pub endpoint_text: String,
     pub remote: Remote,
+    /// Is bound to the endpoint in the rows whose request failed silently.
+    pub failed_endpoint: Var,
     /// Whether all of a task's rows for one endpoint go in one request, however many they are.
     pub is_single_request: bool,
 }
@@ -70,7 +72,9 @@ pub(super) fn call<'a>(context: &'a Context, call: &'a Call, mut input: Rows<'a>
                         let joined = match request_in_turn(context, call, &rows, &terms, numbers).await {
                             Err(Error::Invalid(why)) if call.remote.is_silent => {
                                 fail_if_too_large(context, call, &rows, &terms, numbers, &why).await?;
-                                once(context, rows.take(numbers))
+                                let unjoined = rows.take(numbers);
+                                let endpoints = unjoined.column(call.endpoint).to_vec();
+                                once(context, unjoined.bind([(call.failed_endpoint, endpoints)]))
                             }
                             joined => read(context, Arc::new(joined?)),
                         };
@@ -214,8 +218,11 @@ async fn request(
     };
     let federation =
         context.engine.federation.get().ok_or_else(|| context.engine.cannot("it is still starting"))?;
-    let keys: Vec<&RemoteColumn> =
-        remote.columns.iter().filter(|column| rows.get(column.var).is_some()).collect();
+    let keys: Vec<&RemoteColumn> = remote
+        .columns
+        .iter()
+        .filter(|column| remote.takes_values && rows.get(column.var).is_some())
+        .collect();
     let base =
         context.header.context.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     // A term is fetched once, but written out for each row that has it.

@@ -72,12 +72,12 @@ impl Lowering {
             name: name.into_string(),
         };
         let columns = in_scope(inner).into_iter().map(column).collect();
-        let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent };
+        // The outermost filter only carries the pattern's text.
+        let takes_values = matches!(inner, GraphPattern::Filter { inner, .. } if is_plain(inner));
+        let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent, takes_values };
         require_bound_inside(inner)?;
         let endpoint = self.name_slot(name);
-        let may_vary = hexad_sparql::leaves_a_choice(&remote.pattern)?;
-        let service =
-            Service { endpoint, remote, leads: false, may_vary, substituted_only, miscounted_by_join };
+        let service = Service { endpoint, remote, leads: false, substituted_only, miscounted_by_join };
         let call = Plan::new(Kind::Service(Box::new(service)));
         // Bindings save the endpoint no work under a `LIMIT`, and could be too many for one request. Under a limit
         // of our own, the pattern is sent without them. A silent failure is one solution.
@@ -261,6 +261,15 @@ fn not_bound_by<'a>(pattern: &GraphPattern, mut endpoints: Vec<&'a Variable>) ->
         endpoints.retain(|name| bound.binary_search(name).is_err());
     }
     endpoints
+}
+
+/// Whether `pattern` is made of triple patterns alone.
+fn is_plain(pattern: &GraphPattern) -> bool {
+    match pattern {
+        GraphPattern::Bgp { .. } => true,
+        GraphPattern::Join { left, right } => is_plain(left) && is_plain(right),
+        _ => false,
+    }
 }
 
 /// The `LIMIT` of a pattern that is a subquery, perhaps with filters and `BIND`s after it.

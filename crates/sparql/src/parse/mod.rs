@@ -28,7 +28,7 @@ use spargebra::Query;
 
 use self::limits::Limits;
 pub use self::limits::{DEPTH_MAX, Reserve};
-pub use self::pattern::{leaves_a_choice, service_text};
+pub use self::pattern::service_text;
 use self::query::Level;
 use self::token::{Kind, Tokens};
 use crate::Update;

@@ -11,7 +11,7 @@ use spargebra::term::GroundTerm;
 
 use super::Parser;
 use super::limits::NODE_BYTES;
-use super::token::{Kind, Token, Tokens};
+use super::token::{Kind, Token};
 use super::triples::{Triples, Usage};
 
 /// The inside of the braces of a parsed `SERVICE`, with every IRI written in full.
@@ -22,20 +22,6 @@ pub fn service_text(inner: &GraphPattern) -> String {
     match inner {
         GraphPattern::Filter { expr: Expression::Literal(text), .. } => text.value().to_owned(),
         _ => inner.to_string(),
-    }
-}
-
-/// Whether a [`service_text`] has something that an endpoint may answer differently each time, on the same data.
-pub fn leaves_a_choice(text: &str) -> Result<bool> {
-    const KEYWORDS: &[&str] =
-        &["LIMIT", "OFFSET", "REDUCED", "SAMPLE", "GROUP_CONCAT", "RAND", "UUID", "STRUUID", "NOW"];
-    let mut tokens = Tokens::new(text);
-    loop {
-        match tokens.next()? {
-            token if token.kind == Kind::End => return Ok(false),
-            token if token.is_any(KEYWORDS) => return Ok(true),
-            _ => {}
-        }
     }
 }
 

@@ -1,0 +1,15 @@
+# C7: the `VALUES` that were sent to a `SERVICE` changed what real endpoints answer
+
+Status: fixed
+
+**How it showed.** With rdflib, `SERVICE { ?kind :broader* ?x }` gained a row for a `?kind` that the endpoint does not hold.
+
+**Cause.** Values were sent with every pattern. Engines put them into the pattern, which is a join only for plain triple patterns.
+
+**Fix.** Only plain triple patterns are sent values. Any other is sent once to each endpoint, as it was written, and joined here. The refusals in `EXISTS` stay. The search
+for keywords that leave an endpoint a choice is gone, since such patterns are never plain.
+
+**Cost.** Larger answers for every other pattern, even one with just a `FILTER`. The test `silent_does_not_hide_that_a_request_was_too_large` forced a single large request
+with `RAND()`, which now sends no values; it forces one with a blank node instead.
+
+**Test.** federation: `values_are_sent_only_with_plain_triple_patterns`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
