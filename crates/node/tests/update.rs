@@ -190,3 +190,31 @@ fn an_update_whose_key_the_log_has_no_room_for_is_refused_at_once() {
         panic!("no update was refused");
     });
 }
+
+#[test]
+fn an_update_is_not_refused_for_a_state_that_never_existed() {
+    sim::run(1, async |world| {
+        let cluster = TestCluster::start(&world, 3).await;
+        let insert = async {
+            for number in 0.. {
+                let text = format!("INSERT DATA {{ GRAPH <g> {{ <s> <p> {number} }} }}");
+                update(cluster.node(2), &text).await.unwrap();
+                tokio::time::sleep(world.random().duration(Duration::ZERO, Duration::from_millis(30))).await;
+            }
+        };
+        let reset = async {
+            for _ in 0..50 {
+                let text = "DELETE WHERE { GRAPH <g> { ?s ?p ?o } } ; CREATE GRAPH <g>";
+                let outcome = update(cluster.node(1), text).await;
+                assert!(matches!(outcome, Ok(_) | Err(Error::Conflict(_))), "{outcome:?}");
+                let text = "DELETE WHERE { <a> <p> ?o } ; INSERT DATA { GRAPH <g> { <s> <p> <o> } } ; CREATE GRAPH <g>";
+                assert!(matches!(update(cluster.node(1), text).await, Err(Error::Invalid(_))));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = insert => {}
+            () = reset => {}
+        }
+    });
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{ReadPattern, Reads};
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, Error, GraphTarget, Result};
 use hexad_runtime::Pool;
 use hexad_sparql::Operation;
 use spargebra::algebra::GraphPattern;
@@ -57,69 +57,14 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
         seen.patterns.extend(reads.iter().map(|read| changes.pattern(read)));
     }
 
-    for (index, operation) in operations.iter().enumerate() {
-        match operation {
-            Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
-                template::insert_data(&mut changes, data)?
+    for index in 0..operations.len() {
+        let earlier_patterns = seen.patterns.len();
+        if let Err(error) = run_operation(node, request, index, &mut changes, &mut seen, &cancel).await {
+            if matches!(error, Error::Invalid(_) | Error::OverBudget(_)) {
+                seen.patterns.truncate(earlier_patterns);
+                confirm_reads(node, seen, &changes, request.deadline).await?;
             }
-            Operation::DeleteData { data } if data.len() <= INLINE_QUADS_MAX => {
-                template::delete_data(&mut changes, data)?
-            }
-            Operation::InsertData { .. } | Operation::DeleteData { .. } => {
-                let request = request.clone();
-                changes = off_thread(node, changes, move |changes| match &request.update.operations[index] {
-                    Operation::InsertData { data } => template::insert_data(changes, data),
-                    Operation::DeleteData { data } => template::delete_data(changes, data),
-                    _ => Ok(()),
-                })
-                .await?;
-            }
-            Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
-                template::clear(&mut changes, graph)?
-            }
-            Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
-            // Its steps follow it, as operations of their own.
-            Operation::Transfer { from, .. } => {
-                if !has_solution(node, request, &any_triple_of(from), &mut changes, &mut seen).await? {
-                    return Err(Error::Invalid(format!("there is no graph {from} to copy or move")));
-                }
-            }
-            Operation::Load { source, .. } => {
-                return Err(Error::Invalid(format!("{source} may not be loaded")));
-            }
-            Operation::Create { graph, .. } => {
-                let pattern = any_triple_of(&graph.clone().into());
-                if has_solution(node, request, &pattern, &mut changes, &mut seen).await? {
-                    return Err(Error::Invalid(format!("the graph {graph} already exists")));
-                }
-            }
-            Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
-                let templates = Templates::new(&mut changes, delete, insert);
-                let reads = reads::reads_of(pattern, using.as_ref());
-                let view = View::open(node, request, using.as_ref(), &reads, &mut changes).await?;
-                let view = view.with_base(base_iri.as_ref());
-                let (solutions, patterns) = futures::try_join!(
-                    view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),
-                    view.read_patterns(&reads, &mut changes),
-                )?;
-                seen.snapshot.get_or_insert(view.commit());
-                seen.patterns.extend(patterns);
-                // Its overlay takes memory that the new changes may need.
-                drop(view);
-                let (deadline, is_cancelled) = (request.deadline, cancel.flag());
-                let must_stop = move || Instant::now() > deadline || is_cancelled.load(Relaxed);
-                changes = off_thread(node, changes, move |changes| {
-                    templates.apply(changes, solutions.batches(), &must_stop)
-                })
-                .await?;
-            }
-        }
-        if let (Operation::DeleteData { data }, true) = (operation, request.union_default_graph) {
-            for pattern in union::named_copies(data) {
-                if has_solution(node, request, &pattern, &mut changes, &mut seen).await? {
-                    return Err(union::refusal("deletes a triple from it that a named graph has"));
-                }
-            }
+            return Err(error);
         }
         tokio::task::consume_budget().await;
     }
@@ -135,6 +80,99 @@ pub(super) async fn run(node: &Arc<Node>, request: &Arc<UpdateRequest>) -> Resul
         deadline: request.deadline,
     };
     node.write(write).await
+}
+
+/// Adds the operation at `index` to the `changes`.
+async fn run_operation(
+    node: &Arc<Node>,
+    request: &Arc<UpdateRequest>,
+    index: usize,
+    changes: &mut Changes,
+    seen: &mut Seen,
+    cancel: &CancelOnDrop,
+) -> Result<()> {
+    let operation = &request.update.operations[index];
+    match operation {
+        Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
+            template::insert_data(changes, data)?
+        }
+        Operation::DeleteData { data } if data.len() <= INLINE_QUADS_MAX => {
+            template::delete_data(changes, data)?
+        }
+        Operation::InsertData { .. } | Operation::DeleteData { .. } => {
+            let request = request.clone();
+            off_thread(node, changes, move |changes| match &request.update.operations[index] {
+                Operation::InsertData { data } => template::insert_data(changes, data),
+                Operation::DeleteData { data } => template::delete_data(changes, data),
+                _ => Ok(()),
+            })
+            .await?;
+        }
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => template::clear(changes, graph)?,
+        Operation::Create { silent: true, .. } | Operation::Load { silent: true, .. } => {}
+        // Its steps follow it, as operations of their own.
+        Operation::Transfer { from, .. } => {
+            if !has_solution(node, request, &any_triple_of(from), changes, seen).await? {
+                return Err(Error::Invalid(format!("there is no graph {from} to copy or move")));
+            }
+        }
+        Operation::Load { source, .. } => {
+            return Err(Error::Invalid(format!("{source} may not be loaded")));
+        }
+        Operation::Create { graph, .. } => {
+            let pattern = any_triple_of(&graph.clone().into());
+            if has_solution(node, request, &pattern, changes, seen).await? {
+                return Err(Error::Invalid(format!("the graph {graph} already exists")));
+            }
+        }
+        Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
+            let templates = Templates::new(changes, delete, insert);
+            let reads = reads::reads_of(pattern, using.as_ref());
+            let view = View::open(node, request, using.as_ref(), &reads, changes).await?;
+            let view = view.with_base(base_iri.as_ref());
+            let (solutions, patterns) = futures::try_join!(
+                view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),
+                view.read_patterns(&reads, changes),
+            )?;
+            seen.snapshot.get_or_insert(view.commit());
+            seen.patterns.extend(patterns);
+            // Its overlay takes memory that the new changes may need.
+            drop(view);
+            let (deadline, is_cancelled) = (request.deadline, cancel.flag());
+            let must_stop = move || Instant::now() > deadline || is_cancelled.load(Relaxed);
+            off_thread(node, changes, move |changes| {
+                templates.apply(changes, solutions.batches(), &must_stop)
+            })
+            .await?;
+        }
+    }
+    if let (Operation::DeleteData { data }, true) = (operation, request.union_default_graph) {
+        for pattern in union::named_copies(data) {
+            if has_solution(node, request, &pattern, changes, seen).await? {
+                return Err(union::refusal("deletes a triple from it that a named graph has"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails with a conflict if anything that was `seen` has changed since.
+///
+/// An operation reads a snapshot of its own, under changes that were computed from older ones. Unless those agree, it may
+/// have failed on a state that never existed.
+async fn confirm_reads(node: &Node, seen: Seen, changes: &Changes, deadline: Instant) -> Result<()> {
+    let may_be_stale = |&snapshot: &Commit| !seen.patterns.is_empty() && snapshot < node.log().known_commit();
+    let Some(snapshot) = seen.snapshot.filter(may_be_stale) else { return Ok(()) };
+    let mut write = WriteRequest::new(deadline);
+    let mut patterns = seen.patterns;
+    for ReadPattern { subject, predicate, object, graph } in &mut patterns {
+        let graph = if let GraphTarget::One(id) = graph { Some(id) } else { None };
+        let ids = [subject.as_mut(), predicate.as_mut(), object.as_mut(), graph].into_iter().flatten();
+        for id in ids.filter(|id| id.is_temporary()) {
+            *id = write.terms.id(changes.terms.terms().get(id.counter() as usize));
+        }
+    }
+    node.write(WriteRequest { reads: Some(Reads { snapshot, patterns }), ..write }).await.map(drop)
 }
 
 /// Whether `pattern` matches after the `changes` so far. It counts as read.
@@ -162,10 +200,14 @@ fn is_small(operation: &Operation) -> bool {
 
 async fn off_thread(
     node: &Node,
-    mut changes: Changes,
+    changes: &mut Changes,
     work: impl FnOnce(&mut Changes) -> Result<()> + Send + 'static,
-) -> Result<Changes> {
-    node.env().tasks.blocking(move || work(&mut changes).map(|()| changes)).await
+) -> Result<()> {
+    let stand_in = Changes::new(Allowance::new(&node.env().memory, Pool::Client, 0), 0);
+    let mut moved = std::mem::replace(changes, stand_in);
+    let outcome;
+    (outcome, *changes) = node.env().tasks.blocking(move || (work(&mut moved), moved)).await;
+    outcome
 }
 
 pub(super) fn triple_variables() -> [Variable; 3] {

@@ -1,0 +1,15 @@
+# C12: an update was refused because of a state that never existed
+
+Status: fixed
+
+**How it showed.** `DELETE WHERE { GRAPH :g { ?s ?p ?o } } ; CREATE GRAPH :g` got "the graph already exists" while another client inserted into `:g`.
+
+**Cause.** Each operation reads a new snapshot, under changes that were computed from older ones. Only a commit checked that they agree.
+
+**Fix.** When an operation fails with a 400 or a 422, `confirm_reads` in `crates/node/src/update/attempt.rs` has the log check what the earlier operations read, with a
+write that changes nothing. On a conflict the update runs again. The failing operation's own reads are left out: they are from one snapshot, and would turn a true
+refusal into a 409 on a busy graph.
+
+**Cost.** One empty commit for such a refusal, if anything was committed while the update ran.
+
+**Test.** update: `an_update_is_not_refused_for_a_state_that_never_existed`. The reproduction script showed the bug on 3cbfda1, and now holds.
