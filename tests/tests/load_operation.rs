@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use hexad_tests::{Cluster, Visit, web_server};
+use hexad_tests::{Cluster, Visit, wait_until, web_server};
 
 /// Serves one document, and redirects that lead to it from inside and outside `/data`.
 fn web_site() -> String {
@@ -178,5 +178,27 @@ fn a_response_is_loaded_only_if_it_is_known_to_be_whole() {
             "{reply}"
         );
         assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 1, "{reply}");
+    }
+}
+
+#[test]
+fn a_write_that_waits_for_a_document_is_listed_and_can_be_cancelled() {
+    let mut unanswered = Vec::new();
+    let web = web_server(move |Visit { socket, .. }| unanswered.push(socket));
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    let document = format!(r#"{{"@context": "{web}/context"}}"#);
+    for request in [
+        cluster.update_request(1, &format!("LOAD <{web}/slow.nt>")),
+        cluster.request(1, "PUT", "/store?default").body("application/ld+json", document),
+    ] {
+        let sending = std::thread::spawn(move || request.send());
+        let mut id = None;
+        wait_until("the write is listed", || {
+            let page = cluster.request(1, "GET", "/admin/cluster").send().json();
+            id = page["nodes"][0]["report"]["requests"][0]["id"].as_str().map(String::from);
+            id.is_some() || sending.is_finished()
+        });
+        cluster.request(1, "DELETE", &format!("/admin/nodes/1/requests/{}", id.unwrap())).send().ok();
+        assert!(sending.join().unwrap().text().contains("cancelled"));
     }
 }

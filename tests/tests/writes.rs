@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
-use hexad_tests::{Cluster, NodeId, Request, wait_until};
+use hexad_tests::{Cluster, NodeId, Request, Visit, wait_until, web_server};
 
 const TURTLE: &str = "text/turtle";
 const GRAPH: &str = "/store?graph=urn:g";
@@ -504,4 +504,37 @@ fn with_a_union_default_graph_an_update_acts_on_what_a_query_finds_or_is_refused
         .ok();
     cluster.request(1, "PUT", "/store?default").body(TURTLE, "<a> <p> 7 .").send().ok();
     assert_eq!(objects(), ["5", "7"]);
+}
+
+#[test]
+fn a_repeat_gets_the_first_answer_whatever_has_changed_since() {
+    let mut contexts = [r#"{"@context": {"p": "urn:p"}}"#].into_iter();
+    let web = web_server(move |Visit { mut socket, .. }| {
+        let Some(context) = contexts.next() else { return };
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: application/ld+json\r\n\r\n{context}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    let send = |request: Request, key| {
+        let reply = request.header("Idempotency-Key", key).send().ok();
+        (reply.status, reply.commit())
+    };
+    let document = format!(r#"{{"@context": "{web}/context", "@id": "urn:s", "p": 1}}"#);
+    let create = || send(cluster.request(1, "PUT", GRAPH).body("application/ld+json", &*document), "create");
+    let replace = || send(put(&cluster, 1, 2), "replace");
+    let (created, replaced) = (create(), replace());
+    assert_eq!((created.0, replaced.0), (201, 204));
+    assert_eq!(create(), created);
+    cluster.update(1, "DROP GRAPH <urn:g>").ok();
+    assert_eq!(replace(), replaced);
+    assert!(values(&cluster).is_empty());
+
+    // A node with more memory could have taken this one.
+    let too_large = |key: &str| {
+        let head = format!(
+            "Host: localhost\r\nIdempotency-Key: {key}\r\nExpect: 100-continue\r\nContent-Length: 9999999999"
+        );
+        raw_status(&cluster, &format!("PUT {GRAPH} HTTP/1.1\r\n{head}\r\n\r\n"), false).unwrap()
+    };
+    assert!((400..500).contains(&too_large("new")));
+    assert_eq!(too_large("replace"), 504);
 }

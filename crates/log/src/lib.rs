@@ -42,6 +42,7 @@ pub use loads::{
     Staged,
 };
 pub use record::{
-    IdempotencyKey, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed, Write,
+    IdempotencyKey, KeyState, Outcome, ReadPattern, ReadPoint, Reads, Record, ShardEvent, Tick, Trimmed,
+    Write,
 };
 pub use sequencer::ClearRoom;

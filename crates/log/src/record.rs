@@ -46,13 +46,21 @@ pub enum Record {
     },
     /// Puts a policy in force. Refused unless it supersedes the one that was last set in this way.
     SetAccess(Arc<AccessPolicy>),
+    /// Commits nothing, and is answered with [`Outcome::Key`]. See [`Log::look_up_key`](crate::Log::look_up_key).
+    LookUpKey {
+        key: IdempotencyKey,
+        sent_after: Commit,
+    },
 }
 
 impl Record {
     /// The client's idempotency key.
     pub(crate) fn key(&self) -> Option<IdempotencyKey> {
-        let Self::Write(write) = self else { return None };
-        write.key
+        match self {
+            Self::Write(write) => write.key,
+            Self::LookUpKey { key, .. } => Some(*key),
+            _ => None,
+        }
     }
 
     /// Whether it is a client's write, or a step by which a load brings in data. A dump opens a load too, but takes
@@ -81,7 +89,7 @@ impl Record {
                 Self::StartHubs { objects } | Self::FinishHubs { objects } => size_of_val(&**objects),
                 Self::Load(record) => postcard::experimental::serialized_size(record).unwrap_or(0),
                 Self::SetToken { name, .. } => name.len(),
-                Self::SetAccess(_) => 0,
+                Self::SetAccess(_) | Self::LookUpKey { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
                 Self::SetPlacement { .. } => 0,
             }
@@ -110,19 +118,36 @@ pub struct Write {
 pub struct IdempotencyKey {
     pub(crate) name: Key,
     pub(crate) fingerprint: u64,
+    /// See [`IdempotencyKey::unused_through`].
+    pub(crate) unused_through: Option<Commit>,
 }
 
 impl IdempotencyKey {
     /// `name` tells the key from all others, of all clients. `fingerprint` is a hash of the request: a write
     /// with a known name is a repeat if it has the same fingerprint, and is refused if it has another.
     pub fn new(name: impl AsRef<[u8]>, fingerprint: u64) -> Self {
-        Self { name: Key::of_bytes(name.as_ref()), fingerprint }
+        Self { name: Key::of_bytes(name.as_ref()), fingerprint, unused_through: None }
+    }
+
+    /// Says that the key was [found unused](KeyState::Unused). However long its write then takes to reach the log, that
+    /// is taken only while the keys of all later commits are remembered.
+    pub fn unused_through(self, commit: Commit) -> Self {
+        Self { unused_through: Some(commit), ..self }
     }
 
     /// A number that is the same whenever the same request is sent with the same key, and otherwise differs.
     pub fn unique_number(self) -> u128 {
         self.name.bits() ^ u128::from(self.fingerprint)
     }
+}
+
+/// What the log knows of an idempotency key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyState {
+    /// No commit up to this one has it, unless more than ten minutes before the request was sent.
+    Unused { through: Commit },
+    /// The request with this fingerprint made this commit.
+    Used { commit: Commit, fingerprint: u64 },
 }
 
 /// What a write was computed from. It commits only if nothing that matches has changed since `snapshot`.
@@ -188,6 +213,9 @@ pub enum Outcome {
     KeyReused {
         commit: Commit,
     },
+    Key(KeyState),
+    /// The request has been on its way for so long that the log may have forgotten its key. Nothing changed.
+    KeyTooOld,
     /// The log no longer remembers all the terms that were numbered since the lookup. Look them up again,
     /// at `at_least` or later.
     StaleLookup {

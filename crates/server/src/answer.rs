@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 
 use crate::connections::Connection;
 use crate::gzip::Gzip;
+use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
 use crate::patience::HangUp;
 use crate::results::{Format, Shape, invalid_line};
@@ -215,13 +216,13 @@ fn not_acceptable(shape: &Shape) -> Problem {
 /// Runs an update, if its `precondition` holds and its `key` is new. The `rooms` hold its memory.
 pub async fn commit(
     server: &Server,
-    job: Job,
+    job: &Job,
     update: Update,
     rooms: &[Room],
     key: Option<IdempotencyKey>,
     precondition: Option<Precondition>,
     union_default_graph: bool,
-) -> Response {
+) -> Result<Commit, Problem> {
     let request = UpdateRequest {
         id: job.id,
         update,
@@ -232,14 +233,23 @@ pub async fn commit(
         deadline: job.deadline,
         held_bytes: rooms.iter().map(Room::query_pool_bytes).sum(),
     };
-    let outcome = job.supervise(server, async { Ok(server.node.update(request).await?) }).await;
-    committed(&job, outcome)
+    Ok(server.node.update(request).await?)
 }
 
-/// The response to an update that had this outcome.
-pub fn committed(job: &Job, outcome: Result<Commit, Problem>) -> Response {
-    let response = outcome.map(|commit| (StatusCode::NO_CONTENT, [(COMMIT, commit)]));
-    ([(QUERY_ID, job.id_text())], response).into_response()
+/// Runs all of a write as `job`, so that it is listed and can be cancelled while it still reads its documents.
+pub async fn write(
+    server: &Server,
+    job: &Job,
+    work: impl Future<Output = Result<Response, Problem>>,
+) -> Response {
+    ([(QUERY_ID, job.id_text())], job.supervise(server, work).await).into_response()
+}
+
+impl IntoResponse for Written {
+    fn into_response(self) -> Response {
+        let status = if self.has_created_graph { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
+        (status, [(COMMIT, self.commit)]).into_response()
+    }
 }
 
 /// Passes rows on to `sink`, and hashes them if there is a `digest`.

@@ -12,10 +12,9 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
-use hexad_log::IdempotencyKey;
 use hexad_model::{AnswerRows, Error};
 use hexad_node::{AnswerSink, Explain, QueryRequest};
 use hexad_sparql::Update;
@@ -25,7 +24,7 @@ use spargebra::term::GraphName;
 use crate::access::Client;
 use crate::answer::{self, Question};
 use crate::documents::{Parsed, Stored};
-use crate::idempotency::ClientKey;
+use crate::idempotency::{ClientKey, RequestKey, Written, write_once};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
@@ -74,9 +73,31 @@ async fn write(server: &Arc<Server>, client: &Client, head: &Parts, body: Body) 
     client.require(Role::Write)?;
     let mut parameters = Parameters::of_url(head)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
+    let named = named_graph(server, head, &mut parameters);
+    let text = match &named {
+        Ok(Some(graph)) => format!("{} {graph}", head.method),
+        _ => format!("{} /store", head.method),
+    };
+    let job = Job::new(server, Kind::Update, &client.name, &text, client.arrived, deadline);
+    Ok(answer::write(server, &job, run_write(server, head, body, parameters, named, &job)).await)
+}
+
+/// `named` is what [`named_graph`] has taken from the `parameters`.
+async fn run_write(
+    server: &Arc<Server>,
+    head: &Parts,
+    body: Body,
+    parameters: Parameters,
+    named: Result<Option<GraphName>, Problem>,
+    job: &Job,
+) -> Result<Response, Problem> {
+    let key = ClientKey::look_up(server, head, job.deadline);
     // Most clients do not hear a refusal until they have sent their body, so that is read first.
-    let (bytes, room) = body::read(server, head, body, deadline).await?;
-    let named = named_graph(server, head, &mut parameters)?;
+    let (bytes, room) = match body::read(server, head, body, job.deadline).await {
+        Ok(read) => read,
+        Err(problem) => return Err(key.refuse_unread(problem).await),
+    };
+    let named = named?;
     parameters.refuse_unknown("a write to /store")?;
     conditions::refuse_unsupported(&head.headers)?;
     let documents = if head.method != Method::DELETE {
@@ -89,26 +110,33 @@ async fn write(server: &Arc<Server>, client: &Client, head: &Parts, body: Body) 
             "DELETE removes a whole graph and takes no body; to remove triples, use DELETE DATA at /sparql";
         return Err(Problem::bad_request(detail));
     };
-    let key = idempotency_key(client, head, named.as_ref(), &documents)?;
+    let key = request_key(key, head, named.as_ref(), &documents).await?;
+    let key = key.as_ref();
 
     let is_minted = named.is_none();
     let graph = match named {
         Some(graph) => graph,
         None if head.method == Method::POST => {
             // Made from the key, so that a request that is sent again is told the same name.
-            let number = key.map_or_else(|| server.node.env().random.u128(), IdempotencyKey::unique_number);
+            let number =
+                key.map_or_else(|| server.node.env().random.u128(), |key| key.for_log(true).unique_number());
             NamedNode::new_unchecked(format!("urn:hexad:graph:{number:032x}")).into()
         }
         None => return Err(no_graph_named()),
     };
-    let text = format!("{} {graph}", head.method);
-    let job = Job::new(server, Kind::Update, &client.name, &text, client.arrived, deadline);
-    let operation = Operation { server, head, job, graph };
-    if head.method == Method::DELETE {
-        operation.delete(key).await
-    } else {
-        operation.put_or_post(documents, room, key, is_minted).await
+    let operation = Operation { server, head, job: job.clone(), graph };
+    let write = async {
+        if head.method == Method::DELETE {
+            operation.delete(key).await
+        } else {
+            operation.put_or_post(documents, room, key, is_minted).await
+        }
+    };
+    let mut response = write_once(server, key, job.deadline, write).await?.into_response();
+    if let (true, GraphName::NamedNode(iri)) = (is_minted, &operation.graph) {
+        response.headers_mut().extend(HeaderValue::from_str(iri.as_str()).map(|iri| (header::LOCATION, iri)));
     }
+    Ok(response)
 }
 
 /// The graph that the URL names, if it names one.
@@ -132,13 +160,12 @@ fn no_graph_named() -> Problem {
 }
 
 /// The fingerprint covers the documents and not the body, since a form gets a new boundary each time it is sent.
-fn idempotency_key(
-    client: &Client,
+async fn request_key(
+    key: ClientKey,
     head: &Parts,
     graph: Option<&GraphName>,
     documents: &[Stored],
-) -> Result<Option<IdempotencyKey>, Problem> {
-    let Some(key) = ClientKey::of(client, &head.headers)? else { return Ok(None) };
+) -> Result<Option<RequestKey>, Problem> {
     let graph = graph.map(ToString::to_string).unwrap_or_default();
     let mut parts = vec![head.method.as_str().as_bytes(), graph.as_bytes()];
     for name in ["if-match", "if-none-match"] {
@@ -147,7 +174,7 @@ fn idempotency_key(
     parts.extend(documents.iter().flat_map(|Stored { format, charset, bytes }| {
         [format.media_type().as_bytes(), charset.as_deref().unwrap_or_default().as_bytes(), bytes]
     }));
-    Ok(Some(key.for_request(parts)))
+    key.for_request(&parts).await
 }
 
 impl Operation<'_> {
@@ -189,24 +216,26 @@ impl Operation<'_> {
         }
     }
 
-    async fn delete(self, key: Option<IdempotencyKey>) -> Result<Response, Problem> {
+    async fn delete(&self, key: Option<&RequestKey>) -> Result<Written, Problem> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
         // With a key this may be a second sending, which must get the first one's answer.
         if key.is_none() && precondition.is_none() && !self.exists().await? {
             return Err(self.not_found());
         }
         let update = Update { operations: vec![self.drop_graph()] };
-        Ok(answer::commit(self.server, self.job, update, &[], key, precondition, false).await)
+        let key = key.map(|key| key.for_log(false));
+        let commit = answer::commit(self.server, &self.job, update, &[], key, precondition, false).await?;
+        Ok(Written { commit, has_created_graph: false })
     }
 
     /// `is_minted` says that we chose the graph's name.
     async fn put_or_post(
-        self,
+        &self,
         documents: Vec<Stored>,
         room: Room,
-        key: Option<IdempotencyKey>,
+        key: Option<&RequestKey>,
         is_minted: bool,
-    ) -> Result<Response, Problem> {
+    ) -> Result<Written, Problem> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
         let base = match &self.graph {
             GraphName::NamedNode(iri) if !is_minted => iri.clone(),
@@ -220,17 +249,10 @@ impl Operation<'_> {
         let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
         let operations = replaced.into_iter().chain([hexad_sparql::Operation::InsertData { data }]).collect();
         let update = Update { operations };
-        let mut response =
-            answer::commit(self.server, self.job, update, &[room], key, precondition, false).await;
-        if is_new && response.status().is_success() {
-            *response.status_mut() = StatusCode::CREATED;
-            if let (true, GraphName::NamedNode(iri)) = (is_minted, &self.graph) {
-                response
-                    .headers_mut()
-                    .extend(HeaderValue::from_str(iri.as_str()).map(|iri| (header::LOCATION, iri)));
-            }
-        }
-        Ok(response)
+        let key = key.map(|key| key.for_log(is_new));
+        let commit =
+            answer::commit(self.server, &self.job, update, &[room], key, precondition, false).await?;
+        Ok(Written { commit, has_created_graph: is_new })
     }
 
     fn drop_graph(&self) -> hexad_sparql::Operation {

@@ -4,45 +4,152 @@
 //! apart on every node. With each key the log remembers a fingerprint of the request, and refuses the key for
 //! any other. The fingerprint covers all that decides what a request does, and nothing about how it travels:
 //! not the node, the timeout, or whether it was compressed or came in a form.
+//!
+//! The log is asked for a key as soon as its request arrives, so that a repeat gets the first answer whatever has changed
+//! since, and however long its body takes to come.
 
-use axum::http::HeaderMap;
-use hexad_log::IdempotencyKey;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use hexad_log::{IdempotencyKey, KeyState};
+use hexad_model::{Commit, Error, Role};
+use hexad_runtime::Task;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::access::Client;
-use crate::{Problem, token_hash};
+use crate::arrival::SentAfter;
+use crate::{Problem, Server, token_hash};
 
 const KEY_BYTES_MAX: usize = 255;
+/// This bit of a fingerprint is no part of the hash. It says whether the first answer was 201 Created.
+const CREATED_BIT: u64 = 1;
 
-/// A client's key, before it is tied to a request.
-pub struct ClientKey {
+/// What a write did, as far as its answer tells.
+#[derive(Clone, Copy)]
+pub struct Written {
+    pub commit: Commit,
+    pub has_created_graph: bool,
+}
+
+/// The key of a request that has yet to be read, if it has one.
+pub struct ClientKey(Result<Option<LookUp>, Problem>);
+
+struct LookUp {
     /// A cryptographic hash of the token and the key, so that nobody can aim at another token's key.
     name: String,
+    state: Task<Result<KeyState, Error>>,
 }
 
 impl ClientKey {
-    /// The key in `headers`, if there is one.
-    pub fn of(client: &Client, headers: &HeaderMap) -> Result<Option<Self>, Problem> {
-        let mut keys = headers.get_all("idempotency-key").iter();
-        let Some(key) = keys.next() else { return Ok(None) };
-        match key.to_str() {
-            Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) && keys.next().is_none() => {
-                let owner = client.token_sha256.as_deref().unwrap_or("anonymous");
-                Ok(Some(Self { name: token_hash(&format!("{owner} {key}")) }))
-            }
-            _ => Err(Problem::bad_request(format!(
-                "a request has one Idempotency-Key, of 1 to {KEY_BYTES_MAX} ASCII characters"
-            ))),
-        }
+    /// Starts to look for the key in the log. Whatever goes wrong is told only if the request turns out to be a write.
+    pub fn look_up(server: &Server, head: &Parts, deadline: Instant) -> Self {
+        let start = |name: String| {
+            let SentAfter(commit) = *head.extensions.get().expect("the listener dates every request");
+            let (log, asked) = (server.node.log().clone(), name.clone());
+            let state = async move { log.look_up_key(&asked, commit, deadline).await };
+            LookUp { name, state: server.node.env().tasks.spawn(state) }
+        };
+        Self(key_name(head).map(|name| name.map(start)))
     }
 
-    /// Ties the key to a request. `parts` are its texts in a fixed order; each is hashed with its length.
-    pub fn for_request<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>) -> IdempotencyKey {
+    /// Ties the key to its request. `parts` are its texts in a fixed order; each is hashed with its length.
+    pub async fn for_request(self, parts: &[&[u8]]) -> Result<Option<RequestKey>, Problem> {
+        let Some(LookUp { name, state }) = self.0? else { return Ok(None) };
         let mut hasher = Xxh3Default::new();
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
-        IdempotencyKey::new(&self.name, hasher.digest())
+        Ok(Some(RequestKey { name, fingerprint: hasher.digest() & !CREATED_BIT, state: state.await? }))
+    }
+
+    /// The answer to a request whose body could not be read. If that was for lack of memory or time, it may be a repeat
+    /// of one that has committed, and must not be told that nothing changed.
+    pub async fn refuse_unread(self, problem: Problem) -> Problem {
+        let could_be_read_before = matches!(
+            problem.status,
+            StatusCode::REQUEST_TIMEOUT
+                | StatusCode::PAYLOAD_TOO_LARGE
+                | StatusCode::UNPROCESSABLE_ENTITY
+                | StatusCode::TOO_MANY_REQUESTS
+        );
+        let (true, Ok(Some(LookUp { state, .. }))) = (could_be_read_before, self.0) else { return problem };
+        match state.await {
+            Ok(KeyState::Unused { .. }) => problem,
+            Ok(KeyState::Used { commit, .. }) => Error::Timeout(format!(
+                "a request with this Idempotency-Key made commit {commit}, and this one could not be read to compare \
+                 the two: {}",
+                problem.detail
+            ))
+            .into(),
+            Err(error) => error.into(),
+        }
+    }
+}
+
+fn key_name(head: &Parts) -> Result<Option<String>, Problem> {
+    let mut keys = head.headers.get_all("idempotency-key").iter();
+    let Some(key) = keys.next() else { return Ok(None) };
+    let client = Client::of(head);
+    client.require(Role::Write)?;
+    match key.to_str() {
+        Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) && keys.next().is_none() => {
+            let owner = client.token_sha256.as_deref().unwrap_or("anonymous");
+            Ok(Some(token_hash(&format!("{owner} {key}"))))
+        }
+        _ => Err(Problem::bad_request(format!(
+            "a request has one Idempotency-Key, of 1 to {KEY_BYTES_MAX} ASCII characters"
+        ))),
+    }
+}
+
+/// A key that is tied to a request, and what the log knew of it when that arrived.
+pub struct RequestKey {
+    name: String,
+    fingerprint: u64,
+    state: KeyState,
+}
+
+impl RequestKey {
+    /// The key to commit with.
+    pub fn for_log(&self, creates_graph: bool) -> IdempotencyKey {
+        let key =
+            IdempotencyKey::new(&self.name, self.fingerprint | if creates_graph { CREATED_BIT } else { 0 });
+        match self.state {
+            KeyState::Unused { through } => key.unused_through(through),
+            KeyState::Used { .. } => key,
+        }
+    }
+
+    /// What an earlier sending did, if `state` shows one. It is an error if another request has used the key.
+    fn earlier(&self, state: KeyState) -> Result<Option<Written>, Error> {
+        match state {
+            KeyState::Unused { .. } => Ok(None),
+            KeyState::Used { commit, fingerprint } if fingerprint & !CREATED_BIT == self.fingerprint => {
+                Ok(Some(Written { commit, has_created_graph: fingerprint & CREATED_BIT != 0 }))
+            }
+            KeyState::Used { commit, .. } => Err(Error::KeyReused { commit }),
+        }
+    }
+}
+
+/// Runs `write`, unless its `key` shows that it has been committed before.
+pub async fn write_once(
+    server: &Server,
+    key: Option<&RequestKey>,
+    deadline: Instant,
+    write: impl Future<Output = Result<Written, Problem>>,
+) -> Result<Written, Problem> {
+    let Some(key) = key else { return write.await };
+    if let Some(written) = key.earlier(key.state)? {
+        return Ok(written);
+    }
+    match write.await {
+        // Another sending may have committed meanwhile, and may even be why this one fails.
+        Err(problem) if problem.status.is_client_error() => {
+            let log = server.node.log();
+            key.earlier(log.look_up_key(&key.name, log.known_commit(), deadline).await?)?.ok_or(problem)
+        }
+        outcome => outcome,
     }
 }

@@ -9,6 +9,7 @@
 mod access;
 mod admin;
 mod answer;
+mod arrival;
 mod body;
 mod conditions;
 mod connections;
@@ -63,6 +64,7 @@ pub struct Server {
     scheme: &'static str,
     hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
+    known_commits: arrival::KnownCommits,
     rooms: room::Rooms,
     spools: Arc<spool::Spools>,
     limits: limits::Limits,
@@ -88,6 +90,11 @@ impl Server {
             scheme: listener.scheme(),
             hosts: hosts::Hosts::new(&settings, &listener),
             connections: connections::Connections::new(capacity),
+            // A start that took long may have been paused, with requests in the listener's backlog.
+            known_commits: arrival::KnownCommits::starting_at(match listener.is_new() {
+                true => node.log().known_commit(),
+                false => 0,
+            }),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),

@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::getrlimit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
@@ -37,6 +37,8 @@ const STREAMS_MAX: usize = 16;
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Well within the time for which the log keeps idempotency keys beyond its promise.
+const NEW_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// How often slow clients are looked for, and how often a stopping node looks whether all have gone.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,6 +60,7 @@ pub(crate) fn capacity(memory: &Memory, settings: &Settings) -> Capacity {
 pub struct Listener {
     pub(crate) socket: TcpListener,
     pub(crate) tls: Option<TlsAcceptor>,
+    bound_at: Instant,
 }
 
 impl Listener {
@@ -65,7 +68,16 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls: tls.map(TlsAcceptor::from) })
+        Ok(Self {
+            socket: socket.listen(BACKLOG)?,
+            tls: tls.map(TlsAcceptor::from),
+            bound_at: Instant::now(),
+        })
+    }
+
+    /// Whether nothing can have waited long in its backlog.
+    pub(crate) fn is_new(&self) -> bool {
+        self.bound_at.elapsed() < NEW_TIME_MAX
     }
 
     pub(crate) fn scheme(&self) -> &'static str {
@@ -107,6 +119,7 @@ impl Listener {
         let sweep = async {
             loop {
                 sleep(SWEEP_INTERVAL).await;
+                server.known_commits.note(server.node.log().known_commit());
                 connections.enforce_limits();
             }
         };
@@ -157,6 +170,7 @@ impl Session {
         );
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(self.address);
+            request.extensions_mut().insert(self.server.known_commits.sent_after());
             request.extensions_mut().insert(hang_up.clone());
             request.extensions_mut().insert(self.connection.clone());
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;

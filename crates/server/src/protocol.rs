@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use hexad_sparql::{Operation, Update, parse_query_within, parse_update_within};
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::idempotency::ClientKey;
+use crate::idempotency::{ClientKey, Written, write_once};
 use crate::parameters::{self, Parameters};
 use crate::room::Room;
 use crate::running::{Job, Kind};
@@ -35,8 +35,12 @@ async fn handle(
     let (head, body) = request.into_parts();
     let mut parameters = Parameters::of_url(&head)?;
     let timeout = parameters.take_timeout()?;
-    let mut room =
-        read_body(&server, &head, body, &mut parameters, server.deadline(arrived, timeout)).await?;
+    let deadline = server.deadline(arrived, timeout);
+    let key = ClientKey::look_up(&server, &head, deadline);
+    let mut room = match read_body(&server, &head, body, &mut parameters, deadline).await {
+        Ok(room) => room,
+        Err(problem) => return Err(key.refuse_unread(problem).await),
+    };
     let timeout = match (timeout, parameters.take_timeout()?) {
         (Some(_), Some(_)) => return Err(Problem::bad_request("`timeout` is given more than once")),
         (in_url, in_form) => in_url.or(in_form),
@@ -75,30 +79,30 @@ async fn handle(
             parameters.refuse_unsupported("an update")?;
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "an update")?;
-            let key = ClientKey::of(&client, &head.headers)?.map(|key| {
-                let dataset = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
-                key.for_request(["update", &dataset, &text].map(str::as_bytes))
-            });
             let job = job(Kind::Update, &text);
-            let parse = move |room: &mut Room| {
-                Ok(parse_update_within(&text, Some(base.as_str()), &mut |bytes| {
-                    room.cover(text.len() + bytes)
-                })?)
+            let work = async {
+                let graphs = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
+                let key = key.for_request(&["update", &graphs, &text].map(str::as_bytes)).await?;
+                let write = async {
+                    let parse = move |room: &mut Room| {
+                        Ok(parse_update_within(&text, Some(base.as_str()), &mut |bytes| {
+                            room.cover(text.len() + bytes)
+                        })?)
+                    };
+                    let (mut update, room) = body::parse(&server, room, parse).await?;
+                    if let Some(dataset) = &dataset {
+                        set_update_dataset(&mut update, dataset)?;
+                    }
+                    let loaded =
+                        outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
+                    let key = key.as_ref().map(|key| key.for_log(false));
+                    let commit =
+                        answer::commit(&server, &job, update, &[room, loaded], key, None, is_union).await?;
+                    Ok(Written { commit, has_created_graph: false })
+                };
+                Ok(write_once(&server, key.as_ref(), deadline, write).await?.into_response())
             };
-            let (mut update, room) = body::parse(&server, room, parse).await?;
-            if let Some(dataset) = &dataset {
-                set_update_dataset(&mut update, dataset)?;
-            }
-            match outbound::load_documents(&server, &client.name, &mut update, deadline).await {
-                Ok(loaded) => {
-                    Ok(answer::commit(&server, job, update, &[room, loaded], key, None, is_union).await)
-                }
-                // The request may have been committed before, when its documents could still be read.
-                Err(problem) => {
-                    let earlier = server.node.earlier_commit(key, deadline).await?;
-                    Ok(answer::committed(&job, earlier.ok_or(problem)))
-                }
-            }
+            Ok(answer::write(&server, &job, work).await)
         }
         (None, Some(_)) => Err(Problem::bad_request("an update must be sent by POST")),
         (Some(_), Some(_)) => Err(Problem::bad_request("a request holds a query or an update, not both")),

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::RpcError::{Failed, NotSent};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Shared, detour};
-use crate::record::{Outcome, Record};
+use crate::record::{IdempotencyKey, KeyState, Outcome, Record};
 use crate::state::Key;
 use crate::voter::messages::{Append, AppendReply};
 
@@ -30,9 +30,31 @@ pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -
     let mut delivery = Delivery { shared, is_astray: false, is_in_flight: false };
     let result = timeout_at(deadline, delivery.run(Arc::new(record))).await;
     match result {
+        Ok(Ok(Outcome::KeyTooOld)) => Err(Error::Timeout(
+            "the request may have waited for so long that its Idempotency-Key is forgotten. It was not applied now, \
+             but an earlier sending may have been"
+                .into(),
+        )),
         Ok(result) => result,
         Err(_) if delivery.is_astray || delivery.is_in_flight => Err(unknown()),
         Err(_) => Err(Error::Unavailable("the commit log could not be reached in time".into())),
+    }
+}
+
+pub(super) async fn look_up_key(
+    shared: &Shared,
+    key: IdempotencyKey,
+    sent_after: Commit,
+    deadline: Instant,
+) -> Result<KeyState> {
+    loop {
+        match append(shared, Record::LookUpKey { key, sent_after }, deadline).await {
+            Ok(Outcome::Key(state)) => return Ok(state),
+            Ok(other) => return Err(Error::Internal(format!("the log answered a look-up with {other:?}"))),
+            // Writers are slowed, not dropped.
+            Err(Error::Overloaded(_)) if Instant::now() + 2 * PATIENCE < deadline => {}
+            Err(error) => return Err(error),
+        }
     }
 }
 

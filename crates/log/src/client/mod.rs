@@ -27,7 +27,7 @@ use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
 use crate::incarnation::Incarnations;
-use crate::record::{Outcome, ReadPoint, Record};
+use crate::record::{IdempotencyKey, KeyState, Outcome, ReadPoint, Record};
 use crate::voter::messages::{News, Pin, ReportDurable};
 use crate::voter::{self, Handle};
 
@@ -136,6 +136,12 @@ impl Log {
     /// nothing has changed.
     pub async fn append(&self, record: Record, deadline: Instant) -> Result<Outcome> {
         append::append(&self.0, record, deadline).await
+    }
+
+    /// What the log knows of the idempotency key with this name. `sent_after` is a commit that was made before the key's
+    /// request was sent. It fails with [`Error::Timeout`] if keys that the request may repeat have expired since.
+    pub async fn look_up_key(&self, name: &str, sent_after: Commit, deadline: Instant) -> Result<KeyState> {
+        append::look_up_key(&self.0, IdempotencyKey::new(name, 0), sent_after, deadline).await
     }
 
     /// The most that [`Record::size_bytes`] may be.

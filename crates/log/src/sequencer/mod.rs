@@ -23,7 +23,7 @@ use self::terms::RecentTerms;
 use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
-use crate::record::{Outcome, Record, ShardEvent};
+use crate::record::{KeyState, Outcome, Record, ShardEvent};
 use crate::state::{Key, KeyUse, State};
 
 pub(crate) struct Sequencer {
@@ -114,7 +114,9 @@ impl Sequencer {
             Some(Filed::At(first_use)) => first_use,
             _ => self.state.keys.recent.get(key.name)?,
         };
-        if fingerprint == key.fingerprint {
+        if matches!(record, Record::LookUpKey { .. }) {
+            Some((commit, Outcome::Key(KeyState::Used { commit, fingerprint })))
+        } else if fingerprint == key.fingerprint {
             Some((commit, Outcome::Repeated { commit }))
         } else {
             Some((commit, Outcome::KeyReused { commit }))
@@ -133,6 +135,10 @@ impl Sequencer {
         draft.effect.key = record.key();
         let verdict = match record {
             Record::Write(write) => {
+                let unused_through = write.key.and_then(|key| key.unused_through);
+                if unused_through.is_some_and(|commit| commit < self.state.keys.expired_through()) {
+                    return Ok(Decision::Answer(Outcome::KeyTooOld));
+                }
                 if write.key.is_some() && self.state.keys.filed_at(time_ms) > self.limits.filed_keys {
                     let reason = "the commit log holds as many idempotency keys as its memory allows";
                     return Err(Error::Exhausted(reason.into()));
@@ -148,6 +154,11 @@ impl Sequencer {
             Record::FinishHubs { objects } => self.finish_hubs(objects, &mut draft),
             Record::SetToken { name, token } => self.set_token(name, token.as_ref(), &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),
+            Record::LookUpKey { sent_after, .. } if self.state.keys.remembers_for(*sent_after) => {
+                // No further than `sent_after`, since the latest proposals may never be committed.
+                Err(Outcome::Key(KeyState::Unused { through: self.last.min(*sent_after) }))
+            }
+            Record::LookUpKey { .. } => Err(Outcome::KeyTooOld),
             Record::Load(record) => Ok(self.load(record, &mut draft)),
         };
         Ok(match verdict {
@@ -194,7 +205,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
                 && write.deletes.is_empty()
                 && write.inserts.is_empty()
         }
-        Record::Load(_) => true,
+        Record::Load(_) | Record::LookUpKey { .. } => true,
         _ => false,
     }
 }

@@ -91,6 +91,11 @@ impl RecentKeys {
         sealed
     }
 
+    /// The time of the last key, unless it is in a generation.
+    pub fn open_newest_ms(&self) -> Option<u64> {
+        (!self.open.is_empty()).then_some(self.newest_ms)
+    }
+
     /// Every key of a later commit is remembered.
     pub fn forgotten_through(&self) -> Commit {
         self.forgotten_through

@@ -9,6 +9,7 @@ use hexad_model::{Commit, Error, NodeId, Placement, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::clock::Clock;
 use super::messages::{Append, AppendReply, DiskHealth};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
@@ -45,9 +46,9 @@ enum Answer {
 pub(super) struct Leader {
     term: u64,
     pub sequencer: Sequencer,
-    /// When it took office, by its own clock and by the log's.
+    /// When it took office.
     since: Instant,
-    since_ms: u64,
+    pub clock: Clock,
     /// Answers that hold once their commit is applied.
     waiting: BTreeMap<Commit, Vec<(Outcome, Reply)>>,
     pub durability: Durability,
@@ -65,7 +66,7 @@ pub(super) struct Leader {
 
 impl Leader {
     pub fn time_ms(&self) -> u64 {
-        self.since_ms + self.since.elapsed().as_millis() as u64
+        self.clock.time_ms()
     }
 
     pub fn note_disk(&mut self, follower: u64, health: DiskHealth) {
@@ -133,7 +134,7 @@ impl Voter {
                 term,
                 sequencer: Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?,
                 since: Instant::now(),
-                since_ms: state.time_ms,
+                clock: Clock::starting_at(state.time_ms),
                 waiting: BTreeMap::new(),
                 durability: Durability::default(),
                 disks: BTreeMap::new(),

@@ -21,7 +21,7 @@ use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
     Append, AppendReply, Canvass, DiskHealth, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal,
-    ReportDurable, Seen, Survey, SurveyReply, Surveying,
+    ReportDurable, Seen, Survey, SurveyReply, Surveying, TimePassed,
 };
 use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
@@ -167,6 +167,8 @@ fn serve(shared: &Arc<Shared>) {
     net.handle(move |from, signal: RaftSignal| std::future::ready(take_signal(&node, from, signal)));
     let node = shared.clone();
     net.handle(move |from, DiskProblem| std::future::ready(pass(&node, Input::DiskProblem(from))));
+    let node = shared.clone();
+    net.handle(move |from, TimePassed| std::future::ready(pass(&node, Input::TimePassed(from))));
     let (node, receiver) = (shared.clone(), keys.clone());
     net.handle(move |from, RaftData(bytes)| match parse(&bytes) {
         Ok(snapshot) if snapshot.get_msg_type() == MessageType::MsgSnapshot => {

@@ -47,6 +47,16 @@ impl Message for DiskProblem {
     type Reply = ();
 }
 
+/// Tells the leader that a few more ticks have passed by the sender's [clock](super::clock).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimePassed;
+
+impl Message for TimePassed {
+    const NAME: &'static str = "log.time-passed";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Reply = ();
+}
+
 /// Entries or a Raft snapshot, on a traffic class where they hold up no heartbeat.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftData(pub Bytes);

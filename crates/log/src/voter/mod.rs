@@ -5,6 +5,7 @@
 //! - `replication` carries out what Raft asks for: send, sync, apply.
 //! - `election` says when it stands.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
+//! - `clock` keeps the time by which those keys expire.
 //! - `scrub` looks for damage to its files, and removes those that were set aside.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
@@ -13,6 +14,7 @@
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
 mod abstention;
+mod clock;
 mod election;
 mod keys;
 mod leader;
@@ -115,6 +117,8 @@ enum Input {
     FreeBytes(u64),
     /// This follower's disk is full or failing.
     DiskProblem(NodeId),
+    /// This follower has lived through some more ticks.
+    TimePassed(NodeId),
     SnapshotAdvanced(Result<Commit>),
 }
 
@@ -262,6 +266,7 @@ impl Voter {
                 self.report_disk_problem();
             }
             Input::DiskProblem(node) => self.leader.iter_mut().for_each(|it| it.note_disk_problem(node)),
+            Input::TimePassed(node) => self.leader.iter_mut().for_each(|it| it.clock.note_report(node)),
             Input::SnapshotAdvanced(result) => self.snapshot_advanced(result),
         }
         Ok(())
@@ -273,6 +278,7 @@ impl Voter {
         }
         self.tick_raft()?;
         self.syncs.tick();
+        self.tick_clock();
         self.hand_over_if_unfit();
         if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
             self.allow_trimming();

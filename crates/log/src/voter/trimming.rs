@@ -96,7 +96,9 @@ impl Voter {
             [(unwanted.min(safe).min(pinned), 0), (safe.min(pinned), retained_bytes), (safe, pinned_bytes)];
         let through =
             limits.into_iter().filter_map(|(commit, kept)| self.store.trim_point(commit, kept)).max();
-        if let Some(through) = through.filter(|&through| through > state.trimmable) {
+        // To allow the same again changes nothing, but makes a commit.
+        let same = state.keys.awaits_commit(leader.time_ms()).then_some(state.trimmable);
+        if let Some(through) = through.filter(|&through| through > state.trimmable).or(same) {
             let proposal = leader.sequencer.allow_trimming(through, leader.time_ms());
             self.propose(proposal);
         }

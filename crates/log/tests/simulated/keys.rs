@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::{IdempotencyKey, LogConfig, Outcome, Record, Write};
+use hexad_log::{IdempotencyKey, KeyState, LogConfig, Outcome, Record, Write};
 use hexad_model::{Commit, Error, NodeId};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -213,4 +213,55 @@ fn the_scrub_finds_a_damaged_file_of_keys_and_it_is_made_again() {
             }
         });
     }
+}
+
+#[test]
+fn a_jump_of_the_leaders_clock_expires_no_key() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 1, 1).await;
+        let commit = cluster.write(0, keyed(1)).await;
+        // To a process, a pause is a jump of its clock. A lone voter is still the leader after it.
+        cluster.world.pause(0);
+        sleep(900 * SECOND).await;
+        cluster.world.resume(0);
+        sleep(2 * SECOND).await;
+        cluster.write(0, keyed(2)).await;
+        assert_remembered(&cluster, 0, 1, commit).await;
+    });
+}
+
+#[test]
+fn a_request_that_outlives_the_key_of_its_first_sending_is_refused() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        let known = || cluster.log(2).known_commit();
+        let look_up = async |name, sent_after| {
+            cluster.log(2).look_up_key(name, sent_after, Instant::now() + 10 * SECOND).await
+        };
+        let before = known();
+        let Ok(KeyState::Unused { through }) = look_up("1", before).await else { panic!("it is new") };
+        let commit = cluster.write(0, keyed(1)).await;
+        sleep(590 * SECOND).await;
+        cluster.write(0, insert(0)).await;
+        sleep(SECOND).await;
+        let just_in_time = known();
+        assert_eq!(look_up("1", just_in_time).await, Ok(KeyState::Used { commit, fingerprint: 1 }));
+
+        sleep(200 * SECOND).await;
+        let lately = known();
+        cluster.write(0, keyed(2)).await;
+        for sent_after in [before, just_in_time] {
+            assert!(matches!(look_up("1", sent_after).await, Err(Error::Timeout(_))), "{sent_after}");
+        }
+        let held_up = Write { key: keyed(1).key.map(|key| key.unused_through(through)), ..keyed(1) };
+        assert!(matches!(cluster.append(2, Record::Write(held_up)).await, Err(Error::Timeout(_))));
+
+        // A new request is taken although the log was idle before it, and even if it then runs for ten minutes.
+        let Ok(KeyState::Unused { through }) = look_up("3", lately).await else { panic!("it is new") };
+        sleep(600 * SECOND).await;
+        cluster.write(0, keyed(4)).await;
+        cluster
+            .write(2, Write { key: keyed(3).key.map(|key| key.unused_through(through)), ..keyed(3) })
+            .await;
+    });
 }

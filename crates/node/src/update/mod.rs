@@ -110,11 +110,7 @@ impl Node {
     }
 
     /// The commit that was made under `key`, if any. It is an error if another request made it.
-    pub async fn earlier_commit(
-        &self,
-        key: Option<IdempotencyKey>,
-        deadline: Instant,
-    ) -> Result<Option<Commit>> {
+    async fn earlier_commit(&self, key: Option<IdempotencyKey>, deadline: Instant) -> Result<Option<Commit>> {
         if key.is_none() {
             return Ok(None);
         }

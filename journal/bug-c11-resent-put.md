@@ -1,0 +1,15 @@
+# C11: a `PUT` that was sent again with its key was told that it had failed
+
+Status: fixed
+
+**How it showed.** The repeat of a committed `PUT` got a 400 because its JSON-LD context could no longer be fetched. Another got 201 where the first had got 204.
+
+**Cause.** `/store` parsed the document and looked for the graph before anything looked for the key.
+
+**Fix.** For both endpoints, `write_once` in `crates/server/src/idempotency.rs` answers a repeat from the log before any work is done, and asks the log again before any
+4xx. One bit of the key's fingerprint keeps whether the first answer was 201. If the body cannot be read for lack of memory or time and the key is known, the answer
+is a 504 that names the commit. A request that is turned away at the door (401, 403, or 429 for a client's limits) is not looked up.
+
+**Cost.** The look-up of C8, and one more for a keyed write that is refused.
+
+**Test.** writes: `a_repeat_gets_the_first_answer_whatever_has_changed_since`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.

@@ -1,0 +1,14 @@
+# C9: a jump of the leader's clock made a repeated update apply twice
+
+Status: fixed
+
+**How it showed.** The leader's clocks jumped by 15 minutes. An increment that was sent again with its key 2 s after the first committed a second time.
+
+**Cause.** The log's time, by which keys expire, was the leader's monotonic clock.
+
+**Fix.** The log's time (`crates/log/src/voter/clock.rs`) gains one tick's length for each tick that the leader lives through, so a jump adds 50 ms. Against a clock that
+runs fast or jumps again and again, each step of ten seconds must also have passed on a majority of the voters. If most voters' clocks run fast together, nothing can tell.
+
+**Cost.** Each follower sends the leader five more small messages a second. After pauses and on busy cores keys live longer, and take the voters' memory for longer.
+
+**Test.** log: `a_jump_of_the_leaders_clock_expires_no_key` and `a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead`. The reproduction script showed the bug on 3cbfda1, and now holds.
