@@ -10,6 +10,7 @@ Status: fixed
 for keywords that leave an endpoint a choice is gone, since such patterns are never plain.
 
 **Cost.** Larger answers for every other pattern, even one with just a `FILTER`. The test `silent_does_not_hide_that_a_request_was_too_large` forced a single large request
-with `RAND()`, which now sends no values; it forces one with a blank node instead.
+with `RAND()`, which now sends no values; it forces one with a blank node instead. For the same reason `a_long_text_in_every_row_for_a_service_is_counted` forces one with a silent failure.
+Both expect the same refusals as before.
 
 **Test.** federation: `values_are_sent_only_with_plain_triple_patterns`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.

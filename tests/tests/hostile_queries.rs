@@ -231,8 +231,9 @@ fn long_keys_are_counted_while_runs_are_merged() {
 #[test]
 fn a_long_text_in_every_row_for_a_service_is_counted() {
     let builder = Cluster::builder().set("http.services", "['http://127.0.0.1:{port}/sparql']");
-    // With `RAND()`, all the rows must go in one request.
-    let query = "ASK { <a> <text> ?t . ?s <v> ?v SERVICE <self> { ?s ?v ?t FILTER(RAND() < 2) } }";
+    // After a silent failure of an endpoint that a variable names, all the rows must go in one request.
+    let query =
+        "ASK { <a> <text> ?t . ?s <v> ?v BIND(<urn:nowhere> AS ?at) SERVICE SILENT ?at { ?s ?v ?t } }";
     assert_copies_are_counted(builder, query, 422);
 }
 
