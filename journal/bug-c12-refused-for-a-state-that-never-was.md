@@ -12,4 +12,4 @@ refusal into a 409 on a busy graph.
 
 **Cost.** One empty commit for such a refusal, if anything was committed while the update ran.
 
-**Test.** update: `an_update_is_not_refused_for_a_state_that_never_existed`. The reproduction script showed the bug on 3cbfda1, and now holds.
+**Test.** update: `an_update_is_not_refused_for_a_state_that_never_existed`, which fails without the check. The reproduction script showed the bug on 3cbfda1, and now holds.
