@@ -15,6 +15,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 
 use crate::liveness::Liveness;
 use crate::progress::Stop;
+use crate::staging::UploadTurns;
 
 /// How long to keep trying when nothing that could answer does.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
@@ -61,6 +62,7 @@ pub(crate) struct Cluster {
     pub runtime: tokio::runtime::Handle,
     pub stop: Arc<Stop>,
     pub liveness: Liveness,
+    pub upload_turns: UploadTurns,
     /// The endpoint's. Only nodes of this history are listened to.
     history: History,
     layout: Mutex<Arc<Layout>>,
@@ -95,6 +97,7 @@ impl Cluster {
             runtime: tokio::runtime::Handle::current(),
             stop: Arc::default(),
             liveness: Liveness::new(http),
+            upload_turns: UploadTurns::default(),
             history,
         })
     }

@@ -114,7 +114,10 @@ fn until_allowed(
 pub(crate) fn unexpected(outcome: LoadOutcome) -> Error {
     match outcome {
         LoadOutcome::Aborted => {
-            Error::Timeout("the cluster heard nothing from this load, and aborted it".into())
+            Error::Timeout(
+                "the cluster aborted this load: it heard nothing from it, or it lasted longer than `confined_load_time_max`"
+                    .into(),
+            )
         }
         LoadOutcome::Wait(reason) => Error::Timeout(reason),
         LoadOutcome::Refused(reason) => Error::Invalid(reason),

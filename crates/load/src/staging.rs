@@ -3,6 +3,7 @@
 //! Files are kept here until they are adopted. So when one replica dies early in a load and another late,
 //! the first can still be given all that it missed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,9 @@ use futures::stream::FuturesUnordered;
 use hexad_log::Staged;
 use hexad_model::{Error, NodeId, Placement, Result, ShardId};
 use hexad_node::load::ListStaged;
+use hexad_node::load::confined::ListKind;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cluster::{Cluster, PATIENCE, RETRY_PAUSE, Reply, is_transient};
 use crate::scratch::Extent;
@@ -24,6 +27,23 @@ const STALL_MAX: Duration = Duration::from_secs(15);
 const VERIFY_BYTES_PER_SECOND: u64 = 50 << 20;
 /// Once one replica in each zone has the files, the zones' other copies get as long again, but at least this.
 const FURTHER_COPIES_WAIT_MIN: Duration = Duration::from_secs(3);
+
+/// How many lists of triples the smallest node takes at once from one client. A list of terms takes all their memory.
+const LISTS_AT_ONCE: u32 = 4;
+
+/// Has a confined load's lists wait here for their turn at each node. There they would be taken for stalled.
+#[derive(Default)]
+pub(crate) struct UploadTurns(Mutex<BTreeMap<NodeId, Arc<Semaphore>>>);
+
+impl UploadTurns {
+    /// `None` at once for a file that is not a list.
+    async fn wait(&self, node: NodeId, name: &str) -> Option<OwnedSemaphorePermit> {
+        let weight = if ListKind::of_name(name).ok()? == ListKind::Terms { LISTS_AT_ONCE } else { 1 };
+        let new = || Arc::new(Semaphore::new(LISTS_AT_ONCE as usize));
+        let turns = self.0.lock().entry(node).or_insert_with(new).clone();
+        turns.acquire_many_owned(weight).await.ok()
+    }
+}
 
 pub(crate) struct BuiltFile {
     pub name: String,
@@ -143,6 +163,7 @@ async fn without_stragglers(
 
 async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &BuiltFile) -> Result<()> {
     let base = session.cluster.url_of(node)?;
+    let _turn = session.cluster.upload_turns.wait(node, &file.name).await;
     let due = Arc::new(Mutex::new(Instant::now() + STALL_MAX));
     let verify_time = Duration::from_secs(file.bytes.len() / VERIFY_BYTES_PER_SECOND);
     let pieces =

@@ -17,6 +17,8 @@
 //! Every record can be sent again, and gets the same answer until the load has gone on to a later step. However
 //! late a repeat comes, it changes nothing.
 
+mod limits;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::{Bucket, Commit, Id, Layout, NodeId, Placement, ShardId, TermKind};
@@ -24,7 +26,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Counters;
 
-const OPEN_LOADS_MAX: usize = 1024;
 /// How many committed loads are remembered, for clients that missed the answer.
 const COMMITTED_LOADS_MAX: usize = 4096;
 
@@ -49,6 +50,10 @@ pub enum LoadRecord {
     Expire {
         idle_since: Commit,
     },
+    /// Aborts the confined loads that were opened by this commit, however busy they are.
+    ExpireConfined {
+        opened_by: Commit,
+    },
 }
 
 /// Who may take the steps of a confined load, and the only graph that it may change. The log keeps this, and the
@@ -58,6 +63,8 @@ pub struct Confinement {
     /// Tells the client that opened the load from all others.
     pub owner: String,
     pub graph: Id,
+    /// Random, and kept from the client. The nodes hash its triples with it, to see that all orderings agree.
+    pub hash_key: u128,
 }
 
 /// What a node needs to know of an open load in order to check its files and steps.
@@ -273,6 +280,10 @@ impl Loads {
                 self.open.retain(|_, load| load.last_step > idle_since);
                 LoadOutcome::Done(context.commit)
             }
+            LoadRecord::ExpireConfined { opened_by } => {
+                self.open.retain(|&id, load| id > opened_by || load.confinement.is_none());
+                LoadOutcome::Done(context.commit)
+            }
         }
     }
 
@@ -285,8 +296,8 @@ impl Loads {
         if let Some((&load, _)) = self.open.iter().find(|(_, load)| load.token == token) {
             return LoadOutcome::Done(load);
         }
-        if self.open.len() >= OPEN_LOADS_MAX {
-            return LoadOutcome::Wait(format!("{OPEN_LOADS_MAX} other loads are open"));
+        if let Some(reason) = self.obstacle_to_opening(confinement.as_ref()) {
+            return LoadOutcome::Wait(reason);
         }
         if let Some(shard) = context.layout.placement.splitting.first() {
             return LoadOutcome::Wait(format!("shard {shard} is splitting"));
@@ -311,7 +322,10 @@ impl Loads {
         open.last_step = context.commit;
         match step {
             LoadStep::KeepAlive => LoadOutcome::Done(context.commit),
-            LoadStep::StartTerms(shard) => open.start_terms(shard, &context),
+            LoadStep::StartTerms(shard) => match self.obstacle_to_numbering(load, shard) {
+                Some(reason) => LoadOutcome::Wait(reason),
+                None => self.load_mut(load).start_terms(shard, &context),
+            },
             LoadStep::ReserveIds(counts) => open.reserve_ids(counts, context),
             LoadStep::AdoptTerms(staged) => self.adopt_terms(load, staged, context),
             LoadStep::PinHubs(objects) => {

@@ -63,6 +63,9 @@ pub struct Settings {
     /// How long a bulk load may be silent before it is aborted and its files are removed.
     #[serde(with = "humantime_serde")]
     pub load_timeout: Duration,
+    /// How long a load without the admin role may stay open. Splits and new hubs wait for it meanwhile.
+    #[serde(with = "humantime_serde")]
+    pub confined_load_time_max: Duration,
     /// How often the leader reviews the placement, and each node its hubs.
     #[serde(with = "humantime_serde")]
     pub review_interval: Duration,
@@ -89,6 +92,7 @@ impl Default for Settings {
             flush_interval: Duration::from_secs(30),
             log_retained_bytes: 512 << 20,
             load_timeout: Duration::from_secs(20),
+            confined_load_time_max: Duration::from_secs(4 * 3600),
             review_interval: Duration::from_secs(2),
             founding_delay: Duration::from_secs(4),
         }

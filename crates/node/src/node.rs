@@ -27,7 +27,7 @@ pub struct Node {
     replicas: Replicas,
     pub(crate) dictionary: Arc<Dictionary>,
     pub(crate) queries: Queries,
-    pub(crate) known_ids: crate::load::KnownIdsCache,
+    pub(crate) load_quotas: crate::load::Quotas,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
     pub(crate) lease: placement::Lease,
@@ -63,6 +63,7 @@ impl Node {
         let queries = Queries::start(&env, &config.settings, &log, &scheduler, &peers, &replicas)?;
         let dictionary = Dictionary::start(&env, zone, &log, &peers, &replicas);
         let node = Arc::new(Self {
+            load_quotas: crate::load::Quotas::new(&env.memory),
             env,
             config,
             identity,
@@ -71,7 +72,6 @@ impl Node {
             replicas,
             dictionary,
             queries,
-            known_ids: Default::default(),
             arrival: OnceLock::new(),
             lease: placement::Lease::default(),
         });
@@ -89,6 +89,7 @@ impl Node {
         crate::load::answer_peers(&node);
         tasks.spawn(placement::keep_lease(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
+        tasks.spawn(crate::load::expire_overlong(node.clone())).detach();
         tasks.spawn(crate::load::remove_ended(node.clone())).detach();
         tasks.spawn(hubs::tend(node.clone())).detach();
         Ok(node)

@@ -11,12 +11,15 @@ use hexad_model::{BUCKETS, Error, Id, Result, TermList, TermRef};
 
 use crate::codec::{Symbols, TermBlock, Text};
 use crate::entry;
-use crate::file::{Sweep, bucket_of_term_key, hash_key, id_of_hash_entry, id_of_term_key, term_key};
+use crate::file::{Sweep, bucket_of_term_key, hash_key, id_of_hash_entry, term_key};
 use crate::run::DictionaryRun;
 use crate::snapshot::View;
 
 /// A term key or a hash key, and the position in the caller's list that it stands for.
 type Wanted = (u64, usize);
+
+/// How many more candidates than hashes a look-up gathers before it compares them.
+const SPARE_CANDIDATES: usize = 1024;
 
 fn key_of(wanted: &Wanted) -> [u64; 3] {
     [wanted.0, 0, 0]
@@ -96,25 +99,27 @@ pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut Term
     Ok(true)
 }
 
-pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
-    let mut missing: Vec<Wanted> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
-    missing.sort_unstable();
-    let (mut ids, mut text) = (vec![None; terms.len()], Text::default());
+/// One of `ids` that has no term, if any has none. It decodes no text.
+pub(crate) fn id_without_term(view: &View, ids: &[Id]) -> Result<Option<Id>> {
+    let (mut missing, mut is_found) = (sorted_term_keys(ids), vec![false; ids.len()]);
     for run in &view.runs().dictionaries {
-        let candidates = read_candidates(run, &missing)?;
-        let mut by_id: Vec<Wanted> = candidates.iter().map(|(key, _)| *key).zip(0..).collect();
-        by_id.sort_unstable();
-        let mut is_right = vec![false; candidates.len()];
-        find_terms(run, &by_id, |index, block, symbols, codes| {
-            text.clear();
-            block.read(codes, symbols, &mut text)?;
-            let candidate = by_id[index].1;
-            is_right[candidate] = text.as_str()? == terms.get(candidates[candidate].1).encoded();
+        find_terms(run, &missing, |index, _, _, _| {
+            is_found[missing[index].1] = true;
             Ok(true)
         })?;
-        for ((key, position), _) in candidates.into_iter().zip(is_right).filter(|(_, is_right)| *is_right) {
-            ids[position].get_or_insert(id_of_term_key(key));
-        }
+        missing.retain(|(_, position)| !is_found[*position]);
+    }
+    let is_in_memtable = |key: u64| view.memtables().any(|memtable| memtable.terms.term(key).is_some());
+    Ok(missing.into_iter().find(|(key, _)| !is_in_memtable(*key)).map(|(_, position)| ids[position]))
+}
+
+/// Its memory is in proportion to `terms`, however many entries share their hashes.
+pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
+    let mut missing: Vec<Wanted> = terms.iter().map(|term| hash_key(term.stable_hash())).zip(0..).collect();
+    missing.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| terms.get(a.1).cmp(&terms.get(b.1))));
+    let mut ids = vec![None; terms.len()];
+    for run in &view.runs().dictionaries {
+        RunLookup::new(run, terms, &missing, &mut ids).search()?;
         missing.retain(|(_, position)| ids[*position].is_none());
     }
     for (hash, position) in missing {
@@ -123,26 +128,77 @@ pub(crate) fn ids_of(view: &View, terms: &TermList) -> Result<Vec<Option<Id>>> {
     Ok(ids)
 }
 
-/// The term keys that `run` lists under each of the sorted hash keys, oldest first.
-fn read_candidates(run: &DictionaryRun, wanted: &[Wanted]) -> Result<Vec<Wanted>> {
-    let same_hashes: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
-    let keys: Vec<[Id; 3]> = same_hashes.iter().map(|same| key_of(&same[0]).map(Id)).collect();
-    let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
-    let mut candidates = Vec::new();
-    while sweep.next_group(&run.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
-        visits.iter().for_each(|visit| visit.block.prefetch_join(1, &keys[visit.keys.clone()]));
-        for (index, visit) in visits.iter().enumerate() {
-            let same_hashes = &same_hashes[visit.keys.clone()];
-            visit.block.join(1, &keys[visit.keys.clone()], |position, entries| {
-                hits.push((index, same_hashes[position], entries))
-            });
-        }
-        for (index, same, entries) in hits.drain(..) {
-            for id in entries.map(|entry| id_of_hash_entry(&[same[0].0, 0, visits[index].block.third(entry)]))
-            {
-                candidates.extend(same.iter().map(|(_, position)| (term_key(id), *position)));
+/// Looks terms up in one run.
+struct RunLookup<'a> {
+    run: &'a DictionaryRun,
+    terms: &'a TermList,
+    /// The wanted terms by hash, and within each hash by text.
+    groups: Vec<&'a [Wanted]>,
+    /// For each group, how many of its terms have no id yet.
+    missing_counts: Vec<usize>,
+    /// Ids that the run lists under the hash of a group, each with that group, oldest first.
+    candidates: Vec<(Id, usize)>,
+    ids: &'a mut [Option<Id>],
+}
+
+impl<'a> RunLookup<'a> {
+    fn new(
+        run: &'a DictionaryRun,
+        terms: &'a TermList,
+        wanted: &'a [Wanted],
+        ids: &'a mut [Option<Id>],
+    ) -> Self {
+        let groups: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
+        let missing_counts = groups.iter().map(|group| group.len()).collect();
+        Self { run, terms, groups, missing_counts, candidates: Vec::new(), ids }
+    }
+
+    fn search(mut self) -> Result<()> {
+        let keys: Vec<[Id; 3]> = self.groups.iter().map(|group| key_of(&group[0]).map(Id)).collect();
+        let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
+        while sweep.next_group(&self.run.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
+            visits.iter().for_each(|visit| visit.block.prefetch_join(1, &keys[visit.keys.clone()]));
+            for (index, visit) in visits.iter().enumerate() {
+                visit.block.join(1, &keys[visit.keys.clone()], |position, entries| {
+                    hits.push((index, visit.keys.start + position, entries))
+                });
+            }
+            for (index, group, entries) in hits.drain(..) {
+                if self.missing_counts[group] > 0 {
+                    let id_at =
+                        |entry| id_of_hash_entry(&[keys[group][0].0, 0, visits[index].block.third(entry)]);
+                    self.candidates.extend(entries.map(|entry| (id_at(entry), group)));
+                }
+                // Usually there is one candidate for each hash, and all are compared in one pass at the end.
+                if self.candidates.len() > keys.len() + SPARE_CANDIDATES {
+                    self.compare_candidates()?;
+                }
             }
         }
+        self.compare_candidates()
     }
-    Ok(candidates)
+
+    /// Reads each candidate's text once, and gives its id to the wanted terms of that text, unless they have one.
+    fn compare_candidates(&mut self) -> Result<()> {
+        let mut by_id: Vec<Wanted> = self.candidates.iter().map(|(id, _)| term_key(*id)).zip(0..).collect();
+        by_id.sort_unstable();
+        let (mut matches, mut text) = (vec![&[][..]; by_id.len()], Text::default());
+        find_terms(self.run, &by_id, |index, block, symbols, codes| {
+            text.clear();
+            block.read(codes, symbols, &mut text)?;
+            let (candidate, term) = (by_id[index].1, TermRef::from_encoded(text.as_str()?));
+            let group = self.groups[self.candidates[candidate].1];
+            let rest = &group[group.partition_point(|(_, position)| self.terms.get(*position) < term)..];
+            matches[candidate] =
+                &rest[..rest.partition_point(|(_, position)| self.terms.get(*position) == term)];
+            Ok(true)
+        })?;
+        for ((id, group), matched) in self.candidates.drain(..).zip(matches) {
+            if matched.first().is_some_and(|(_, position)| self.ids[*position].is_none()) {
+                matched.iter().for_each(|(_, position)| self.ids[*position] = Some(id));
+                self.missing_counts[group] -= matched.len();
+            }
+        }
+        Ok(())
+    }
 }

@@ -161,6 +161,11 @@ impl Snapshot {
         crate::dictionary::ids_of(&self.0, terms)
     }
 
+    /// One of these stored ids for which this shard's dictionary holds no term, if there is one.
+    pub fn id_without_term(&self, ids: &[Id]) -> Result<Option<Id>> {
+        crate::dictionary::id_without_term(&self.0, ids)
+    }
+
     /// Appends the term of each id, which may come in any order. An id that is not here is an error.
     pub fn terms_of(&self, ids: &[Id], out: &mut TermList) -> Result<()> {
         self.terms_within(ids, usize::MAX, out).map(drop)

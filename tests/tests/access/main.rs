@@ -3,6 +3,7 @@
 
 mod launcher;
 mod policy;
+mod stalled_loads;
 
 use std::io::Write;
 use std::net::TcpStream;

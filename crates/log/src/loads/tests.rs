@@ -181,3 +181,41 @@ fn files_are_durable_by_zones_and_not_on_the_word_of_a_replica_that_is_being_bui
     assert!(is_durable(&[(1, true), (2, false), (3, false)], &[1, 3]));
     assert!(!is_durable(&[(1, true), (2, false), (3, false)], &[2, 3]));
 }
+
+impl Machine {
+    fn try_open(&mut self, owner: &str) -> Option<LoadId> {
+        let confinement = Confinement { owner: owner.into(), graph: Id(1), hash_key: 0 };
+        let outcome = self.apply(LoadRecord::OpenConfined { token: self.commit, confinement });
+        matches!(outcome, LoadOutcome::Done(_)).then_some(self.commit)
+    }
+
+    /// Whether the load was allowed to reserve ids.
+    fn try_reserve(&mut self, load: LoadId) -> bool {
+        let [start, reserve, _] = term_steps();
+        self.step(load, start);
+        matches!(self.step(load, reserve), LoadOutcome::Counters(..))
+    }
+
+    /// Takes all that `owner` is allowed, and says how many loads could reserve ids.
+    fn take_everything(&mut self, owner: &str) -> usize {
+        let loads: Vec<LoadId> = std::iter::from_fn(|| self.try_open(owner)).collect();
+        loads.into_iter().filter(|&load| self.try_reserve(load)).count()
+    }
+}
+
+#[test]
+fn a_client_leaves_room_for_others_and_all_clients_for_administrators() {
+    let mut machine = Machine::new();
+    assert!(machine.take_everything("greedy") > 0 && machine.take_everything("another") > 0);
+    (0..100).for_each(|owner| _ = machine.take_everything(&owner.to_string()));
+    let admins: Vec<LoadId> = (0..100).map(|_| machine.open()).collect();
+    let numbering = admins.iter().filter(|&&load| machine.try_reserve(load)).count();
+    assert!((1..=16).contains(&numbering), "{numbering}");
+
+    // One that has ended its numbering makes way for the next.
+    let [.., adopt] = term_steps();
+    machine.step(admins[0], adopt);
+    assert!(machine.try_reserve(admins[99]));
+    machine.apply(LoadRecord::ExpireConfined { opened_by: machine.commit });
+    assert_eq!(machine.loads.open(), admins);
+}

@@ -201,20 +201,22 @@ impl Call for TermsOf {
     type Reply = TermList;
 
     async fn answer(self, node: &Node) -> Result<TermList> {
-        read(node, self.shard, self.at, move |snapshot| {
-            let (mut terms, mut step) = (TermList::default(), TERMS_STEP);
-            while terms.size_bytes() < TERMS_REPLY_BYTES
-                && let Some(ids) = self.ids[terms.len()..].chunks(step).next()
-            {
-                let max_bytes = if step == 1 { usize::MAX } else { TERMS_REPLY_BYTES };
-                if !snapshot.terms_within(ids, max_bytes, &mut terms)? {
-                    step = step.div_ceil(8);
-                }
-            }
-            Ok(terms)
-        })
-        .await
+        read(node, self.shard, self.at, move |snapshot| first_terms(&snapshot, &self.ids)).await
     }
+}
+
+/// The terms of as many of the first `ids` as fit in a reply, and of one at least.
+pub(super) fn first_terms(snapshot: &Snapshot, ids: &[Id]) -> Result<TermList> {
+    let (mut terms, mut step) = (TermList::default(), TERMS_STEP);
+    while terms.size_bytes() < TERMS_REPLY_BYTES
+        && let Some(ids) = ids[terms.len()..].chunks(step).next()
+    {
+        let max_bytes = if step == 1 { usize::MAX } else { TERMS_REPLY_BYTES };
+        if !snapshot.terms_within(ids, max_bytes, &mut terms)? {
+            step = step.div_ceil(8);
+        }
+    }
+    Ok(terms)
 }
 
 pub(super) async fn read<T: Send + 'static>(

@@ -1,12 +1,13 @@
 //! Ends the loads that their clients abandoned, and removes what ended loads staged.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hexad_log::{LoadId, LoadRecord, Record};
 use hexad_model::{Commit, Layout, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Call;
 use super::staging::{FOLDER, load_folder};
 use crate::Node;
 
@@ -45,6 +46,27 @@ async fn check(node: &Node, notes: &mut VecDeque<Commit>) -> Result<()> {
     Ok(())
 }
 
+/// Runs on every node, so that a new leader knows the loads' ages too. Only the leader acts.
+pub(crate) async fn expire_overlong(node: Arc<Node>) {
+    let settings = node.settings();
+    let mut first_seen = BTreeMap::<LoadId, Instant>::new();
+    let mut expired_through = 0;
+    loop {
+        sleep(settings.load_timeout / CHECKS_PER_TIMEOUT).await;
+        let seen = |&load| (load, first_seen.get(&load).copied().unwrap_or_else(Instant::now));
+        first_seen = node.log().layout().loads.iter().map(seen).collect();
+        let overlong =
+            first_seen.iter().rfind(|(_, since)| since.elapsed() > settings.confined_load_time_max);
+        if let Some((&opened_by, _)) = overlong
+            && opened_by > expired_through
+            && node.log().status().is_leader
+            && (LoadRecord::ExpireConfined { opened_by }).answer(&node).await.is_ok()
+        {
+            expired_through = opened_by;
+        }
+    }
+}
+
 /// Runs on every node. It goes by what is on the disk, so it also cleans up after a crash.
 pub(crate) async fn remove_ended(node: Arc<Node>) {
     loop {
@@ -57,9 +79,6 @@ pub(crate) async fn remove_ended(node: Arc<Node>) {
 
 async fn sweep(node: &Node) -> Result<()> {
     let layout = node.log().layout();
-    if layout.loads.is_empty() {
-        node.known_ids.clear();
-    }
     for load in node.env().disk.list(FOLDER)?.iter().filter_map(|name| name.parse::<LoadId>().ok()) {
         let has_ended = load <= layout.version && !layout.loads.contains(&load);
         if has_ended && has_applied(node, &layout) {

@@ -10,6 +10,7 @@
 //! staging    files on their way in, and their adoption
 //! small      a load of a few quads, which is one ordinary write
 //! confined   a load by a client that is trusted with only one graph
+//! quotas     how much memory the calls and uploads of one client, and of all, may hold
 //! janitor    ends abandoned loads, and removes their files
 //! ```
 
@@ -17,6 +18,7 @@ mod calls;
 pub mod confined;
 mod decode;
 mod janitor;
+mod quotas;
 mod small;
 mod staging;
 
@@ -24,8 +26,10 @@ pub use calls::{
     ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetLayout, History, IdsOf, ListStaged, QuadsAfter,
     ReadCommit, TermsOf, addressee,
 };
-pub(crate) use confined::{KnownIdsCache, answer_peers};
-pub(crate) use janitor::{expire_abandoned, remove_ended};
+pub(crate) use confined::answer_peers;
+pub(crate) use janitor::{expire_abandoned, expire_overlong, remove_ended};
+pub use quotas::Grant;
+pub(crate) use quotas::Quotas;
 pub use small::WriteQuads;
 pub use staging::Upload;
 pub(crate) use staging::{FOLDER, adopt, intact_files, remove_all_but};

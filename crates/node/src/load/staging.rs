@@ -1,6 +1,8 @@
 //! Staged files wait in `loads/<load>/<shard>/`. One has its name only once it is whole, checked and synced.
+//!
+//! A confined load's file has an empty one beside it, whose name ends in `=` and the sum of its triples.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,10 +10,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hexad_log::LoadId;
 use hexad_model::{Commit, Error, Id, Result, ShardId};
-use hexad_runtime::{Disk, Env, File, MESSAGE_BYTES_MAX, Pool, Reservation};
+use hexad_runtime::{Disk, Env, File, MESSAGE_BYTES_MAX};
 use hexad_store::ShardStore;
 
-use super::confined::Encoder;
+use super::Grant;
+use super::confined::{Encoder, TripleSum};
 use crate::Node;
 
 pub(crate) const FOLDER: &str = "loads";
@@ -20,6 +23,10 @@ const NAME_BYTES_MAX: usize = 64;
 const BUFFER_BYTES: usize = 256 << 10;
 /// What the HTTP library holds of an upload, beside our own buffer.
 const CONNECTION_BYTES: usize = 512 << 10;
+/// The memory for any upload.
+pub(super) const UPLOAD_BYTES: usize = BUFFER_BYTES + CONNECTION_BYTES;
+/// Far more than a loader has threads, each of which may send a dictionary. A folder is listed whole.
+const FILES_PER_SHARD_MAX: usize = 4096;
 /// Syncing as it goes keeps one huge sync from holding up the commit log's.
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
 /// A load leaves this much of the disk to the log and to the writes that were acknowledged already.
@@ -49,6 +56,16 @@ pub(super) fn list(disk: &Disk, load: LoadId, shard: ShardId) -> Result<Vec<Stri
         disk.sync_dir(&folder)?;
     }
     Ok(names)
+}
+
+/// The files of a confined load, each with the sum of its triples.
+pub(super) fn list_sums(disk: &Disk, load: LoadId, shard: ShardId) -> Result<BTreeMap<String, TripleSum>> {
+    let files: BTreeSet<String> = list(disk, load, shard)?.into_iter().collect();
+    let sum_of = |name: &String| {
+        let (file, sum) = name.split_once('=')?;
+        Some((files.get(file)?.clone(), sum.parse().ok()?))
+    };
+    Ok(disk.list(shard_folder(load, shard))?.iter().filter_map(sum_of).collect())
 }
 
 /// Every staged file that passes its checksums. This blocks.
@@ -100,7 +117,7 @@ pub struct Upload {
     unsynced_bytes: u64,
     /// In a confined load, this makes the file out of the bytes that come. Otherwise they are the file.
     encoder: Option<Box<Encoder>>,
-    _memory: Reservation,
+    _memory: Grant,
 }
 
 /// The file under a name of its own, so that a repeated upload cannot mix its bytes with a stalled one's.
@@ -145,6 +162,19 @@ impl Upload {
         name: &str,
         size_bytes: u64,
     ) -> Result<Self> {
+        let memory = node.load_quotas.for_admin_upload(UPLOAD_BYTES).await?;
+        Self::begin_with(node, load, shard, name, size_bytes, memory).await
+    }
+
+    /// `memory` covers [`UPLOAD_BYTES`], and the encoder if there is to be one.
+    pub(super) async fn begin_with(
+        node: &Node,
+        load: LoadId,
+        shard: ShardId,
+        name: &str,
+        size_bytes: u64,
+        memory: Grant,
+    ) -> Result<Self> {
         if !is_staged_name(name) {
             return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
         }
@@ -152,7 +182,6 @@ impl Upload {
             return Err(Error::Unavailable(format!("load {load} has ended")));
         }
         let env = node.env().clone();
-        let _memory = env.memory.reserve(Pool::Client, BUFFER_BYTES + CONNECTION_BYTES).await?;
         let folder = shard_folder(load, shard);
         let path = folder.join(name);
         let partial_path = folder.join(format!("{name}.{:016x}", env.random.u64()));
@@ -163,6 +192,9 @@ impl Upload {
                 return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
             }
             disk.create_dir(&folder)?;
+            if disk.list(&folder)?.len() >= FILES_PER_SHARD_MAX {
+                return Err(Error::Invalid(format!("load {load} has too many files for shard {shard}")));
+            }
             Ok(Arc::new(Partial { file: disk.create(partial_path)?, disk }))
         };
         let partial = env.tasks.blocking(create).await?;
@@ -173,7 +205,7 @@ impl Upload {
             buffer: Vec::with_capacity(BUFFER_BYTES),
             unsynced_bytes: 0,
             encoder: None,
-            _memory,
+            _memory: memory,
         })
     }
 
@@ -214,7 +246,10 @@ impl Upload {
             Ok((buffer, encoder))
         };
         (self.buffer, self.encoder) = self.env.tasks.blocking_in_background(write).await?;
-        Ok(())
+        match &mut self.encoder {
+            Some(encoder) => encoder.check_ids().await,
+            None => Ok(()),
+        }
     }
 
     /// Checks and syncs the file, and gives it its name. This must not be called after an error.
@@ -224,8 +259,11 @@ impl Upload {
         let term_bytes_max = term_bytes_max(&env);
         let seal = move || {
             let Partial { disk, file } = &*partial;
+            let folder = path.parent().expect("a staged file is in a folder");
             if let Some(encoder) = encoder {
-                encoder.finish()?;
+                // The sum is durable first. A loader would not send again a file that was there without it.
+                disk.create(format!("{}={}", path.display(), encoder.finish()?))?.sync()?;
+                disk.sync_dir(folder)?;
             }
             file.sync()?;
             hexad_store::verify_file(disk, file.path(), term_bytes_max).map_err(|error| match error {
@@ -235,7 +273,7 @@ impl Upload {
                 error => error,
             })?;
             disk.rename(file.path(), &path)?;
-            disk.sync_dir(path.parent().expect("a staged file is in a folder"))
+            disk.sync_dir(folder)
         };
         env.tasks.blocking_in_background(seal).await
     }

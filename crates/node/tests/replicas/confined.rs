@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters, Staged};
-use hexad_model::{Error, Id, Order, Result, ShardId, Term, TermKind, TermRef};
+use hexad_model::{Error, Id, Order, Result, ShardId, Side, Term, TermKind, TermRef};
 use hexad_node::Node;
 use hexad_node::load::confined::{ConfinedClient, ListKind, ListWriter};
 use hexad_node::load::{Call, IdsOf, WriteQuads};
-use hexad_node::testing::{TestCluster, count_rows};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use tokio::time::Instant;
 
 use crate::for_each_seed;
@@ -33,20 +33,39 @@ impl Loader {
         self.client.append(&self.nodes[0], LoadRecord::Step(self.load, step)).await
     }
 
-    async fn send(&self, (name, bytes): &List) -> Result<()> {
+    async fn send(&self, list: &List) -> Result<()> {
+        self.send_to(ShardId::ALL, list).await
+    }
+
+    async fn send_to(&self, shard: ShardId, (name, bytes): &List) -> Result<()> {
         for node in &self.nodes {
-            let mut upload = self.client.upload(node, self.load, ShardId::ALL, name, 0).await?;
+            let mut upload = self.client.upload(node, self.load, shard, name, bytes.len() as u64).await?;
             upload.append(bytes.clone().into()).await?;
             upload.finish().await?;
         }
         Ok(())
     }
 
+    /// Sends the triple in every ordering, and commits it.
+    async fn commit(&self, triple: [Id; 3]) -> Result<LoadOutcome> {
+        self.step(LoadStep::PinHubs(Vec::new())).await?;
+        let lists = Order::ALL.map(|order| list_of(order, triple));
+        for list in &lists {
+            self.send(list).await?;
+        }
+        self.step(LoadStep::Commit(vec![staged(&lists.each_ref())])).await
+    }
+
     /// Reserves one id for a term like this one.
     async fn reserve(&self, term: TermRef<'_>) -> Id {
+        self.reserve_many(term, 1).await
+    }
+
+    async fn reserve_many(&self, term: TermRef<'_>, count: u64) -> Id {
         self.step(LoadStep::StartTerms(ShardId::ALL)).await.unwrap();
         let place = (term.kind(), term.bucket());
-        let counts = ShardCounters::new(ShardId::ALL, |kind, bucket| u64::from((kind, bucket) == place));
+        let counts =
+            ShardCounters::new(ShardId::ALL, |kind, bucket| count * u64::from((kind, bucket) == place));
         let Ok(LoadOutcome::Counters(_, first)) = self.step(LoadStep::ReserveIds(counts)).await else {
             panic!()
         };
@@ -66,6 +85,11 @@ fn triples(order: Order, keys: &[[Id; 3]]) -> List {
     let mut writer = ListWriter::new(&mut bytes, ListKind::Triples(order));
     keys.iter().for_each(|&key| writer.push_triple(key).unwrap());
     (writer.finish().unwrap(), bytes)
+}
+
+/// A list of one triple, which is given as subject, predicate and object.
+fn list_of(order: Order, triple: [Id; 3]) -> List {
+    triples(order, &[order.positions().map(|position| triple[position])])
 }
 
 fn staged(lists: &[&List]) -> Staged {
@@ -141,6 +165,7 @@ fn a_confined_client_cannot_spoil_the_dictionary() {
             let (loader, bad) = (Loader::open(&cluster, "one", token).await, TermRef::from_encoded(bad));
             loader.reserve(bad).await;
             assert_refused(loader.send(&terms(&[bad])).await);
+            loader.step(LoadStep::Abort).await.unwrap();
         }
 
         let loader = Loader::open(&cluster, "one", 0).await;
@@ -180,12 +205,15 @@ fn a_confined_client_can_store_only_valid_triples_of_terms_that_exist() {
 
         let (integer, unused) = (Id::from_parts(8, 5), Id::stored(TermKind::Iri, 0, 1000));
         let objects = [hole, unused, Id::UNBOUND, Id::MAX, Id::temporary(TermKind::Iri, 0, 0)];
-        for keys in objects.map(|object| vec![[id, id, object]]).into_iter().chain([
+        for object in objects {
+            assert_refused(loader.commit([id, id, object]).await);
+        }
+        for keys in [
             vec![[integer, id, id]],
             vec![[id, integer, id]],
             vec![[id, id, id], [id, id, id]],
             vec![[id, id, integer], [id, id, id]],
-        ]) {
+        ] {
             assert_refused(loader.send(&triples(Order::Spo, &keys)).await);
         }
 
@@ -201,6 +229,93 @@ fn a_confined_client_can_store_only_valid_triples_of_terms_that_exist() {
         assert!(matches!(loader.step(commit).await, Ok(LoadOutcome::Committed(_))));
         assert_eq!(count_rows(&node, "GRAPH <urn:own> { ?s ?p ?o }").await, 1);
         assert_eq!(count_rows(&node, "{ ?s ?p ?o } UNION { GRAPH ?g { ?s ?p ?o } }").await, 1);
+    });
+}
+
+#[test]
+fn a_list_that_repeats_a_term_is_refused() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let (loader, term) = (Loader::open(&cluster, "one", 1).await, Term::iri("urn:term"));
+        let mut others = (0..).map(|number| Term::iri(&format!("urn:z{number}")));
+        let twin = others.find(|it| it.as_ref().bucket() == term.as_ref().bucket()).unwrap();
+        loader.reserve_many(term.as_ref(), 3).await;
+        for list in [[&term, &term, &twin], [&term, &twin, &term]] {
+            assert_refused(loader.send(&terms(&list.map(Term::as_ref))).await);
+        }
+    });
+}
+
+#[test]
+fn an_id_that_lost_its_term_to_an_older_one_is_refused_in_every_position_and_every_load() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let (loader, term) = (Loader::open(&cluster, "one", 1).await, Term::iri("urn:term"));
+        let (lost, list) = (loader.reserve(term.as_ref()).await, terms(&[term.as_ref()]));
+        loader.send(&list).await.unwrap();
+        // The term was still new when its list came.
+        let id = intern(&cluster.node(2), "urn:term").await;
+        loader.step(LoadStep::AdoptTerms(staged(&[&list]))).await.unwrap();
+        for loader in [loader, Loader::open(&cluster, "other", 2).await] {
+            for triple in [[lost, id, id], [id, lost, id], [id, id, lost]] {
+                assert_refused(loader.commit(triple).await);
+            }
+            assert!(matches!(loader.commit([id; 3]).await, Ok(LoadOutcome::Committed(_))));
+        }
+    });
+}
+
+#[test]
+fn a_commit_is_refused_unless_all_orderings_hold_the_same_triples() {
+    for_each_seed(async |world| {
+        let config = TestConfig { shards: Some(2), ..TestConfig::new(3) };
+        let cluster = TestCluster::start_with(world, config).await;
+        let (node, [low, high]) = (cluster.node(1), ShardId::ALL.halves().unwrap());
+        let iri_in = |shard: ShardId| {
+            let mut iris = (0..).map(|number| format!("urn:{number}"));
+            iris.find(|iri| shard.contains(Term::iri(iri).as_ref().bucket())).unwrap()
+        };
+        let (subject, object) = (intern(&node, &iri_in(low)).await, intern(&node, &iri_in(high)).await);
+        let loader = Loader::open(&cluster, "one", 1).await;
+        loader.step(LoadStep::PinHubs(Vec::new())).await.unwrap();
+        let mut honest = Vec::new();
+        for (side, shard) in Side::BOTH.into_iter().zip([low, high]) {
+            let lists = side.orders().map(|order| list_of(order, [subject, subject, object]));
+            for list in &lists {
+                loader.send_to(shard, list).await.unwrap();
+            }
+            honest.push(Staged { shard, ..staged(&lists.each_ref()) });
+        }
+        let commit = async |change: &dyn Fn(&mut Vec<Staged>)| {
+            let mut staged = honest.clone();
+            change(&mut staged);
+            loader.step(LoadStep::Commit(staged)).await
+        };
+        for (index, (side, shard)) in Side::BOTH.into_iter().zip([low, high]).enumerate() {
+            assert_refused(commit(&|staged| _ = staged.remove(index)).await);
+            for (position, order) in side.orders().into_iter().enumerate() {
+                assert_refused(commit(&|staged| _ = staged[index].files.remove(position)).await);
+                let other = list_of(order, [subject, object, object]);
+                loader.send_to(shard, &other).await.unwrap();
+                assert_refused(commit(&|staged| staged[index].files[position] = other.0.clone()).await);
+            }
+        }
+        assert!(matches!(commit(&|_| ()).await, Ok(LoadOutcome::Committed(_))));
+    });
+}
+
+#[test]
+fn a_confined_load_that_is_kept_alive_ends_all_the_same() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.confined_load_time_max = Duration::from_secs(30);
+        let cluster = TestCluster::start_with(world, config).await;
+        let (loader, opened) = (Loader::open(&cluster, "one", 1).await, Instant::now());
+        while loader.step(LoadStep::KeepAlive).await.unwrap() != LoadOutcome::Aborted {
+            assert!(opened.elapsed() < Duration::from_secs(60));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert!(opened.elapsed() >= Duration::from_secs(30));
     });
 }
 

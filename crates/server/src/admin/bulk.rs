@@ -1,12 +1,14 @@
 //! The routes of bulk loads, dumps and backups. They are for this program's own commands, not a public API.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{post, put};
 use axum::{Extension, Router};
+use futures::future::Either;
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
@@ -17,9 +19,10 @@ use hexad_node::load::{
 use hexad_runtime::Pool;
 use http_body::Body as _;
 use http_body_util::BodyExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
+use crate::connections::BYTES_PER_SECOND_MIN;
 use crate::{Problem, Server};
 
 const FILES_PATH: &str = "/load/files/{load}/{start}/{end}/{name}";
@@ -46,10 +49,10 @@ pub fn routes() -> Router<Arc<Server>> {
 pub fn confined_routes() -> Router<Arc<Server>> {
     let path = |path| format!("{}{path}", confined::PATH_PREFIX);
     Router::new()
-        .route(&path(GetHistory::PATH), post(answer::<GetHistory>))
-        .route(&path(GetLayout::PATH), post(answer::<GetLayout>))
-        .route(&path(IdsOf::PATH), post(answer::<IdsOf>))
-        .route(&path(ListStaged::PATH), post(answer::<ListStaged>))
+        .route(&path(GetHistory::PATH), post(answer_confined::<GetHistory>))
+        .route(&path(GetLayout::PATH), post(answer_confined::<GetLayout>))
+        .route(&path(IdsOf::PATH), post(answer_confined::<IdsOf>))
+        .route(&path(ListStaged::PATH), post(answer_confined::<ListStaged>))
         .route(&path(LoadRecord::PATH), post(append_confined))
         .route(&path(WriteQuads::PATH), post(write_confined))
         .route(&path(FILES_PATH), put(receive_list))
@@ -59,7 +62,21 @@ pub fn confined_routes() -> Router<Arc<Server>> {
 fn confine(client: &Client, headers: &HeaderMap) -> Result<ConfinedClient, Problem> {
     let graph = headers.get(confined::GRAPH_HEADER).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let graph = graph.ok_or_else(|| Problem::bad_request("the request names no graph"))?;
-    Ok(ConfinedClient::new(client.token_sha256.clone().unwrap_or_default(), graph)?)
+    Ok(ConfinedClient::new(owner(client).into(), graph)?)
+}
+
+/// What tells a confined client from all others. Clients without a token count as one.
+fn owner(client: &Client) -> &str {
+    client.token_sha256.as_deref().unwrap_or_default()
+}
+
+async fn answer_confined<C: Call>(
+    State(server): State<Arc<Server>>,
+    Extension(client): Extension<Client>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    answer_with(&server, Some(owner(&client)), &headers, body, |call: C| call.answer(&server.node)).await
 }
 
 async fn append_confined(
@@ -68,8 +85,9 @@ async fn append_confined(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
-    let client = confine(&client, &headers)?;
-    answer_with(&server, &headers, body, |record: LoadRecord| client.append(&server.node, record)).await
+    let confined = confine(&client, &headers)?;
+    let append = |record: LoadRecord| confined.append(&server.node, record);
+    answer_with(&server, Some(owner(&client)), &headers, body, append).await
 }
 
 async fn write_confined(
@@ -78,8 +96,9 @@ async fn write_confined(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
-    let client = confine(&client, &headers)?;
-    answer_with(&server, &headers, body, |write: WriteQuads| client.write(&server.node, write)).await
+    let confined = confine(&client, &headers)?;
+    let write = |write: WriteQuads| confined.write(&server.node, write);
+    answer_with(&server, Some(owner(&client)), &headers, body, write).await
 }
 
 /// Refuses a call that was meant for another node or [`History`], as if that node were down.
@@ -99,11 +118,13 @@ async fn answer<C: Call>(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Problem> {
-    answer_with(&server, &headers, body, |call: C| call.answer(&server.node)).await
+    answer_with(&server, None, &headers, body, |call: C| call.answer(&server.node)).await
 }
 
+/// `confined_owner` is the client whose share the call's memory comes from, unless it is an administrator.
 async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
     server: &Server,
+    confined_owner: Option<&str>,
     headers: &HeaderMap,
     body: Body,
     reply_to: impl FnOnce(C) -> F,
@@ -114,7 +135,10 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
         let needed_bytes = size_bytes.saturating_mul(C::BYTES_PER_CALL_BYTE).saturating_add(C::WORKING_BYTES);
         let memory = &server.node.env().memory;
         let pool = if needed_bytes <= memory.limit(Pool::Client) / 2 { Pool::Client } else { Pool::Query };
-        let _room = memory.reserve(pool, needed_bytes).await?;
+        let _room = match confined_owner {
+            Some(owner) => Either::Left(server.node.reserve_for_confined_call(owner, needed_bytes).await?),
+            None => Either::Right(memory.reserve(pool, needed_bytes).await?),
+        };
         let request = axum::body::to_bytes(body, size_bytes).await.map_err(broke_off)?;
         let strange = |_| Problem::bad_request("the call does not decode; is the client another version?");
         let call: C = postcard::from_bytes(&request).map_err(strange)?;
@@ -150,12 +174,18 @@ async fn receive_list(
     receive(&server, upload, body).await
 }
 
+/// Time spent waiting for the client uses up a store of patience, and only bytes refill it. So an upload that falls
+/// behind the least pace ends, however often it sends a byte.
 async fn receive(server: &Server, mut upload: Upload, mut body: Body) -> Result<StatusCode, Problem> {
     let too_slow = |_| Error::Timeout("the file came too slowly".into());
-    while let Some(frame) = timeout(server.settings.patience, body.frame()).await.map_err(too_slow)? {
-        if let Ok(bytes) = frame.map_err(broke_off)?.into_data() {
-            upload.append(bytes).await?;
-        }
+    let mut patience = server.settings.patience;
+    loop {
+        let deadline = Instant::now() + patience;
+        let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(too_slow)? else { break };
+        let bytes = frame.map_err(broke_off)?.into_data().unwrap_or_default();
+        let earned = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND_MIN);
+        patience = server.settings.patience.min(deadline.saturating_duration_since(Instant::now()) + earned);
+        upload.append(bytes).await?;
     }
     upload.finish().await?;
     Ok(StatusCode::CREATED)

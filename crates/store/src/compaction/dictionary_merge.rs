@@ -11,6 +11,10 @@ use crate::entry::Key;
 use crate::file::{DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_term_key};
 use crate::run::DictionaryRun;
 
+/// An entry that two runs hold is written once, if it is among this many first ones of its hash. A repeat only wastes
+/// a few bytes, whereas a client can make any number of terms share a hash, and comparing them all would take hours.
+const SAME_HASH_MAX: usize = 16;
+
 struct Input {
     run: Arc<DictionaryRun>,
     terms: Stream<TermBlock>,
@@ -120,6 +124,7 @@ impl DictionaryMerge {
         let Some((entry, index)) = least else { return Ok(false) };
         self.inputs[index].hashes.taken += 1;
         self.same_hash.retain(|earlier| earlier[0] == entry[0]);
+        self.same_hash.truncate(SAME_HASH_MAX);
         if self.shard.contains(bucket_of_hash_key(entry[0])) && !self.same_hash.contains(&entry) {
             self.same_hash.push(entry);
             self.writer.push_hash(entry)?;

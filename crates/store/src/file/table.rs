@@ -255,17 +255,11 @@ pub(crate) struct Stream<B: Block> {
     /// With the position of the current block in it. `None` before the first move and after the last block.
     index_page: Option<(IndexPage<B>, usize)>,
     block: Option<B>,
-    reads_ahead: bool,
 }
 
 impl<B: Block> Stream<B> {
     pub fn new() -> Self {
-        Self { next_index_page: 0, index_page: None, block: None, reads_ahead: true }
-    }
-
-    /// For a reader that skips most blocks.
-    pub fn without_read_ahead() -> Self {
-        Self { reads_ahead: false, ..Self::new() }
+        Self { next_index_page: 0, index_page: None, block: None }
     }
 
     /// Moves to the first block or the next, without reading it. False after the last.
@@ -276,9 +270,7 @@ impl<B: Block> Stream<B> {
             _ if self.next_index_page == table.index_pages.len() => self.index_page = None,
             _ => {
                 let index_page = table.read_index_page(self.next_index_page)?;
-                if self.reads_ahead {
-                    index_page.blocks.read_ahead(&table.file, 0);
-                }
+                index_page.blocks.read_ahead(&table.file, 0);
                 self.index_page = Some((index_page, 0));
                 self.next_index_page += 1;
             }
@@ -292,7 +284,7 @@ impl<B: Block> Stream<B> {
     }
 
     /// The block's last key and its number of entries, without reading it.
-    pub fn last_key_and_len(&self) -> Option<(&Key, u64)> {
+    fn last_key_and_len(&self) -> Option<(&Key, u64)> {
         let (index_page, index) = self.index_page.as_ref()?;
         let Directory { pages, end, lasts } = &index_page.blocks;
         let end = pages.get(index + 1).map_or(end, |(_, start)| start);

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hexad_model::{Error, GraphTarget, Id, Order, Quad, ShardChanges, Side};
+use hexad_model::{Error, GraphTarget, Id, Order, Quad, ShardChanges, Side, Term};
 use hexad_runtime::{Env, Pool, sim};
 use hexad_store::{Cache, Matches, ShardStore};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::model::{Quads, WHOLE, check_order, check_terms, numbered_commit, scan, stage};
+use crate::model::{Quads, WHOLE, check_order, check_terms, id_for, numbered_commit, scan, stage};
 
 fn open(env: &Env) -> ShardStore {
     ShardStore::open(env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap()
@@ -296,4 +296,27 @@ fn a_quad_whose_versions_lie_in_two_blocks_is_summed_once() {
             assert!(rows < quads, "no block was summed");
         });
     }
+}
+
+/// Comparing each entry with all others of its hash, or with each position that asks for it, would take 10^10 steps.
+#[test]
+fn many_entries_of_one_hash_are_merged_and_looked_up_in_linear_time() {
+    const REPEATS: u64 = 200_000;
+    sim::run(0, async |world| {
+        let (env, term) = (world.start(1), Term::iri("urn:repeated"));
+        let store = open(&env);
+        // The higher ids come first, and so they win.
+        for (commit, first) in [(1, REPEATS), (2, 0)] {
+            let terms: Vec<_> =
+                (first..first + REPEATS).map(|it| (id_for(&term, it), term.clone())).collect();
+            store.adopt(commit, &stage(&env, &Quads::default(), &terms), None).unwrap();
+        }
+        store.derive("whole", WHOLE, 2, |_, _| true).unwrap();
+        let merged = ShardStore::open(&env, "whole", WHOLE, &Cache::new(&env.memory)).unwrap();
+        let wanted = std::iter::repeat_n(term.as_ref(), 50_000).collect();
+        for store in [store, merged] {
+            let ids = store.snapshot(2).unwrap().ids_of(&wanted).unwrap();
+            assert!(ids.iter().all(|id| *id == Some(id_for(&term, REPEATS))));
+        }
+    });
 }

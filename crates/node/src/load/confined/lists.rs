@@ -1,7 +1,9 @@
 //! The lists that a confined loader sends in place of store files.
 //!
 //! A list of terms holds each term's encoded text and then a byte that UTF-8 never has. The terms are in the order of
-//! their ids. A list of triples holds three LEB128 numbers for each: its columns, XORed with those of the triple
+//! their ids, and those of one bucket and kind in the order of their texts.
+//!
+//! A list of triples holds three LEB128 numbers for each: its columns, XORed with those of the triple
 //! before. The tag of an id is rotated to the bottom first, so that a stored id is a small number.
 
 use std::io::Write;
@@ -36,7 +38,8 @@ impl ListKind {
         hash.finalize()[..HASH_BYTES].iter().fold(self.prefix(), |name, byte| format!("{name}{byte:02x}"))
     }
 
-    pub(super) fn of_name(name: &str) -> Result<Self> {
+    /// The kind of the list that has this name.
+    pub fn of_name(name: &str) -> Result<Self> {
         let mut kinds = Order::ALL.into_iter().map(Self::Triples).chain([Self::Terms]);
         let kind = kinds
             .find(|kind| name.strip_prefix(&kind.prefix()).is_some_and(|hash| hash.len() == 2 * HASH_BYTES));
@@ -59,7 +62,7 @@ impl<W: Write> ListWriter<W> {
         Self { kind, sink, buffer: Vec::new(), hash: Sha256::new(), previous: [Id(0); 3] }
     }
 
-    /// Adds to a list of terms. They must come by bucket, and then by kind.
+    /// Adds to a list of terms. They must come by bucket, then by kind, and then by text.
     pub fn push_term(&mut self, term: TermRef<'_>) -> Result<()> {
         self.buffer.extend_from_slice(term.encoded().as_bytes());
         self.buffer.push(TERM_END);

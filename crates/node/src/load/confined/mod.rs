@@ -5,34 +5,34 @@
 //!
 //! - The replica fills in the graph column, and numbers the terms with the ids that the log reserved for the load.
 //!   So no other graph and no other id can even be expressed.
-//! - Every term must be valid, and every id must have a term, or queries and backups of the whole store would fail.
+//! - Every term must be valid and come once, and every id must be the one that its term has (`id_check`).
 //! - A file's name holds a hash of its list. So replicas that hold files of one name hold the same file.
-//! - Before files are adopted, a node asks the replicas whether they hold them. The client's word is not enough,
-//!   since a shard whose replicas all lacked an adopted file would stop.
+//! - Before files are adopted, a node asks the replicas whether they hold them, and whether the six orderings hold the
+//!   same triples (`staged`).
 //! - The client can take steps only in its own loads, clear only its own graph, and declare no hubs.
-//!
-//! A dishonest client can still make the six orderings of its own graph disagree, until that is next replaced.
+//! - It may hold only a share of the memory (`quotas`) and of the log's room for loads, and a load only for some hours.
 
 mod encoder;
-mod known_ids;
+mod id_check;
 mod lists;
+mod staged;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::{Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
-use hexad_model::{Commit, Error, Id, NodeId, Result, ShardId, Term};
-use hexad_runtime::{Message, Pool, TrafficClass};
-use tokio::time::{Instant, timeout};
+use hexad_model::{Commit, Error, Id, Result, ShardId, TERM_BYTES_MAX, Term};
+use hexad_runtime::Pool;
+use tokio::time::Instant;
 
 pub(super) use self::encoder::Encoder;
-pub(crate) use self::known_ids::KnownIdsCache;
+use self::id_check::IdChecker;
 pub use self::lists::{ListKind, ListWriter};
+pub(super) use self::staged::TripleSum;
 use super::small::check_term;
-use super::staging::term_bytes_max;
-use super::{Call, ListStaged, Upload, WriteQuads};
+use super::staging::UPLOAD_BYTES;
+use super::{Call, Upload, WriteQuads};
 use crate::Node;
 
 /// A confined client puts this before the path of each call.
@@ -43,8 +43,8 @@ pub const GRAPH_HEADER: &str = "hexad-graph";
 /// This allows four billion new IRIs in one load. Ids that are reserved are never given out again, so a client
 /// that took many more would lengthen all later ids.
 const TERMS_PER_BUCKET_MAX: u64 = 1 << 20;
-/// A replica that is silent for this long does not count as holding a load's files.
-const HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The encoding adds a few bytes.
+const ENCODED_TERM_BYTES_MAX: u64 = TERM_BYTES_MAX as u64 + 16;
 
 /// A client, and the graph that it is allowed to load into.
 #[derive(Debug, Clone)]
@@ -75,7 +75,8 @@ impl ConfinedClient {
             LoadRecord::Open { token } => {
                 let terms = [self.graph.as_ref()].into_iter().collect();
                 let graph = node.intern(&terms, Instant::now() + LoadRecord::TIMEOUT).await?[0];
-                let confinement = Confinement { owner: self.owner.clone(), graph };
+                let confinement =
+                    Confinement { owner: self.owner.clone(), graph, hash_key: node.env().random.u128() };
                 LoadRecord::OpenConfined { token, confinement }.answer(node).await
             }
             LoadRecord::Step(load, step) => {
@@ -84,7 +85,7 @@ impl ConfinedClient {
                     // The step is not passed on, since somebody else might yet open a load of this number.
                     ended => return Ok(ended),
                 };
-                let graph = self.graph_of_own(&description)?;
+                let graph = self.confinement_of_own(&description)?.graph;
                 LoadRecord::Step(load, harmless_step(node, load, graph, step).await?).answer(node).await
             }
             _ => Err(needs_admin()),
@@ -104,39 +105,42 @@ impl ConfinedClient {
         else {
             return Err(Error::Unavailable(format!("load {load} has ended")));
         };
-        let graph = self.graph_of_own(&description)?;
-        let env = node.env();
+        let &Confinement { graph, hash_key, .. } = self.confinement_of_own(&description)?;
+        let layout = node.log().layout_at_least(node.log().read_commit().await?.layout_version).await?;
+        if layout.placement.shard(shard).is_none() {
+            return Err(Error::Unavailable(format!("there is no shard {shard}, or load {load} has ended")));
+        }
+        let begin = async |encoder_bytes: usize| {
+            let memory =
+                node.load_quotas.for_confined(&self.owner, Pool::Query, UPLOAD_BYTES + encoder_bytes);
+            Upload::begin_with(node, load, shard, name, size_bytes, memory.await?).await
+        };
         match ListKind::of_name(name)? {
             ListKind::Terms => {
                 // They are also gone once the dictionary has been adopted, which a slow upload may find.
                 let no_ids =
                     || Error::Unavailable(format!("load {load} has no ids reserved in shard {shard}"));
                 let ids = description.reserved.ok_or_else(no_ids)?;
-                let memory = env
-                    .memory
-                    .reserve(Pool::Query, encoder::dictionary_bytes(shard, &ids, term_bytes_max(env)))
-                    .await?;
-                let upload = Upload::begin(node, load, shard, name, size_bytes).await?;
-                Ok(upload.encoded_by(|file| {
-                    Encoder::of_terms(file, name, shard, ids, term_bytes_max(env), memory)
-                }))
+                // No term is longer than its list.
+                let longest_bytes = size_bytes.min(ENCODED_TERM_BYTES_MAX) as usize;
+                let upload = begin(encoder::dictionary_bytes(shard, &ids, longest_bytes)).await?;
+                Ok(upload.encoded_by(|file| Encoder::of_terms(file, name, shard, ids, longest_bytes)))
             }
             ListKind::Triples(order) => {
                 let too_early = || Error::Invalid("a load pins the hubs before it sends triples".into());
-                let pinned_at = description.hubs_pinned_at.ok_or_else(too_early)?;
-                let known_ids = node.known_ids.get(node, pinned_at).await?;
-                let rules = encoder::TripleRules { shard, order, graph, known_ids };
-                let memory = env.memory.reserve(Pool::Query, encoder::RUN_BYTES).await?;
-                let upload = Upload::begin(node, load, shard, name, size_bytes).await?;
-                Ok(upload.encoded_by(|file| Encoder::of_triples(file, name, rules, memory)))
+                let at_least = description.hubs_pinned_at.ok_or_else(too_early)?;
+                let (peers, zone) = (node.peers().clone(), node.config().me.zone.clone());
+                let id_checker = IdChecker { peers, zone, layout, at_least };
+                let rules = encoder::TripleRules { shard, order, graph, hash_key, id_checker };
+                Ok(begin(encoder::RUN_BYTES).await?.encoded_by(|file| Encoder::of_triples(file, name, rules)))
             }
         }
     }
 
-    /// The graph that the load was opened for, if this client opened it.
-    fn graph_of_own(&self, load: &LoadDescription) -> Result<Id> {
+    /// What the load was opened for, if this client opened it.
+    fn confinement_of_own<'a>(&self, load: &'a LoadDescription) -> Result<&'a Confinement> {
         match &load.confinement {
-            Some(Confinement { owner, graph }) if *owner == self.owner => Ok(*graph),
+            Some(confinement) if confinement.owner == self.owner => Ok(confinement),
             _ => Err(Error::Invalid("this load belongs to another client".into())),
         }
     }
@@ -160,7 +164,7 @@ async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> 
         LoadStep::PinHubs(_) => LoadStep::PinHubs(Vec::new()),
         LoadStep::AdoptTerms(staged) => {
             check_files(&staged, |kind| kind == ListKind::Terms)?;
-            LoadStep::AdoptTerms(with_true_holders(node, load, staged).await)
+            LoadStep::AdoptTerms(staged::confirm(node, load, staged).await.staged)
         }
         LoadStep::Commit(staged) => {
             let placement = &node.log().layout_at_least(load).await?.placement;
@@ -168,7 +172,9 @@ async fn harmless_step(node: &Node, load: LoadId, graph: Id, step: LoadStep) -> 
                 return Err(Error::Invalid("a commit names each shard at most once".into()));
             }
             staged.iter().try_for_each(|staged| check_files(staged, |kind| kind != ListKind::Terms))?;
-            LoadStep::Commit(join_all(staged.into_iter().map(|it| with_true_holders(node, load, it))).await)
+            let shards = join_all(staged.into_iter().map(|it| staged::confirm(node, load, it))).await;
+            staged::check_orderings_agree(&shards)?;
+            LoadStep::Commit(shards.into_iter().map(|it| it.staged).collect())
         }
         _ => return Err(needs_admin()),
     })
@@ -186,32 +192,8 @@ fn check_files(staged: &Staged, is_due: impl Fn(ListKind) -> bool) -> Result<()>
     Ok(())
 }
 
-/// Leaves out the holders that do not themselves say that they hold every file.
-async fn with_true_holders(node: &Node, load: LoadId, staged: Staged) -> Staged {
-    let layout = node.log().layout();
-    let replicas = layout.placement.shard(staged.shard).into_iter().flat_map(|shard| &shard.replicas);
-    let claimed = replicas.map(|replica| replica.node).filter(|node| staged.holders.contains(node));
-    let confirm = async |holder: NodeId| {
-        let list = node.env().net.call(holder, ListStaged { load, shard: staged.shard });
-        let held = timeout(HOLDER_TIMEOUT, list).await.ok()?.ok()?;
-        staged.files.iter().all(|name| held.contains(name)).then_some(holder)
-    };
-    let holders = join_all(claimed.map(confirm)).await.into_iter().flatten().collect();
-    Staged { holders, ..staged }
-}
-
-impl Message for ListStaged {
-    const NAME: &'static str = "node.list_staged";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
-    type Reply = Vec<String>;
-}
-
 /// Answers what other nodes ask when they check a confined load.
 pub(crate) fn answer_peers(node: &Arc<Node>) {
-    let this = node.clone();
-    node.env().net.handle(move |_, list: ListStaged| {
-        let node = this.clone();
-        async move { list.answer(&node).await }
-    });
-    known_ids::answer_peers(node);
+    staged::answer_peers(node);
+    id_check::answer_peers(node);
 }
