@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hexad_model::{Commit, Error, Layout, NodeId, REFUSED_HEADER, Result, Shard, ShardId};
 use hexad_node::load::confined::{GRAPH_HEADER, PATH_PREFIX};
-use hexad_node::load::{ADDRESSEE_HEADER, Call, GetHistory, GetLayout, History, addressee};
+use hexad_node::load::{
+    ADDRESSEE_HEADER, Call, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER, addressee,
+};
 use parking_lot::Mutex;
 use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -38,16 +40,21 @@ struct Requests {
     http: reqwest::Client,
     /// The graph that the load is confined to, if the client lacks the admin role.
     confined_to: Option<HeaderValue>,
+    /// The value of [`INTRODUCER_HEADER`], once the endpoint has given it.
+    introducer: Option<String>,
 }
 
 impl Requests {
     fn request(&self, method: Method, base: &str, path: &str) -> RequestBuilder {
-        let request = match &self.confined_to {
+        let mut request = match &self.confined_to {
             Some(graph) => {
                 self.http.request(method, format!("{base}{PATH_PREFIX}{path}")).header(GRAPH_HEADER, graph)
             }
             None => self.http.request(method, format!("{base}{path}")),
         };
+        if let Some(introducer) = &self.introducer {
+            request = request.header(INTRODUCER_HEADER, introducer);
+        }
         request.header("content-type", "application/octet-stream")
     }
 
@@ -78,7 +85,7 @@ impl Cluster {
     pub async fn connect_for(connection: Connection, graph: Option<&str>) -> Result<Self> {
         let Connection { http, endpoint } = connection;
         let endpoint = endpoint.trim_end_matches('/').to_owned();
-        let mut requests = Requests { http: http.clone(), confined_to: None };
+        let mut requests = Requests { http: http.clone(), confined_to: None, introducer: None };
         let mut reply =
             Reply::to(&endpoint, requests.call::<GetHistory>(&endpoint, encode(&GetHistory)?)).await?;
         if let (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, Some(graph)) = (reply.status, graph) {
@@ -88,6 +95,8 @@ impl Cluster {
                 Reply::to(&endpoint, requests.call::<GetHistory>(&endpoint, encode(&GetHistory)?)).await?;
         }
         let history = reply.decode::<GetHistory>(&endpoint)?;
+        let request = requests.call::<GetIntroducer>(&endpoint, encode(&GetIntroducer)?);
+        requests.introducer = Some(Reply::to(&endpoint, request).await?.decode::<GetIntroducer>(&endpoint)?);
         let request = requests.call::<GetLayout>(&endpoint, encode(&GetLayout { at_least: 0 })?);
         let reply = Reply::to(&endpoint, request.header(ADDRESSEE_HEADER, addressee(history, None))).await?;
         Ok(Self {

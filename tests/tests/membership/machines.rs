@@ -13,6 +13,8 @@ pub struct Machines {
     port: Port,
     /// Each machine's zone, and the last number of its address.
     pub listed: Vec<(&'static str, u32)>,
+    /// Further lines for the `[settings]` of the cluster's file.
+    pub settings: &'static str,
 }
 
 /// What a command printed: its output if it succeeded, and its complaint if not.
@@ -35,7 +37,7 @@ impl Machines {
     /// None of them runs yet.
     pub fn new(zones: &[&'static str]) -> Self {
         let listed = zones.iter().copied().zip(1..).collect();
-        Self { dir: tempfile::tempdir().unwrap(), port: Port::reserve(), listed }
+        Self { dir: tempfile::tempdir().unwrap(), port: Port::reserve(), listed, settings: "" }
     }
 
     /// One machine in each of three zones, founded and ready.
@@ -67,6 +69,7 @@ impl Machines {
     pub fn up(&self, id: NodeId, flags: &[&str]) -> Result<String, String> {
         let mut file =
             "cluster = 'genes'\nmemory = '256MiB'\n[settings]\nreview_interval = '200ms'\n".to_owned();
+        file += self.settings;
         let port = self.port.number;
         for (zone, host) in &self.listed {
             file += &format!("[[machines]]\nzone = '{zone}'\nhost = '127.1.0.{host}'\n");

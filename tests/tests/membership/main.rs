@@ -1,5 +1,6 @@
 //! Founding, joining, moving and retiring, as an operator does them with the command line.
 
+mod drill;
 mod launcher;
 mod machines;
 

@@ -108,6 +108,30 @@ pub fn addressee(history: History, node: Option<NodeId>) -> String {
     node.map_or_else(|| history.to_string(), |node| format!("node {node} of {history}"))
 }
 
+/// The header in which a client names the node that gave it the layout. In a copy of a cluster, a member that has not
+/// started is still listed with the original's URL, and nothing else tells the two apart.
+pub const INTRODUCER_HEADER: &str = "hexad-introducer";
+
+/// The value of [`INTRODUCER_HEADER`] for the node that answers: its number, and its address for peers.
+#[derive(Serialize, Deserialize)]
+pub struct GetIntroducer;
+
+impl Call for GetIntroducer {
+    const PATH: &'static str = "/load/introducer";
+    type Reply = String;
+
+    async fn answer(self, node: &Node) -> Result<String> {
+        let me = &node.config().me;
+        Ok(format!("{} {}", me.id, me.peer_address))
+    }
+}
+
+/// Whether a value of [`INTRODUCER_HEADER`] names `node` or one of its peers.
+pub fn knows_introducer(node: &Node, introducer: &str) -> bool {
+    let named = introducer.split_once(' ').and_then(|(id, address)| Some((id.parse().ok()?, address)));
+    named.is_some_and(|(id, address)| node.env().net.knows_address(id, address))
+}
+
 /// A commit whose snapshot holds every write that was acknowledged before the call.
 #[derive(Serialize, Deserialize)]
 pub struct ReadCommit;

@@ -23,8 +23,8 @@ mod small;
 mod staging;
 
 pub use calls::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetLayout, History, IdsOf, ListStaged, QuadsAfter,
-    ReadCommit, TermsOf, addressee,
+    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
+    IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, remove_ended};

@@ -60,12 +60,12 @@ impl Message for AskFounding {
     type Reply = Option<(Epoch, Founding)>;
 }
 
-/// Asks a running node at which address its layout lists the caller.
+/// Asks a running node for another address than the caller's own, at which it reaches a process with the caller's number.
 #[derive(Serialize, Deserialize)]
-pub(super) struct AskAddress;
+pub(super) struct AskTwin(pub String);
 
-impl Message for AskAddress {
-    const NAME: &'static str = "node.address";
+impl Message for AskTwin {
+    const NAME: &'static str = "node.twin";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
     type Reply = Option<String>;
 }
@@ -174,6 +174,11 @@ impl Census {
         })
     }
 
+    /// The seed with the newest layout, of those that run in `epoch`.
+    pub fn best_informed(&self, epoch: Epoch) -> Option<NodeId> {
+        self.layouts(epoch).max().map(|(_, seed)| seed)
+    }
+
     /// Tells the node's log who has newer layouts. The members that it knows of may all have been replaced.
     pub fn tell_layouts(&self, node: &Node) {
         self.layouts(node.identity().epoch)
@@ -221,13 +226,19 @@ impl Bootstrap {
         }
     }
 
+    /// Answers [`AskTwin`]. In a copy of a cluster, the layout has the original's node, which is no peer of this one.
+    pub(super) async fn find_twin(&self, node: NodeId, own_address: String) -> Option<String> {
+        let address = self.0.log.get()?.layout().placement.member(node)?.peer_address.clone();
+        (address != own_address && self.env().net.has_peer_at(node, &address).await).then_some(address)
+    }
+
     /// Fails if another process answers as this node. Starting would make that one stop, which is safe, but is
     /// more likely a mistake than what the operator meant.
     pub(super) async fn check_is_not_running(&self, epoch: Epoch, census: &Census) -> Result<()> {
         let (net, me) = (&self.env().net, &self.0.config.me);
-        let Some((_, member)) = census.layouts(epoch).max() else { return Ok(()) };
-        if let Ok(Ok(Some(address))) = timeout(SAMPLE_TIMEOUT, net.call(member, AskAddress)).await
-            && address != me.peer_address
+        let Some(member) = census.best_informed(epoch) else { return Ok(()) };
+        let question = AskTwin(me.peer_address.clone());
+        if let Ok(Ok(Some(address))) = timeout(FULL_TIMEOUT, net.call(member, question)).await
             && net.has_duplicate_at(&address).await
         {
             return Err(Error::Invalid(format!(

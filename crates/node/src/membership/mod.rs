@@ -29,7 +29,7 @@ use hexad_runtime::Env;
 use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::discovery::{AskAddress, AskFounding, AskPresence, Census};
+use self::discovery::{AskFounding, AskPresence, AskTwin, Census};
 use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
 pub use self::identity::{Founding, Identity};
@@ -134,9 +134,9 @@ impl Bootstrap {
         let this = self.clone();
         net.handle(move |_, AskFounding| ready(Ok(this.founding_for_joiner())));
         let this = self.clone();
-        net.handle(move |from, AskAddress| {
-            let layout = this.0.log.get().map(Log::layout);
-            ready(Ok(layout.and_then(|it| Some(it.placement.member(from)?.peer_address.clone()))))
+        net.handle(move |from, AskTwin(address)| {
+            let this = this.clone();
+            async move { Ok(this.find_twin(from, address).await) }
         });
         let this = self.clone();
         net.handle(move |_, Announce(epoch)| {

@@ -4,8 +4,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Error, Result};
-use tokio::time::{Instant, sleep};
+use hexad_model::{Error, Member, Result};
+use hexad_runtime::{Message, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::discovery::Census;
 use super::{Bootstrap, Identity};
@@ -16,14 +18,42 @@ pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// A running node asks its seeds this many times less often than one that waits to join.
 const PAUSES_PER_CENSUS: u32 = 10;
 
+/// Asks a peer to register the caller. Until that is done, the nodes that its file is wrong about do not let it in.
+#[derive(Serialize, Deserialize)]
+struct Introduce {
+    member: Member,
+    has_joined: bool,
+}
+
+impl Message for Introduce {
+    const NAME: &'static str = "node.introduce";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+    type Reply = ();
+}
+
+impl Introduce {
+    async fn answer(self, node: Arc<Node>) -> Result<()> {
+        let (_, layout) = confirmed_layout(node.log()).await;
+        let is_retired = self.has_joined && layout.placement.member(self.member.id).is_none();
+        if !is_retired {
+            node.order(&PlacementOrder::Add(self.member), Instant::now() + LOG_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+}
+
 impl Bootstrap {
     /// Runs for as long as the node does.
     pub(super) async fn supervise(self, node: Arc<Node>) {
+        let this = node.clone();
+        self.env().net.handle(move |_, request: Introduce| request.answer(this.clone()));
         let Err(reason) = tokio::select! {
             biased;
             later = self.env().net.superseded() => Err(self.give_way_to(node.identity(), later).await),
             outcome = self.register(&node) => outcome,
             outcome = self.watch_seeds(&node) => outcome,
+            never = self.seek_introduction(&node) => Ok(never),
         };
         tracing::error!("{reason}");
         let _ = self.0.expulsion.set(reason);
@@ -66,6 +96,21 @@ impl Bootstrap {
         // Only now may it be given a vote. Before, a restart would make it look like a voter that has lost its disk.
         node.arrival.get_or_init(|| arrival);
         self.scrub_identity(identity).await
+    }
+
+    /// Has a seed register this node, for as long as it has not managed that by itself.
+    async fn seek_introduction(&self, node: &Node) -> Infallible {
+        let (me, identity) = (&self.0.config.me, node.identity());
+        loop {
+            sleep(self.discovery_pause() * PAUSES_PER_CENSUS).await;
+            if node.arrival.get().is_some() {
+                std::future::pending::<()>().await;
+            }
+            if let Some(seed) = Census::of_sample(self).await.best_informed(identity.epoch) {
+                let request = Introduce { member: me.clone(), has_joined: identity.has_joined };
+                let _ = timeout(LOG_TIMEOUT, self.env().net.call(seed, request)).await;
+            }
+        }
     }
 
     /// A running node does not read its identity, so damage would otherwise stay until a restart or a recovery.

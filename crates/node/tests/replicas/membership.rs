@@ -656,6 +656,25 @@ fn a_cluster_goes_on_when_every_node_has_moved_and_one_has_lost_its_disk_on_the_
     });
 }
 
+#[test]
+fn a_machine_that_moves_or_joins_needs_a_file_that_is_right_about_only_one_member() {
+    for id in [1, 5, 7] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+            (1..=6).for_each(|id| world.set_address(id, &cluster.config.member(id).peer_address));
+            write(&cluster, 1, "kept").await.unwrap();
+
+            let mut config = cluster.config.node(id);
+            config.seeds.retain(|seed| seed.id == 6);
+            config.me.peer_address = "moved:1".into();
+            world.set_address(id, "moved:1");
+            let node = cluster.start_node(&Bootstrap::new(world.start(id), config)).await.unwrap();
+            cluster.wait_ready().await;
+            assert_eq!(count_rows(&node, "?s <p> ?o").await, 1);
+        });
+    }
+}
+
 /// The voter returns at moments on both sides of the one at which the leader judges it dead.
 #[test]
 fn a_returning_voter_keeps_its_vote_once_every_node_is_ready() {

@@ -3,6 +3,10 @@
 //! No one source is always right. After all hosts have moved only the configuration is, and after one has moved
 //! the other nodes' configuration is stale. So every source's address is tried, beginning with the one that
 //! worked last. A wrong address does no harm, because the handshake names the node that is meant.
+//!
+//! A copy of a cluster has the same names, though, and its membership still has the original's addresses. Only its
+//! configuration is its own. So any other address is *hearsay*, and a peer that is dialled on hearsay lets the caller in
+//! only if it knows the caller's own address.
 
 use hexad_model::NodeId;
 use parking_lot::RwLock;
@@ -46,6 +50,18 @@ impl AddressBook {
     /// Whether the configuration or the membership has an address for `node`.
     pub fn is_listed(&self, node: NodeId) -> bool {
         self.0.read().get(&node).is_some_and(is_listed)
+    }
+
+    /// Whether any source has `node` at `address`.
+    pub fn has(&self, node: NodeId, address: &str) -> bool {
+        self.0.read().get(&node).into_iter().flatten().flatten().any(|known| known == address)
+    }
+
+    /// Whether `own` has a configuration, and that does not have `node` at `address`.
+    pub fn is_hearsay(&self, own: NodeId, node: NodeId, address: Option<&str>) -> bool {
+        let book = self.0.read();
+        let configured = |node| book.get(&node)?[Source::Configuration as usize].as_deref();
+        configured(own).is_some() && configured(node) != address
     }
 
     /// The distinct addresses of `node`, the most promising first.

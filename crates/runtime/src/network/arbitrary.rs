@@ -16,7 +16,7 @@ impl Network {
         // A fuzzer would never guess a checksum, so it gets some frames with true ones before its own bytes.
         let stranger = Self::offline(self.0.node, &self.0.tasks);
         let mut stream = if choice % 2 == 0 {
-            handshake::hello(&stranger.0, self.0.node, TrafficClass::Control)
+            handshake::hello(&stranger.0, self.0.node, TrafficClass::Control, false)
         } else {
             Vec::new()
         };

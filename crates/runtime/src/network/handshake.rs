@@ -1,8 +1,9 @@
-//! The first frame each way. It keeps out nodes of another cluster, another epoch or another format, and a node
-//! that has taken over the address of the one that was meant.
+//! The first frame each way. It keeps out nodes of another cluster, another epoch or another format, a node
+//! that has taken over the address of the one that was meant, and the nodes of a [copy of the cluster](super::addresses).
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use hexad_model::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use super::{Shared, TrafficClass};
 /// Travels in the header, where every later format can find it.
 const FORMAT_VERSION: u32 = 4;
 const HELLO_BYTES_MAX: usize = 4 << 10;
+/// Follows a refusal, so that a copy of the cluster does not flood the original, and its log, with greetings.
+const HEARSAY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 struct Hello {
@@ -25,6 +28,8 @@ struct Hello {
     /// Where the sender listens, for a receiver that has only an old address for it, or none.
     address: Option<String>,
     is_discovery: bool,
+    /// Whether the sender has dialled an address that its configuration does not have for the receiver.
+    is_hearsay: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,10 +53,11 @@ pub(super) async fn greet(
     network: &Shared,
     to: NodeId,
     traffic_class: TrafficClass,
+    is_hearsay: bool,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    write(writer, &hello(network, to, traffic_class)).await?;
+    write(writer, &hello(network, to, traffic_class, is_hearsay)).await?;
     let verdict: Verdict = decode(&read(reader).await?).map_err(io::Error::other)?;
     let Err(refusal) = verdict else { return Ok(()) };
     // Only a peer that this node chose to dial is believed. Otherwise a copy of the cluster that was recovered
@@ -61,6 +67,9 @@ pub(super) async fn greet(
     {
         network.handlers.clear();
         let _ = network.superseded_by.set(theirs);
+    }
+    if is_hearsay {
+        tokio::time::sleep(HEARSAY_PAUSE).await;
     }
     Err(malformed(format!("refused: {}", refusal.reason)))
 }
@@ -76,7 +85,7 @@ pub(super) async fn answer(
     peer.map_err(|refusal| malformed(refusal.reason))
 }
 
-pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass) -> Vec<u8> {
+pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass, is_hearsay: bool) -> Vec<u8> {
     frame(&Hello {
         cluster: network.cluster.clone(),
         epoch: network.epoch.get().copied(),
@@ -84,6 +93,7 @@ pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass) -
         to,
         address: network.addresses.candidates(network.node).into_iter().next(),
         is_discovery: traffic_class == TrafficClass::Discovery,
+        is_hearsay,
     })
 }
 
@@ -111,6 +121,14 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
     }
     if hello.from == network.node && network.seeks_duplicate.load(Relaxed) {
         return refuse("this node has dialled itself".into());
+    }
+    let is_known = |address: &String| network.addresses.has(hello.from, address);
+    if hello.is_hearsay && !hello.address.as_ref().is_some_and(is_known) {
+        return refuse(format!(
+            "node {} calls from an address that node {} does not know, and its file has the latter elsewhere or \
+             not at all. It may belong to a copy of the cluster",
+            hello.from, network.node
+        ));
     }
     let epoch = network.epoch.get().copied();
     // A member that calls on a node of no cluster, or of another, may be the only sign of the cluster that this

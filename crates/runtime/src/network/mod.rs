@@ -311,6 +311,11 @@ impl Network {
         self.0.addresses.candidates(node).into_iter().next()
     }
 
+    /// Whether the configuration, the membership or an accepted connection has `node` at `address`.
+    pub fn knows_address(&self, node: NodeId, address: &str) -> bool {
+        self.0.addresses.has(node, address)
+    }
+
     /// The peers that have connected to this node, and that neither its configuration nor its membership lists.
     pub fn unlisted_peers(&self) -> Vec<NodeId> {
         self.0.addresses.unlisted()
@@ -335,17 +340,27 @@ impl Network {
 
     /// Whether another process answers at `address` as this very node, of this very epoch.
     pub async fn has_duplicate_at(&self, address: &str) -> bool {
-        let greeting = async {
-            let Stream { reader, mut writer } =
-                self.0.dialer.dial(self.0.node, Some(address.into()), TrafficClass::Discovery).await?;
-            let mut reader = FrameReader::new(reader, &self.0.arriving);
-            handshake::greet(&self.0, self.0.node, TrafficClass::Control, &mut reader, &mut writer).await
-        };
         // The address may be another name for this process, which therefore refuses its own greeting.
         self.0.seeks_duplicate.store(true, Relaxed);
-        let answer = tokio::time::timeout(DUPLICATE_TIMEOUT, greeting).await;
+        let is_accepted = self.is_accepted_at(self.0.node, address, false).await;
         self.0.seeks_duplicate.store(false, Relaxed);
-        matches!(answer, Ok(Ok(())))
+        is_accepted
+    }
+
+    /// Whether `node` answers at `address`, and takes this node for a peer of its own cluster and epoch.
+    pub async fn has_peer_at(&self, node: NodeId, address: &str) -> bool {
+        self.is_accepted_at(node, address, self.0.addresses.is_hearsay(self.0.node, node, Some(address)))
+            .await
+    }
+
+    async fn is_accepted_at(&self, node: NodeId, address: &str, is_hearsay: bool) -> bool {
+        let greeting = async {
+            let Stream { reader, mut writer } =
+                self.0.dialer.dial(node, Some(address.into()), TrafficClass::Discovery).await?;
+            let mut reader = FrameReader::new(reader, &self.0.arriving);
+            handshake::greet(&self.0, node, TrafficClass::Control, is_hearsay, &mut reader, &mut writer).await
+        };
+        matches!(tokio::time::timeout(DUPLICATE_TIMEOUT, greeting).await, Ok(Ok(())))
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -204,6 +204,7 @@ impl Running {
                 network,
                 connection.peer,
                 connection.traffic_class,
+                network.addresses.is_hearsay(network.node, connection.peer, address.as_deref()),
                 &mut reader,
                 &mut writer,
             );

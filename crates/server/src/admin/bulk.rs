@@ -13,8 +13,8 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Error, ShardId};
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
-    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetLayout, History, IdsOf, ListStaged, QuadsAfter,
-    ReadCommit, TermsOf, Upload, WriteQuads, addressee,
+    ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
+    IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, Upload, WriteQuads, addressee, knows_introducer,
 };
 use hexad_runtime::Pool;
 use http_body::Body as _;
@@ -34,6 +34,7 @@ pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route(LoadRecord::PATH, post(answer::<LoadRecord>))
         .route(GetHistory::PATH, post(answer::<GetHistory>))
+        .route(GetIntroducer::PATH, post(answer::<GetIntroducer>))
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
@@ -50,6 +51,7 @@ pub fn confined_routes() -> Router<Arc<Server>> {
     let path = |path| format!("{}{path}", confined::PATH_PREFIX);
     Router::new()
         .route(&path(GetHistory::PATH), post(answer_confined::<GetHistory>))
+        .route(&path(GetIntroducer::PATH), post(answer_confined::<GetIntroducer>))
         .route(&path(GetLayout::PATH), post(answer_confined::<GetLayout>))
         .route(&path(IdsOf::PATH), post(answer_confined::<IdsOf>))
         .route(&path(ListStaged::PATH), post(answer_confined::<ListStaged>))
@@ -101,8 +103,15 @@ async fn write_confined(
     answer_with(&server, Some(owner(&client)), &headers, body, write).await
 }
 
-/// Refuses a call that was meant for another node or [`History`], as if that node were down.
+/// Refuses a call that was meant for another node or [`History`], or for a copy of the cluster, as if that node were down.
 fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
+    if let Some(introducer) = headers.get(INTRODUCER_HEADER)
+        && !introducer.to_str().is_ok_and(|introducer| knows_introducer(&server.node, introducer))
+    {
+        return Err(Error::Unavailable(format!(
+            "the call was begun at node {introducer:?}, which this node does not know at that address"
+        )));
+    }
     let (history, node) = (History::of(&server.node), server.node.env().node);
     let own = addressee(history, Some(node));
     match headers.get(ADDRESSEE_HEADER) {

@@ -1,0 +1,71 @@
+//! A copy of a cluster runs at other addresses beside the original, as in a drill.
+
+use std::fs;
+
+use hexad_node::load::{Call, GetIntroducer, INTRODUCER_HEADER, ReadCommit};
+use hexad_tests::{NodeId, Request};
+
+use crate::machines::{Machines, files};
+use crate::write_some;
+
+/// The original with five writes, and a copy of it that has yet to start. The original then takes five more.
+fn original_and_copy(zones: &[&'static str]) -> (Machines, Machines) {
+    let (mut original, mut copy) = (Machines::new(zones), Machines::new(zones));
+    (original.settings, copy.settings) = ("voters_max = 3\n", "voters_max = 3\n");
+    let ids = Vec::from_iter(1..=zones.len() as NodeId);
+    original.start(&ids);
+    original.init(1).unwrap();
+    original.wait_ready(&ids);
+    write_some(&original, 1, 0..5);
+    original.stop(&ids);
+    for &id in &ids {
+        for (path, bytes) in files(&original.data_dir(id)) {
+            let path = copy.data_dir(id).join(path.strip_prefix(original.data_dir(id)).unwrap());
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    original.start(&ids);
+    original.wait_ready(&ids);
+    write_some(&original, 1, 5..10);
+    (original, copy)
+}
+
+#[test]
+fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_original_alone() {
+    let (original, copy) = original_and_copy(&["a", "b", "c"]);
+    fs::remove_dir_all(copy.data_dir(2)).unwrap();
+    for id in [1, 2] {
+        copy.start(&[id]);
+        assert_eq!(copy.write(id, 99).status, 503, "it has found the original's voters");
+    }
+    copy.start(&[3]);
+    copy.wait_ready(&[1, 2, 3]);
+    write_some(&copy, 1, 20..23);
+    assert_eq!([1, 2, 3].map(|id| (original.count(id), copy.count(id))), [(10, 8); 3]);
+}
+
+/// A node without a vote is not needed for a start, so the copy's layout keeps the original's addresses for it.
+#[test]
+fn a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original() {
+    let (original, copy) = original_and_copy(&["a", "b", "c", "d"]);
+    for round in 0..2 {
+        if round > 0 {
+            copy.stop(&[1, 2, 3]);
+        }
+        copy.start(&[1, 2, 3]);
+        copy.wait_ready(&[1, 2, 3]);
+        write_some(&copy, 1, 20 + round..21 + round);
+    }
+    assert_eq!([1, 2, 3, 4].map(|id| original.count(id)), [10; 4]);
+    assert_eq!([1, 2, 3].map(|id| copy.count(id)), [7; 3]);
+
+    // A load or a dump would call that member at the original's URL.
+    let status_from = |machines: &Machines| {
+        let call = |url: String| Request::new("POST", url).body("application/octet-stream", Vec::new());
+        let reply = call(machines.url(1) + GetIntroducer::PATH).send().ok();
+        let introducer: String = postcard::from_bytes(&reply.body).unwrap();
+        call(original.url(4) + ReadCommit::PATH).header(INTRODUCER_HEADER, &introducer).send().status
+    };
+    assert_eq!((status_from(&original), status_from(&copy)), (200, 503));
+}
