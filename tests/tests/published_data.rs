@@ -2,8 +2,10 @@
 
 use std::io::Write;
 use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use hexad_tests::{Cluster, Visit, web_server};
+use hexad_tests::{Cluster, Visit, hexad, wait_until, web_server};
 
 fn write(folder: &Path, name: &str, text: impl AsRef<[u8]>) -> String {
     let path = folder.join(name);
@@ -108,4 +110,96 @@ fn json_ld_contexts_come_only_from_allowed_places() {
             cluster.update(1, "DROP ALL").ok();
         }
     }
+}
+
+fn triples(subjects: std::ops::Range<usize>) -> String {
+    subjects.map(|n| format!("<urn:{n}> <urn:p> <urn:o> .\n")).collect()
+}
+
+#[test]
+fn a_failed_download_does_not_replace_a_graph() {
+    let cluster = Cluster::start(1);
+    let good = write(cluster.dir(), "good.nt", triples(0..1000));
+    load(&cluster, &[&good], 0);
+    let junk = |lines| "Bad gateway\n".repeat(lines);
+    for text in [junk(1), junk(2) + &triples(0..1), junk(20) + &triples(0..100)] {
+        let bad = write(cluster.dir(), "bad.nt", text);
+        assert!(load(&cluster, &["--lenient", &good, &bad], 1).contains("is it the right file"));
+    }
+    for json in [r#"{"@context": {}, "error": "not found"}"#, r#"{"@context": {"name": "urn:p"}}"#] {
+        load(&cluster, &[&write(cluster.dir(), "error.jsonld", json)], 1);
+        let reply = cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", json).send();
+        assert_eq!(reply.status, 400, "{}", reply.text());
+    }
+    assert_eq!(subjects(&cluster).len(), 1000);
+
+    load(&cluster, &["--lenient", &write(cluster.dir(), "dirty.nt", junk(20) + &triples(0..200))], 0);
+    assert_eq!(subjects(&cluster).len(), 200);
+    cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", "[]").send().ok();
+    assert!(subjects(&cluster).is_empty());
+}
+
+#[test]
+fn a_file_that_changes_during_a_load_fails_it() {
+    let cluster = Cluster::start(1);
+    let (pipe, release) = (cluster.dir().join("pipe"), write(cluster.dir(), "release.nt", triples(0..10)));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut command = hexad();
+    command.args(["load", "--endpoint", cluster.url(1), "--threads=1", "--graph=urn:g", "--replace"]);
+    let loading = command.arg(&pipe).arg(&release).stderr(Stdio::piped()).spawn().unwrap();
+    // The pipe opens once the command has listed its inputs, and its one reader then waits for the pipe to end.
+    let mut pipe = std::fs::File::options().write(true).open(pipe).unwrap();
+    std::fs::write(&release, triples(0..5)).unwrap();
+    pipe.write_all(triples(10..11).as_bytes()).unwrap();
+    drop(pipe);
+    let output = loading.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && said.contains("it has changed"), "{said}");
+    assert!(subjects(&cluster).is_empty());
+}
+
+#[test]
+fn a_body_that_decompresses_to_nothing_is_given_up_with_its_request() {
+    const EMPTY_BZIP2: &[u8] = b"BZh9\x17\x72\x45\x38\x50\x90\0\0\0\0";
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").start();
+    // The time that the node has used, in hundredths of a second. A busy machine does not add to it.
+    let used = || -> u64 {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(1).unwrap())).unwrap();
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    };
+    let put = cluster.request(1, "PUT", "/store?graph=urn:g&timeout=2");
+    put.body("text/turtle", EMPTY_BZIP2.repeat(1_400_000)).send();
+    let when_answered = used();
+    let mut last = when_answered;
+    wait_until("the node is idle", || {
+        std::thread::sleep(Duration::from_secs(1));
+        let now = used();
+        assert!(now - when_answered < 300, "the node works on after its answer");
+        now - std::mem::replace(&mut last, now) < 10
+    });
+}
+
+#[test]
+fn documents_that_wait_for_their_contexts_hold_no_thread() {
+    const DOCUMENTS: usize = 24;
+    let (visitors, visits) = std::sync::mpsc::channel();
+    let web = web_server(move |visit| visitors.send(visit).unwrap());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    std::thread::scope(|scope| {
+        for n in 0..DOCUMENTS {
+            // The first node's triple is read twice, and must be stored once.
+            let text = format!(r#"[{{"urn:p": 1}}, {{"@context": "{web}/{n}", "name": 2}}]"#);
+            let post = cluster.request(1, "POST", "/store?graph=urn:g").body("application/ld+json", text);
+            scope.spawn(|| post.send().ok());
+        }
+        // There are more of them than the node has threads.
+        let next =
+            |_| visits.recv_timeout(Duration::from_secs(50)).expect("every document asks for its context");
+        let waiting: Vec<Visit> = (0..DOCUMENTS).map(next).collect();
+        cluster.request(1, "PUT", "/store?graph=urn:h").body("text/turtle", triples(0..1)).send().ok();
+        for Visit { mut socket, .. } in waiting {
+            socket.write_all(b"HTTP/1.0 200 OK\r\n\r\n{\"@context\": {\"name\": \"urn:p\"}}").unwrap();
+        }
+    });
+    assert_eq!(subjects(&cluster).len(), 2 * DOCUMENTS);
 }

@@ -196,6 +196,11 @@ impl Document {
                 Ok(quads) => {
                     quads.iter().map(parts_of).try_for_each(|(triple, graph)| sink.quad(triple, graph))?
                 }
+                Err(_) if foreign::begins_web_page(line) => {
+                    let message =
+                        "this is a web page, as a failed download leaves; fetch the file again".into();
+                    return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
+                }
                 Err(error) => leave_out(sink, syntax_error(&error, lines_before))?,
             }
         }

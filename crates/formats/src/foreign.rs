@@ -70,6 +70,15 @@ pub fn refuse_by_name(name: &str) -> Result<()> {
         .map_or(Ok(()), |it| Err(it.refusal()))
 }
 
+/// Whether an invalid line holds the start of HTML. A download that fails halfway may put that after part of a line.
+pub(crate) fn begins_web_page(line: &[u8]) -> bool {
+    // In a literal it is only text.
+    let line = line.split(|&byte| byte == b'"').next().unwrap_or_default().to_ascii_lowercase();
+    ["<html>", "<html ", "<!doctype html"]
+        .iter()
+        .any(|tag| memchr::memmem::find(&line, tag.as_bytes()).is_some())
+}
+
 /// Fails if a text begins as one of those formats does. Files called `.owl` come in most of them.
 pub(crate) fn refuse_by_start(text: &[u8]) -> Result<()> {
     let start = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);

@@ -9,13 +9,14 @@
 //! - It asks its [`Sink`] before it takes memory, and its work is at most a fixed multiple of the text's length.
 //!
 //! ```text
-//! compression    gzip, zstd, xz and bzip2, found from the first bytes
+//! compression    gzip, zstd, xz and bzip2, found from the first bytes; `windows` tells what they will allocate
 //! lines, plain   N-Triples and N-Quads, in blocks that can be parsed in parallel
 //! turtle         Turtle and TriG
 //! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
 //! xml_results    the answers of `SERVICE` endpoints in XML, whose terms are left to the caller to check
-//! json_ld        JSON-LD, cut into pieces whose cost is known; `places` limits where its contexts come from
 //! dump_marks     the first and last lines of hexad's own dumps, without which they are refused
+//! json_ld        a subset of JSON-LD, in pieces; `places` limits where its contexts come from
+//! file_version   tells whether a file has changed while it was read
 //! foreign        names the formats that cannot be read
 //! meter          counts memory and work for all of them
 //! ```
@@ -23,6 +24,7 @@
 mod compression;
 mod document;
 mod dump_marks;
+mod file_version;
 mod foreign;
 mod json_ld;
 mod lines;
@@ -31,12 +33,14 @@ mod places;
 mod plain;
 mod rdf_xml;
 mod turtle;
+mod windows;
 mod xml;
 mod xml_results;
 
 pub use compression::{decompress, decompress_reserving, format_of_name, is_compressed};
 pub use document::{BlankNodes, Document, RemoteContext, Sink};
 pub use dump_marks::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends};
+pub use file_version::FileVersion;
 pub use foreign::refuse_by_name;
 pub use lines::{Block, Blocks};
 pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_within};

@@ -189,7 +189,10 @@ fn json_ld_takes_no_more_than_it_asks_for_however_it_expands() {
     let list = |count, item: &str| vec![item; count].join(",");
     let terms = |count| numbered(count, |n| format!(r#""t{n}":"e:{n}","#));
     let nest = |open: &str, middle: &str, close: &str| open.repeat(40) + middle + &close.repeat(40);
-    let documents: [&dyn Fn(usize) -> String; 13] = [
+    let documents: [&dyn Fn(usize) -> String; 16] = [
+        &|n| format!(r#"{{"e:p":{{"@type":"@json","@value":"{}"}}}}"#, "\\u0001".repeat(10 * n)),
+        &|n| format!(r#"{{"@id":"_:{}","e:p":1}}"#, "é".repeat(10 * n)),
+        &|n| format!(r#"{{"@context":{{"@vocab":"e:{long}"}},{}"p":1}}"#, terms(n)),
         &|n| format!(r#"{{"@id":"e:{long}","e:p":[{}]}}"#, list(n, "1")),
         &|n| format!(r#"{{"@context":{{"a":"@id","b":"a"}},"b":"e:{long}","e:p":[{}]}}"#, list(n, "1")),
         &|n| format!(r#"{{"@context":{{"p":"e:{long}/"}},"p:p":[{}]}}"#, list(n, r#"{"@id":"p:o"}"#)),
@@ -226,9 +229,9 @@ fn json_ld_takes_no_more_than_it_asks_for_however_it_expands() {
         },
         &|n| {
             format!(
-                r#"{{"@context":{{{}"T":{{"@id":"e:T","@context":{{}}}}}},"e:p":{}}}"#,
+                r#"{{"@context":{{"p":{{"@id":"e:p","@context":{{{}"q":"e:q"}}}}}},"p":{}}}"#,
                 terms(n),
-                nest(r#"{"@type":"T","e:p":"#, "1", "}")
+                nest(r#"{"p":"#, "1", "}")
             )
         },
         &|n| {
@@ -262,6 +265,48 @@ fn json_ld_cannot_overflow_the_stack() {
     assert_eq!(read(JSON_LD, &nest(99)).unwrap().0, 99);
     for text in [nest(100_000), "[".repeat(100_000), format!(r#"{{"@context":{{{chain}"t0":"e:/"}}}}"#)] {
         assert!(matches!(read(JSON_LD, &text), Err(Error::Syntax { .. })), "{text:.100}");
+    }
+}
+
+/// Each term is defined by the next, so that the first has to wait for all the others. The chains are short enough to
+/// fit in memory, so only a limit on their depth can refuse them.
+#[test]
+fn no_chain_of_json_ld_terms_overflows_the_stack() {
+    let links: [&dyn Fn(usize, usize) -> String; 6] = [
+        &|n, next| format!(r#""e:{n:05}":"e:{next:05}","#),
+        &|n, next| format!(r#""http://e/{n:05}":"http://e/{next:05}","#),
+        &|n, next| format!(r#""@{n:05}":"@{next:05}","#),
+        &|n, next| format!(r#""e:{n:05}":{{"@type":"e:{next:05}"}},"#),
+        &|n, next| format!(r#""e:{n:05}":{{"@reverse":"e:{next:05}"}},"#),
+        &|n, next| format!(r#""t{n:05}":"t{next:05}:a/","#),
+    ];
+    for link in links {
+        let context = format!(r#"{{{}"p":"e:p"}}"#, numbered(1500, |n| link(n, n + 1)));
+        for context in [format!(r#"{{"q":{{"@id":"e:q","@context":{context}}}}}"#), context] {
+            let outcome = read(JSON_LD, &format!(r#"{{"@context":{context},"e:p":1}}"#));
+            assert!(matches!(outcome, Err(Error::Syntax { .. })), "{outcome:?}: {context:.100}");
+        }
+    }
+}
+
+#[test]
+fn json_ld_contexts_whose_cost_is_the_square_of_their_length_stay_within_their_memory() {
+    let long = "x".repeat(400);
+    for count in [100, 200, 400, 800, 1600] {
+        let nulls = vec!["null"; count].join(",");
+        let chain =
+            |mark: &str| numbered(count, |n| format!(r#""{mark}{:04}":"{mark}{n:04}:{long}/","#, n + 1));
+        let protected = numbered(count, |n| format!(r#""t{n}":"e:p","#));
+        for text in [
+            format!(r#"{{"@context":{{{}"@0000":"e:/"}},"e:p":1}}"#, chain("@")),
+            format!(r#"{{"@context":{{{}"t0000":"e:/"}},"e:p":1}}"#, chain("t")),
+            format!(
+                r#"{{"@context":{{{protected}"@protected":true}},"e:p":{{"@context":[{nulls}],"e:p":1}}}}"#
+            ),
+        ] {
+            // This checks the memory, whether the document is read or refused.
+            read(JSON_LD, &text).ok();
+        }
     }
 }
 

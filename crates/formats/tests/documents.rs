@@ -356,6 +356,31 @@ fn an_xz_window_is_reserved_first_and_refused_if_it_is_too_large() {
 }
 
 #[test]
+fn the_window_of_every_frame_is_reserved_before_its_text_comes() {
+    let zstd = |text: &[u8], window_log| {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(window_log).unwrap();
+        // Without this the encoder would learn the text's length, and choose a smaller window.
+        encoder.flush().and_then(|()| encoder.write_all(text)).and_then(|()| encoder.flush()).unwrap();
+        encoder.finish().unwrap()
+    };
+    let xz = |text: &[u8], level| liblzma::encode_all(text, level).unwrap();
+    let (skippable, first) = (b"\x50\x2a\x4d\x18\x01\0\0\0x".to_vec(), [b'a'; 100]);
+    for stored in [
+        [zstd(&first, 10), zstd(b"b", 23)].concat(),
+        [skippable.clone(), zstd(&first, 10), skippable, zstd(b"b", 23)].concat(),
+        [xz(&first, 0), xz(b"b", 6)].concat(),
+    ] {
+        let (reserved, mut text) = (std::cell::Cell::new(0), Vec::new());
+        let reader =
+            hexad_formats::decompress_reserving("", &stored[..], 64 << 20, |bytes| reserved.set(bytes));
+        reader.unwrap().read_to_end(&mut text).unwrap();
+        assert_eq!((text, reserved.get()), ([&first[..], b"b"].concat(), 8 << 20));
+        assert!(decompress("", &stored[..], 4 << 20).unwrap().read_to_end(&mut Vec::new()).is_err());
+    }
+}
+
+#[test]
 fn a_format_that_cannot_be_read_is_named_whatever_it_was_taken_for() {
     for (text, name) in [
         ("format-version: 1.2\n\n[Term]\nid: GO:1\n", "OBO"),

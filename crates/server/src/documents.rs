@@ -1,6 +1,7 @@
 //! RDF documents that come by the Graph Store protocol or by `LOAD`, parsed within a [`Room`] of memory.
 //! A bulk load uses the same reader, `hexad_formats`, but in its client.
 
+use std::collections::{HashMap, VecDeque};
 use std::io::Read;
 
 use axum::http::{HeaderMap, StatusCode, header};
@@ -10,8 +11,8 @@ use hexad_model::{Error, TermParts};
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
 use spargebra::term::{GraphName, Quad};
-use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout_at;
+use tokio_util::sync::CancellationToken;
 
 use crate::parameters::{self, header_text};
 use crate::room::Room;
@@ -23,6 +24,12 @@ const TERM_COPIES: usize = 2;
 /// The most that `zstd` and `xz` use with their default settings. `bzip2` uses less.
 const WINDOW_BYTES_MAX: usize = 8 << 20;
 const DECOMPRESS_STEP_BYTES: u64 = 256 << 10;
+/// The slowest input, which is empty bzip2 streams, takes about 10 ms for this much.
+const COMPRESSED_STEP_BYTES: usize = 4 << 10;
+/// Half of a node's blocking threads. Flushes, commits and spools need the rest.
+pub const THREADS_MAX: usize = 8;
+/// Documents of this length are read too soon to wait for their turn behind long ones.
+const SHORT_TEXT_BYTES: usize = 16 << 10;
 
 /// A document as it came, which may be compressed.
 pub struct Stored {
@@ -123,6 +130,9 @@ pub struct Parsed {
 ///
 /// Even a short document can take long, so this runs on another thread. It stops at the deadline, or when the
 /// client hangs up.
+///
+/// That thread never waits for the network. If a JSON-LD document names a context that has not been fetched, the
+/// reading ends, and that document is read again once the context is here.
 pub async fn parse(
     server: &Server,
     documents: Vec<Stored>,
@@ -133,33 +143,43 @@ pub async fn parse(
     let env = server.node.env();
     let (deadline, abandon) = (room.deadline, room.abandoned.clone().drop_guard());
     let held_bytes = documents.iter().map(|document| document.bytes.len()).sum();
-    let (context_requests, mut wanted_contexts) = mpsc::channel(1);
-    let mut collector =
-        Collector { quads: Vec::new(), graph, room, held_bytes, reader_bytes: 0, context_requests };
-    let random = env.random.u128();
-    let work = move || {
-        for (number, Stored { format, charset, bytes }) in (0..).zip(documents) {
-            let blank_nodes = BlankNodes::Fresh(random.wrapping_add(number));
-            let mut text = collector.text_of(bytes)?;
-            if let Some(charset) = charset {
-                text = collector.decoded(&text, &charset)?;
-            }
-            Document::new(format, Some(base.as_str()), blank_nodes)?.read(&text[..], &mut collector)?;
-        }
-        Ok(Parsed { quads: collector.quads, size_bytes: collector.held_bytes, room: collector.room })
-    };
-    // The reader's thread waits while a context is fetched here. If that fails, the reading is abandoned.
-    let fetch_contexts = async {
-        while let Some(ContextRequest { url, room, reply }) = wanted_contexts.recv().await {
-            let _ = reply.send(outbound::fetch_context(&server.settings.load_from, &url, room).await?);
-        }
-        std::future::pending().await
+    let is_short =
+        held_bytes <= SHORT_TEXT_BYTES && !documents.iter().any(|it| hexad_formats::is_compressed(&it.bytes));
+    let mut collector = Collector {
+        unread: documents.into(),
+        base,
+        random: env.random.u128(),
+        quads: Vec::new(),
+        graph,
+        room,
+        held_bytes,
+        reader_bytes: 0,
+        contexts: HashMap::new(),
+        missing_context: None,
     };
     let reading = async {
-        tokio::select! {
-            biased;
-            failed = fetch_contexts => failed,
-            parsed = env.tasks.blocking(work) => parsed,
+        loop {
+            let turn = match is_short && collector.contexts.is_empty() {
+                true => None,
+                false => server.document_threads.clone().acquire_owned().await.ok(),
+            };
+            let work = move || {
+                let _turn = turn;
+                collector.read_on().map(|()| collector)
+            };
+            collector = env.tasks.blocking(work).await?;
+            let Some(url) = collector.missing_context.take() else {
+                return Ok(Parsed {
+                    quads: collector.quads,
+                    size_bytes: collector.held_bytes,
+                    room: collector.room,
+                });
+            };
+            let places = &server.settings.load_from;
+            let context = outbound::fetch_context(places, &url, collector.room.another()).await?;
+            collector.held_bytes += url.len() + context.url.len() + context.text.capacity();
+            collector.contexts.insert(url, context);
+            collector.reserve(0)?;
         }
     };
     let parsed = timeout_at(deadline, reading).await.map_err(|_| out_of_time())?;
@@ -167,26 +187,52 @@ pub async fn parse(
     parsed
 }
 
-/// Gathers quads, and keeps their memory and the reader's within a room.
+/// Gathers the quads of documents, and keeps their memory and the reader's within a room.
 struct Collector {
+    unread: VecDeque<Stored>,
+    base: NamedNode,
+    /// Keeps the blank nodes of these documents apart from all others.
+    random: u128,
     quads: Vec<Quad>,
     graph: GraphName,
     room: Room,
-    /// The documents, and the quads so far.
+    /// The documents, their contexts, and the quads so far.
     held_bytes: usize,
     reader_bytes: usize,
-    context_requests: mpsc::Sender<ContextRequest>,
-}
-
-/// Asks for the context of a JSON-LD document.
-struct ContextRequest {
-    url: String,
-    /// For its bytes while they come.
-    room: Room,
-    reply: oneshot::Sender<RemoteContext>,
+    /// The JSON-LD contexts that have been fetched, and the one for which the reading has ended.
+    contexts: HashMap<String, RemoteContext>,
+    missing_context: Option<String>,
 }
 
 impl Collector {
+    /// Reads the documents to their end, or up to the first that needs a context which is missing.
+    fn read_on(&mut self) -> Result<(), Error> {
+        while let Some(Stored { format, charset, bytes }) = self.unread.pop_front() {
+            let mut text = self.text_of(bytes)?;
+            if let Some(charset) = &charset {
+                text = self.decoded(&text, charset)?;
+            }
+            let (quad_count, held_bytes) = (self.quads.len(), self.held_bytes);
+            let blank_nodes = BlankNodes::Fresh(self.random.wrapping_add(self.unread.len() as u128));
+            let outcome = Document::new(format, Some(self.base.as_str()), blank_nodes)?.read(&text[..], self);
+            if self.missing_context.is_some() {
+                self.quads.truncate(quad_count);
+                self.held_bytes = held_bytes;
+                self.unread.push_front(Stored { format, charset: None, bytes: text });
+                return Ok(());
+            }
+            outcome?;
+            // Nothing here stands for `--allow-empty`, and a `PUT` of the wrong JSON would empty the graph.
+            let has_keys = || matches!(format, RdfFormat::JsonLd { .. }) && text.contains(&b'"');
+            if self.quads.len() == quad_count && has_keys() {
+                return Err(Error::Invalid(
+                    "this JSON gives no triple; if the graph is meant to be empty, send []".into(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
     fn decoded(&mut self, xml: &[u8], charset: &str) -> Result<Bytes, Error> {
         // The text in UTF-8 may be three times as long, and is then copied.
         let copies = if charset.eq_ignore_ascii_case("utf-8") { 1 } else { 6 };
@@ -202,7 +248,8 @@ impl Collector {
             return Ok(stored);
         }
         self.reserve(WINDOW_BYTES_MAX)?;
-        let mut reader = hexad_formats::decompress("", &stored[..], WINDOW_BYTES_MAX).map_err(unreadable)?;
+        let stored = UntilAbandoned { rest: &stored, abandoned: self.room.abandoned.clone() };
+        let mut reader = hexad_formats::decompress("", stored, WINDOW_BYTES_MAX).map_err(unreadable)?;
         let mut text = Vec::new();
         while reader.by_ref().take(DECOMPRESS_STEP_BYTES).read_to_end(&mut text).map_err(unreadable)? > 0 {
             // Twice, because the vector grows by doubling.
@@ -241,10 +288,26 @@ impl Sink for Collector {
     }
 
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext, Error> {
-        let (reply, context) = oneshot::channel();
-        let request = ContextRequest { url: url.to_owned(), room: self.room.another(), reply };
-        self.context_requests.blocking_send(request).map_err(|_| out_of_time())?;
-        context.blocking_recv().map_err(|_| out_of_time())
+        self.contexts.get(url).cloned().ok_or_else(|| {
+            self.missing_context = Some(url.to_owned());
+            Error::Internal(format!("the context {url} has not been fetched yet"))
+        })
+    }
+}
+
+/// Compressed bytes, which stop coming when their request has ended. Any amount of them may give no text at all.
+struct UntilAbandoned<'a> {
+    rest: &'a [u8],
+    abandoned: CancellationToken,
+}
+
+impl Read for UntilAbandoned<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        if self.abandoned.is_cancelled() {
+            return Err(std::io::Error::other(out_of_time()));
+        }
+        let length = buffer.len().min(COMPRESSED_STEP_BYTES);
+        self.rest.read(&mut buffer[..length])
     }
 }
 

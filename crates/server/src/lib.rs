@@ -66,6 +66,8 @@ pub struct Server {
     connections: Arc<connections::Connections>,
     known_commits: arrival::KnownCommits,
     rooms: room::Rooms,
+    /// One permit for each blocking thread that long documents may take.
+    document_threads: Arc<tokio::sync::Semaphore>,
     spools: Arc<spool::Spools>,
     limits: limits::Limits,
     running: running::Running,
@@ -96,6 +98,7 @@ impl Server {
                 false => 0,
             }),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
+            document_threads: Arc::new(tokio::sync::Semaphore::new(documents::THREADS_MAX)),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,
             limits: limits::Limits::default(),
             running: running::Running::default(),

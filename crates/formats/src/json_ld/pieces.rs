@@ -8,6 +8,7 @@ use std::io::Read;
 use hexad_model::{Error, Result};
 use json_event_parser::{JsonEvent, LowLevelJsonParser};
 
+use super::DEPTH_MAX;
 use crate::meter::Meter;
 
 const READ_BYTES: usize = 32 << 10;
@@ -15,20 +16,21 @@ const PIECE_BYTES: usize = 16 << 10;
 /// Keys may follow `@graph` and change its meaning, so its text is kept until the end, up to this size. Beyond that,
 /// if `@context` came first, it is taken for granted that no key follows.
 const GRAPH_BYTES_KEPT: usize = 16 << 20;
-/// The library recurses on the depth, on a thread's ordinary stack.
-pub(super) const DEPTH_MAX: usize = 100;
 
-/// A document for the library.
+/// A part of a document that is a document itself.
 pub(super) struct Piece {
     pub text: Vec<u8>,
-    /// Where its members are in the whole document.
-    lines: [u64; 2],
+    pub lines: Lines,
 }
 
-impl Piece {
-    /// The library does not say where in a piece it found a problem.
-    pub fn error(&self, problem: impl std::fmt::Display) -> Error {
-        let [first, last] = self.lines;
+/// The first and the last line of a piece's members, in the whole document.
+#[derive(Clone, Copy)]
+pub(super) struct Lines([u64; 2]);
+
+impl Lines {
+    /// A piece's tree does not know where in it each value was written.
+    pub fn error(self, problem: impl std::fmt::Display) -> Error {
+        let Self([first, last]) = self;
         let message = if first < last {
             format!("{problem}, between lines {first} and {last}")
         } else {
@@ -170,7 +172,7 @@ struct Cutter<F> {
     take_piece: F,
 }
 
-impl<F: FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
+impl<F: FnMut(&Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
     /// Reads the members of an array. Whenever more than `kept_bytes` are pending they are given out, and then it is
     /// true that they were.
     fn read_array(
@@ -219,9 +221,10 @@ impl<F: FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
                 true => &[b"{", &self.header.text, comma, br#""@graph":["#, &members.text, b"]}"],
                 false => &[b"[", &members.text, b"]"],
             };
-            let mut piece = Piece { text: parts.concat(), lines: members.lines };
+            let piece = Piece { text: parts.concat(), lines: Lines(members.lines) };
             // Each piece has its contexts processed again, so it should be no smaller than they are.
-            self.piece_bytes = PIECE_BYTES.max((self.take_piece)(&mut piece, meter)? / 4);
+            let context_bytes = (self.take_piece)(&piece, meter)?.max(self.header.text.len());
+            self.piece_bytes = PIECE_BYTES.max(context_bytes / 4);
             meter.release(Members::COPIES * members.text.len());
         }
         Ok(())
@@ -249,9 +252,11 @@ impl<F: FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
             can_be_cut &= matches!(key, Key::Context | Key::Id);
         }
         if self.pending.is_empty() {
-            let mut piece =
-                Piece { text: [b"{", &*self.header.text, b"}"].concat(), lines: [first_line, tokens.line] };
-            return (self.take_piece)(&mut piece, meter).map(drop);
+            let piece = Piece {
+                text: [b"{", &*self.header.text, b"}"].concat(),
+                lines: Lines([first_line, tokens.line]),
+            };
+            return (self.take_piece)(&piece, meter).map(drop);
         }
         if !can_be_cut {
             self.piece_bytes = usize::MAX;
@@ -264,7 +269,7 @@ impl<F: FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>> Cutter<F> {
 pub(super) fn cut(
     reader: impl Read,
     meter: &mut Meter<'_>,
-    take_piece: impl FnMut(&mut Piece, &mut Meter<'_>) -> Result<usize>,
+    take_piece: impl FnMut(&Piece, &mut Meter<'_>) -> Result<usize>,
 ) -> Result<()> {
     let parser = LowLevelJsonParser::new().with_max_stack_size(DEPTH_MAX);
     let mut tokens = Tokenizer {

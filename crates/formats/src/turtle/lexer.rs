@@ -4,7 +4,6 @@ use std::io::Read;
 
 use hexad_model::{Error, Result, is_xml_name_part, is_xml_name_start};
 
-use super::structure::StructureWatch;
 use crate::document::BYTE_ORDER_MARK;
 use crate::meter::Meter;
 
@@ -34,8 +33,6 @@ pub(super) enum Token {
     Punctuation(u8),
     /// No token begins like this, for this reason.
     Malformed(&'static str),
-    /// A string or an IRI that runs to the end of its line, with the words for that.
-    Unclosed(&'static str),
     End,
 }
 
@@ -76,23 +73,14 @@ pub(super) struct Lexer<'a, R> {
     pub token: Token,
     pub text: String,
     pub position: Position,
-    /// Where the current token begins in the buffer.
-    token_start: usize,
-    /// Whether the current token begins its line or its statement.
-    is_first: bool,
-    /// Only a lenient reader has one.
-    pub watch: Option<StructureWatch>,
 }
 
 impl<'a, R: Read> Lexer<'a, R> {
     /// Starts at the first token.
-    pub fn new(reader: R, has_graphs: bool, meter: Meter<'a>) -> Result<Self> {
+    pub fn new(reader: R, meter: Meter<'a>) -> Result<Self> {
         let position = Position { line: 1, column: 1 };
         let mut lexer = Self {
             reader,
-            watch: meter.is_lenient().then(|| StructureWatch::new(has_graphs)),
-            token_start: 0,
-            is_first: true,
             meter,
             buffer: Vec::new(),
             counted_bytes: 0,
@@ -111,12 +99,8 @@ impl<'a, R: Read> Lexer<'a, R> {
         Ok(lexer)
     }
 
-    /// Moves to the next token. Bad syntax is a token too, so that the parser can go on after it.
+    /// Moves to the next token. Bad syntax is a token too, so that the parser can report an earlier error first.
     pub fn advance(&mut self) -> Result<()> {
-        if let Some(watch) = &mut self.watch {
-            watch.pass(self.token, &self.buffer[self.token_start..self.offset], self.is_first);
-            self.is_first = false;
-        }
         self.skip_space()?;
         self.position = self.next_position;
         loop {
@@ -131,32 +115,15 @@ impl<'a, R: Read> Lexer<'a, R> {
                 None if rest.is_empty() => (Token::End, 0),
                 None => (Token::Malformed("the document ends inside a token"), rest.len()),
             };
-            // The final line feed is not the document's own, so a string that reaches it is cut off, even after a dot.
-            let is_cut_off = self.is_at_end
-                && matches!(token, Token::Unclosed(_))
-                && memchr::memchr2(b'\n', b'\r', rest) == Some(rest.len() - 1);
-            let length = if is_cut_off { rest.len() } else { length };
             let bytes = &rest[..length];
-            if !matches!(token, Token::String | Token::Malformed(_) | Token::Unclosed(_)) && bytes.is_ascii()
-            {
+            if !matches!(token, Token::String | Token::Malformed(_)) && bytes.is_ascii() {
                 self.next_position.column += length as u64;
             } else {
                 self.next_position.pass(bytes);
             }
-            (self.token, self.token_start, self.offset) = (token, self.offset, self.offset + length);
+            (self.token, self.offset) = (token, self.offset + length);
             return Ok(());
         }
-    }
-
-    /// Whether a line break comes before the current token. Only a lenient reader may ask, inside a statement or at its end.
-    pub fn begins_line(&self) -> bool {
-        self.is_first
-    }
-
-    /// Makes the current token the first of a statement.
-    pub fn begin_statement(&mut self) {
-        self.is_first = true;
-        self.watch.as_mut().map(StructureWatch::take);
     }
 
     fn skip_space(&mut self) -> Result<()> {
@@ -170,9 +137,9 @@ impl<'a, R: Read> Lexer<'a, R> {
                 }
                 Some(b'\n') => {
                     self.next_position = Position { line: self.next_position.line + 1, column: 0 };
-                    (is_in_comment, self.is_first) = (false, true);
+                    is_in_comment = false;
                 }
-                Some(b'\r') => (is_in_comment, self.is_first) = (false, true),
+                Some(b'\r') => is_in_comment = false,
                 Some(b'#') => is_in_comment = true,
                 Some(b' ' | b'\t') => {}
                 Some(_) if is_in_comment => {}
@@ -212,7 +179,7 @@ fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
             let end = memchr::memchr3(b'>', b'\n', b'\r', bytes)?;
             match bytes[end] {
                 b'>' => (unescape(&bytes[1..end], Token::Iri, text), end + 1),
-                _ => unclosed(&bytes[..end], "an IRI is not closed on its line"),
+                _ => (Token::Malformed("an IRI is not closed on its line"), end),
             }
         }
         quote @ (b'"' | b'\'') => scan_string(bytes, quote, text)?,
@@ -224,7 +191,9 @@ fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
         byte @ (b'[' | b']' | b'(' | b')' | b'{' | b'}' | b',' | b';') => (Token::Punctuation(byte), 1),
         b'^' if *bytes.get(1)? == b'^' => (Token::Punctuation(b'^'), 2),
         b'@' => {
-            let end = end_of(bytes, 1, |byte| byte.is_ascii_alphanumeric() || byte == b'-')?;
+            // `en_US` is one invalid language tag, but in a list a blank node's label may follow a tag at once.
+            let end = end_of(bytes, 1, |byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'_'))?;
+            let end = end - usize::from(bytes[end - 1..=end] == *b"_:");
             (unescape(&bytes[1..end], Token::AtWord, text), end)
         }
         b'_' if *bytes.get(1)? == b':' => {
@@ -236,12 +205,6 @@ fn scan(bytes: &[u8], text: &mut String) -> Option<(Token, usize)> {
         b':' | b'a'..=b'z' | b'A'..=b'Z' | 0x80.. => scan_name(bytes, text)?,
         _ => (Token::Malformed("no token begins with this character"), 1),
     })
-}
-
-/// A token that runs to the end of its line. A final dot is left, since it probably ends the statement.
-fn unclosed(line: &[u8], problem: &'static str) -> (Token, usize) {
-    let line = line[..memchr::memchr(b'\r', line).unwrap_or(line.len())].trim_ascii_end();
-    (Token::Unclosed(problem), line.strip_suffix(b" .").unwrap_or(line).len())
 }
 
 #[inline]
@@ -347,18 +310,19 @@ fn scan_string(bytes: &[u8], quote: u8, text: &mut String) -> Option<(Token, usi
         end += memchr::memchr3(quote, b'\\', b'\n', bytes.get(end..)?)?;
         match bytes[end] {
             b'\\' => end += 2,
-            b'\n' if !is_long => return Some(unclosed(&bytes[..end], "a string is not closed on its line")),
+            b'\n' if !is_long => return Some((UNCLOSED_STRING, end)),
             _ if is_long && !starts_three_quotes(end)? => end += 1,
             _ => break,
         }
     }
     let content = &bytes[quotes..end];
     if !is_long && memchr::memchr(b'\r', content).is_some() {
-        return Some(unclosed(&bytes[..end], "a string is not closed on its line"));
+        return Some((UNCLOSED_STRING, end));
     }
     Some((unescape(content, Token::String, text), end + quotes))
 }
 
+const UNCLOSED_STRING: Token = Token::Malformed("a string is not closed on its line");
 const NOT_UTF_8: Token = Token::Malformed("the text is not UTF-8");
 
 /// Puts the text of `token` into `text`. Only a string may have other escapes than `\u` and `\U`.
@@ -368,8 +332,11 @@ fn unescape(bytes: &[u8], token: Token, text: &mut String) -> Token {
     text.reserve_exact(rest.len());
     while let Some(backslash) = memchr::memchr(b'\\', rest.as_bytes()) {
         text.push_str(&rest[..backslash]);
-        let Some((character, after)) = escaped(&rest[backslash + 1..], token == Token::String) else {
-            return Token::Malformed("an escape is not valid");
+        let (character, after) = match escaped(&rest[backslash + 1..], token == Token::String) {
+            Some(unescaped) => unescaped,
+            // It is still clear where the IRI ends, and the backslash makes it an invalid one.
+            None if token == Token::Iri => ('\\', &rest[backslash + 1..]),
+            None => return Token::Malformed("an escape is not valid"),
         };
         text.push(character);
         rest = after;

@@ -4,23 +4,21 @@
 //! Each open bracket has a [`Frame`] on a stack, so memory follows the depth of the document and not its length.
 //! A term is expanded and checked once, where it is written, in a buffer that is used again.
 //!
-//! A lenient reader leaves out each triple that has an invalid term, and the whole of a statement with bad syntax.
-//! An error that could change the meaning of what follows, as in a directive or a graph's braces, always ends the reading.
+//! A lenient reader leaves out each triple that has an invalid IRI or language tag. Any other error ends the reading,
+//! since only a guess could tell where the bad statement begins and ends, and a wrong guess makes triples up.
 
 mod lexer;
-mod structure;
 
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::io::Read;
 
-use hexad_model::{Error, Result, TermList, TermParts, resolve_iri};
+use hexad_model::{Error, Result, TermParts, resolve_iri};
 use oxiri::Iri;
 use oxrdf::NamedNodeRef;
 use oxrdf::vocab::{rdf, xsd};
 
 use self::lexer::{Lexer, Position, Token};
-use self::structure::StructureWatch;
 use crate::meter::Meter;
 use crate::plain::is_plain_iri;
 
@@ -85,7 +83,8 @@ struct Parser<'a, R> {
     lexer: Lexer<'a, R>,
     has_graphs: bool,
     base: Option<Iri<String>>,
-    prefixes: HashMap<String, String>,
+    /// Each namespace, and whether it is a valid IRI.
+    prefixes: HashMap<String, (String, bool)>,
     /// `Some` inside braces, with `None` for those of the default graph.
     graph: Option<Option<Node>>,
     frame: Frame,
@@ -95,8 +94,7 @@ struct Parser<'a, R> {
     literal: String,
     longest_node_bytes: usize,
     blank_nodes: u64,
-    /// A lenient reader holds a statement's triples back until it has seen the statement's end.
-    held_back: Option<TermList>,
+    is_lenient: bool,
 }
 
 /// Reads Turtle, or with `has_graphs` TriG.
@@ -107,8 +105,8 @@ pub(crate) fn read(
     meter: Meter<'_>,
 ) -> Result<()> {
     let mut parser = Parser {
-        held_back: meter.is_lenient().then(TermList::default),
-        lexer: Lexer::new(text, has_graphs, meter)?,
+        is_lenient: meter.is_lenient(),
+        lexer: Lexer::new(text, meter)?,
         has_graphs,
         base,
         prefixes: HashMap::new(),
@@ -122,14 +120,8 @@ pub(crate) fn read(
     };
     while parser.lexer.token != Token::End || parser.graph.is_some() {
         if !parser.directive()? {
-            parser.lexer.begin_statement();
-            let (start, first) = (parser.lexer.position, parser.lexer.token);
-            if let Err(error) = parser.statement() {
-                parser.skip_statement(start, first, error)?;
-                continue;
-            }
+            parser.statement()?;
         }
-        parser.lexer.watch.as_mut().map(StructureWatch::note_accepted);
     }
     Ok(())
 }
@@ -161,10 +153,10 @@ impl<R: Read> Parser<'_, R> {
         self.read_node()?;
         let iri = self.node.text.clone();
         match (prefix, &self.node.problem) {
-            (Some(prefix), _) => {
+            (Some(prefix), problem) => {
                 let name_bytes = ENTRY_BYTES + prefix.len();
                 self.lexer.meter.hold(name_bytes + iri.len())?;
-                if let Some(old) = self.prefixes.insert(prefix, iri) {
+                if let Some((old, _)) = self.prefixes.insert(prefix, (iri, problem.is_none())) {
                     self.lexer.meter.release(name_bytes + old.len());
                 }
             }
@@ -215,20 +207,8 @@ impl<R: Read> Parser<'_, R> {
         self.predicates_and_objects(expected)?;
         if !(self.graph.is_some() && self.is_at(b'}')) {
             self.require(b'.')?;
-            // The dot may be part of a bad term, as in `ex:Acme_Inc. ;`, and `ex:Acme_Inc` was then never meant.
-            if self.held_back.is_some() && !self.lexer.begins_line() && !self.may_follow_statement() {
-                return Err(self.expected("a subject"));
-            }
         }
-        self.release_held_back(true)
-    }
-
-    fn may_follow_statement(&self) -> bool {
-        match self.lexer.token {
-            Token::Iri | Token::PrefixedName { .. } | Token::BlankLabel | Token::AtWord | Token::End => true,
-            Token::Punctuation(punctuation) => b"[({}".contains(&punctuation),
-            _ => ["prefix", "base", "graph"].iter().any(|keyword| self.is_keyword(keyword)),
-        }
+        Ok(())
     }
 
     /// Reads until the statement's own frame has ended.
@@ -394,14 +374,18 @@ impl<R: Read> Parser<'_, R> {
             }
             Token::PrefixedName { colon } => {
                 let (prefix, local) = (&self.lexer.text[..colon], &self.lexer.text[colon + 1..]);
-                let Some(namespace) = self.prefixes.get(prefix) else {
-                    let problem = Error::Invalid(format!("the prefix {prefix:.200}: has not been declared"));
-                    return self.note_problem(Some(problem)).map(|()| true);
+                let Some((namespace, is_valid)) = self.prefixes.get(prefix) else {
+                    // Its declaration may be the damaged part, and may have been taken for something else.
+                    let problem = format!("the prefix {prefix:.200}: has not been declared");
+                    return Err(self.lexer.position.error(problem));
                 };
                 let bytes = namespace.len() + local.len();
                 make_room(&mut self.lexer.meter, &mut self.longest_node_bytes, bytes)?;
                 self.node.set([namespace, local], false);
-                if !is_plain_iri(&self.node.text) {
+                if !is_valid {
+                    // The local name could make it valid, but not what was meant.
+                    self.node.problem = Some(format!("the prefix {prefix:.200}: stands for an invalid IRI"));
+                } else if !is_plain_iri(&self.node.text) {
                     self.note_problem(self.node.parts().check().err())?;
                 }
             }
@@ -431,11 +415,9 @@ impl<R: Read> Parser<'_, R> {
 
     /// Marks `node` as invalid, or fails if the reader is not lenient or the token may have swallowed others.
     fn note_problem(&mut self, problem: Option<Error>) -> Result<()> {
-        // An IRI that lacks its `>` runs to the end of the next one, perhaps past a new subject or predicate.
-        let text = self.lexer.text.as_bytes();
-        let may_go_on = |watch: &StructureWatch| !text.contains(&b'<') && !watch.hides_structure(text);
+        let may_have_swallowed = || self.lexer.token == Token::Iri && has_other_tokens(&self.lexer.text);
         match problem {
-            Some(problem) if !self.lexer.watch.as_ref().is_some_and(may_go_on) => {
+            Some(problem) if !self.is_lenient || may_have_swallowed() => {
                 return Err(self.lexer.position.error(problem));
             }
             problem => self.node.problem = problem.map(|problem| problem.to_string()),
@@ -454,67 +436,11 @@ impl<R: Read> Parser<'_, R> {
         let (Frame { subject, predicate, .. }, graph) =
             (&self.frame, self.graph.as_ref().and_then(Option::as_ref));
         let triple = [subject.parts(), predicate.parts(), object];
-        let Some(held_back) = &mut self.held_back else {
-            return self.lexer.meter.emit(triple, graph.map(Node::parts));
-        };
         let mut nodes = [subject, predicate, &self.node].into_iter().chain(graph);
-        if let Some(problem) = nodes.find_map(|node| node.problem.as_ref()) {
-            return self.lexer.meter.leave_out(position.error(problem));
+        match nodes.find_map(|node| node.problem.as_ref()) {
+            Some(problem) => self.lexer.meter.leave_out(position.error(problem)),
+            None => self.lexer.meter.emit(triple, graph.map(Node::parts)),
         }
-        self.lexer.meter.hold(held_back_bytes(triple))?;
-        triple.into_iter().for_each(|term| held_back.push_parts(term));
-        Ok(())
-    }
-
-    /// Gives out the triples of a statement that has ended well, or forgets those of one that has not.
-    fn release_held_back(&mut self, is_valid: bool) -> Result<()> {
-        let Some(terms) = self.held_back.as_mut().map(std::mem::take) else { return Ok(()) };
-        let graph = self.graph.as_ref().and_then(Option::as_ref).map(Node::parts);
-        for first in (0..terms.len()).step_by(3) {
-            let triple = [0, 1, 2].map(|offset| terms.get(first + offset).parts());
-            if is_valid {
-                self.lexer.meter.emit(triple, graph)?;
-            }
-            self.lexer.meter.release(held_back_bytes(triple));
-        }
-        Ok(())
-    }
-
-    /// Goes on after the end of the statement that began with `first` at `start` and failed with `error`, if that is safe.
-    fn skip_statement(&mut self, start: Position, first: Token, error: Error) -> Result<()> {
-        let (Error::Syntax { message, line, column }, Some(_)) = (&error, &self.held_back) else {
-            return Err(error);
-        };
-        self.release_held_back(false)?;
-        while !self.outer_frames.is_empty() {
-            self.pop_frame();
-        }
-        let mut last_line = self.lexer.position.line;
-        while !(self.is_at(b'}') && self.graph.is_some()) {
-            // The document is cut off, or skipping would lose a graph's name or a directive. A closing brace outside
-            // any graph means that the triples before it were taken for those of the default graph.
-            let is_brace = self.is_at(b'{') || self.has_graphs && self.is_at(b'}');
-            if self.lexer.token == Token::End || is_brace || first == Token::AtWord {
-                return Err(error);
-            }
-            let is_dot = self.is_at(b'.');
-            last_line = self.lexer.position.line;
-            self.lexer.advance()?;
-            // A dot in the middle of a line may be inside a literal whose quotes are wrong.
-            if is_dot && self.lexer.begins_line() {
-                break;
-            }
-        }
-        let message = if last_line > start.line {
-            format!("{message}, in the statement on lines {} to {last_line}", start.line)
-        } else {
-            message.clone()
-        };
-        if self.is_at(b'{') || self.lexer.watch.as_mut().is_some_and(StructureWatch::take) {
-            // What was skipped may have been this graph's name, held a directive, or closed a string.
-            return Err(error);
-        }
-        self.lexer.meter.leave_out(Position { line: *line, column: *column }.error(message))
     }
 
     fn is_at(&self, punctuation: u8) -> bool {
@@ -539,7 +465,7 @@ impl<R: Read> Parser<'_, R> {
 
     fn expected(&self, what: &str) -> Error {
         self.lexer.position.error(match self.lexer.token {
-            Token::Malformed(problem) | Token::Unclosed(problem) => problem.to_owned(),
+            Token::Malformed(problem) => problem.to_owned(),
             Token::End => format!("expected {what}, but the document ends"),
             Token::Punctuation(found) => format!("expected {what}, but found '{}'", char::from(found)),
             _ => format!("expected {what}, but found '{:.100}'", self.lexer.text),
@@ -567,7 +493,14 @@ fn make_room(meter: &mut Meter<'_>, longest_bytes: &mut usize, node_bytes: usize
     meter.work(node_bytes)
 }
 
-/// The list of them grows by doubling.
-fn held_back_bytes(triple: [TermParts<'_>; 3]) -> usize {
-    triple.iter().map(|term| 3 * (term.text_bytes() + size_of::<u32>())).sum()
+/// Whether an invalid IRI may be one that lacks its `>`. It then runs to the end of the next IRI, or to a `>` in a string
+/// or a comment, perhaps past other triples.
+fn has_other_tokens(iri: &str) -> bool {
+    let has_word =
+        |starts: &[char]| iri.split_ascii_whitespace().skip(1).any(|word| word.starts_with(starts));
+    let has_open_string = |quote| has_word(&[quote]) && iri.matches(quote).count() % 2 == 1;
+    iri.contains('<')
+        || has_word(&[';', ',', '.', '#', '{', '}'])
+        || has_open_string('"')
+        || has_open_string('\'')
 }

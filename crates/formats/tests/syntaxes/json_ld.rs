@@ -1,4 +1,4 @@
-//! JSON-LD means the same in pieces as it does to the library in one.
+//! JSON-LD is read as the specification says, or refused. `tests/json_ld/run.sh` does the same with random documents.
 
 use oxrdfio::{JsonLdProfileSet, RdfFormat, RdfParser};
 
@@ -26,7 +26,7 @@ fn every_shape_of_document_means_what_it_does_whole() {
             format!(r#"{{{CONTEXT}, {graph}, "@id": "e:g"}}"#),
             format!(r#"{{{CONTEXT}, "l": [1, {{"p": true}}], {graph}}}"#),
             format!(r#"{{{graph}, "id": "g", {CONTEXT}, "p": {{"@value": "x", "@language": "EN-gb"}}}}"#),
-            format!(r#"{{{CONTEXT}, "@graph": {{"id": "s", "p": [{}]}}}}"#, nodes(count)),
+            format!(r#"{{{CONTEXT}, "@graph": {{"id": "s", "q": 1, "p": [{}]}}}}"#, nodes(count)),
         ] {
             let parser = RdfParser::from_format(JSON_LD).with_base_iri(BASE).unwrap();
             let whole = canonical(parser.for_slice(&text).map(Result::unwrap));
@@ -52,8 +52,7 @@ fn a_key_after_a_graph_that_has_been_given_out_is_refused() {
 fn remote_contexts_come_from_the_sink() {
     let text = r#"{"@context": "outer", "@id": "e:s", "q": {"@id": "e:o", "p": "x"}}"#;
     assert_eq!(read(JSON_LD, text).unwrap(), ["<e:s> <e:q> <e:o>", r#"<e:o> <e:p> "x""#]);
-    for context in [r#""other""#, r#"{"@import": "other"}"#, r#"{"t": {"@id": "e:t", "@context": "other"}}"#]
-    {
+    for context in [r#""other""#, r#"{"t": {"@id": "e:t", "@context": "other"}}"#] {
         let refusal = read(JSON_LD, format!(r#"{{"@context": {context}, "e:p": 1}}"#)).unwrap_err();
         assert!(refusal.to_string().contains("is not allowed"), "{refusal}");
     }
@@ -94,49 +93,140 @@ fn a_document_that_is_cut_off_is_refused_and_one_that_is_edited_gives_valid_term
     }
 }
 
-#[test]
-fn what_the_library_would_read_wrongly_is_refused() {
-    let type_map = |node: &str| {
-        let context = r#"{"@vocab": "e:", "is": "@type", "m": {"@container": "@type"}, "T": {"@context": {"p": "f:p"}}}"#;
-        format!(r#"{{"@context": {context}, "m": {{"T": {node}}}}}"#)
-    };
-    let container = |kind: &str, value: &str| {
-        format!(r#"{{"@context": {{"p": {{"@id": "e:p", "@container": "{kind}"}}}}, "p": {value}}}"#)
-    };
-    for (text, reason) in [
-        (r#"{"@context": {"@base": "http://a/b/../c/"}, "@id": "../../s", "e:p": 1}"#.into(), "a base"),
-        (r#"{"@id": "//a/b/../s", "e:p": 1}"#.into(), "begins with //"),
-        (r#"{"e:p": 100000000000000000001}"#.into(), "21 digits"),
-        (r#"{"e:p": -0.015e22}"#.into(), "21 digits"),
-        (type_map(r#"{"q": {"p": 1}}"#), "type map"),
-        (type_map(r#"[{"is": "p"}]"#), "type map"),
-        (container("@id", r#"[{"@id": "e:o", "e:q": {"e:r": 1}}]"#), "a map"),
-        (container("@type", r#"[{"@id": "e:o"}]"#), "a map"),
-        (container("@list", r#"{"@set": [1]}"#), "a list"),
-        (container("@graph", "1"), "nodes"),
-        (r#"{"@context": {"p": {"@reverse": "e:p", "@context": {"p": "e:p"}}}, "p": {}}"#.into(), "reverses"),
-        (r#"{"@context": {"z": {"@id": "http://a/"}}, "z:p": 1}"#.into(), "as a prefix"),
-        (r#"{"@index": "i", "@graph": [{"@id": "e:s", "e:p": 1}]}"#.into(), "an @index"),
-        (r#"{"@context": {"@language": "en", "e:p": {"@type": "@none"}}, "e:p": "x"}"#.into(), "@none"),
-        (r#"{"@context": {"e:p": {"@type": "@json", "@container": "@list"}}, "e:p": [1]}"#.into(), "both"),
-        (r#"{"e:p": {"@id": "@handle"}}"#.into(), "no IRI"),
-        (r#"{"@context": {"n": null, "e:p": {"@type": "@vocab"}}, "e:p": "n"}"#.into(), "no IRI"),
-        (r#"{"e:p": 1, "_:p": {"@id": "e:s", "e:p": 1}}"#.into(), "is a blank node"),
-    ] {
-        for refusal in [read(JSON_LD, &text).unwrap_err(), read_leniently(JSON_LD, &text).unwrap_err()] {
+/// Checks that each document is refused, even by a lenient reader, with an error that holds its text.
+#[track_caller]
+fn check_refused(cases: &[(&str, &str)]) {
+    for (text, reason) in cases {
+        for refusal in [read(JSON_LD, text).expect_err(text), read_leniently(JSON_LD, text).expect_err(text)]
+        {
             assert!(refusal.to_string().contains(reason), "{text}: {refusal}");
         }
     }
-    for (text, expected) in [
-        (container("@id", r#"{"e:o": [{"e:q": 1}]}"#), "<e:o> <e:q>"),
-        (r#"{"@context": {"z": {"@id": "http://a/", "@prefix": true}}, "z:p": 1}"#.into(), "<http://a/p>"),
-        (r#"{"@context": {"z": {"@id": "http://a/"}}, "z": "@handle"}"#.into(), "<http://a/>"),
-        (r#"{"@context": {"@base": "../c/"}, "@id": "./s", "e:p": "//a/../b"}"#.into(), "<http://b/c/s>"),
-        (r#"{"e:p": 99999999999999999999}"#.into(), r#""99999999999999999999""#),
-        (r#"{"e:p": 1e21, "unmapped": 1e20}"#.into(), "1.0E21"),
-        (type_map(r#"{"p": [1, {"@id": "e:o"}]}"#), "<f:p> <e:o>"),
+}
+
+#[test]
+fn a_type_with_a_context_of_its_own_is_refused() {
+    let context = r#""@context": {"@vocab": "e:", "is": "@type", "T": {"@context": {"p": "f:p"}}}"#;
+    for node in [r#""@type": ["U", "T"], "p": 1"#, r#""q": {"is": "T"}"#, r#""q": {"@value": 1, "is": "T"}"#]
+    {
+        check_refused(&[(
+            &format!("{{{context}, {node}}}"),
+            "as T does; expand or flatten the document first",
+        )]);
+    }
+}
+
+#[test]
+fn lists_that_processors_read_differently_are_refused() {
+    let rows = |value| {
+        format!(
+            r#"{{"@context": {{"v": "@value", "e:l": {{"@container": "@list"}}}}, "e:p": 1, "e:l": {value}}}"#
+        )
+    };
+    check_refused(&[
+        (r#"{"e:p": {"@list": [[], ["x"]]}}"#, "an array in an array"),
+        (&rows(r#"[{"@set": []}, ["x"]]"#), "@set"),
+        (&rows(r#"{"v": null}"#), "null"),
+        (&rows(r#"{"@list": [1], "note": 1}"#), "another key"),
+    ]);
+    let nested = canonical(read(JSON_LD, rows(r#"[[], null, ["x"]]"#)).unwrap());
+    assert_eq!(nested, canonical(read(RdfFormat::Turtle, "[ <e:p> 1; <e:l> (() ('x')) ] .").unwrap()));
+}
+
+#[test]
+fn maps_of_nodes_and_values_with_other_keys_are_refused() {
+    for container in [r#""@index""#, r#""@id""#, r#""@type""#, r#""@graph""#, r#"["@graph", "@id"]"#] {
+        let text =
+            format!(r#"{{"@context": {{"e:p": {{"@container": {container}}}}}, "e:p": {{"e:o": {{}}}}}}"#);
+        check_refused(&[(&text, "@container")]);
+    }
+    check_refused(&[
+        (r#"[{"@context": {"n": "e:n"}, "n": 1}, {"e:p": {"n": 1, "@value": "5 mg"}}]"#, "beside a @value"),
+        (r#"{"@context": {"e:p": {"@context": null}}, "e:p": 1}"#, "null"),
+    ]);
+}
+
+#[test]
+fn all_else_that_is_outside_the_subset_is_refused_by_name() {
+    for (context, feature) in [
+        (r#"{"@import": "inner"}"#, "@import"),
+        (r#"{"@propagate": false}"#, "@propagate"),
+        (r#"{"@direction": "rtl"}"#, "@direction"),
+        (r#"{"@1": "e:p"}"#, "@1"),
+        (r#"{"e:p": {"@nest": "@nest"}}"#, "@nest"),
+        (r#"{"e:p": {"@type": "@json"}}"#, "@json"),
+        (r#"{"e:p": {"@type": "@none"}}"#, "@none"),
+        (r#"{"e:p": {"@context": {"id": "@id"}}}"#, "alias"),
+        (r#"{"id": "@id", "e:p": {"@context": {"id": "e:id"}}}"#, "alias"),
+        (r#"{"e:p": {"@context": {"e:p": {"@context": null}}}}"#, "null"),
+        (r#"{"@vocab": "e:", "e:p": {"@context": {"@vocab": "more/"}}}"#, "twice"),
+        (r#"{"e:p": {"@context": {"e:p": {"@context": {"q": "f:q"}}}}}"#, "twice"),
+        (r#"[{"@protected": true, "q": "e:q"}, {"q": "f:q"}]"#, "protected"),
     ] {
-        assert!(read(JSON_LD, &text).unwrap().concat().contains(expected), "{text}");
+        check_refused(&[(&format!(r#"{{"@context": {context}, "e:p": {{"q": 1}}}}"#), feature)]);
+    }
+    check_refused(&[
+        (r#"{"@nest": {"e:p": 1}}"#, "@nest"),
+        (r#"{"@context": {"p": {"@reverse": "e:p", "@context": {"p": "e:p"}}}, "p": {}}"#, "reverses"),
+        (r#"{"@context": [{"@base": "a/"}, {"@base": "../"}], "@id": "s", "e:p": 1}"#, "more than once"),
+        (r#"{"@included": [{"e:p": 1}]}"#, "@included"),
+        (r#"{"e:p": {"@language": "en"}}"#, "@language"),
+        (r#"{"e:p": 1, "e:p": 2}"#, "twice"),
+        (r#"{"e:p": {"@id": "@handle"}}"#, "no IRI"),
+        (r#"{"@context": {"n": null, "e:p": {"@type": "@vocab"}}, "e:p": "n"}"#, "no IRI"),
+        (r#"{"@type": [], "@graph": [{"e:p": 1}]}"#, "beside a top @graph"),
+        (r#"[{"e:p": 1}, {"@list": [{"e:p": 2}]}]"#, "value of a property"),
+    ]);
+}
+
+#[test]
+fn json_with_keys_but_no_triple_is_not_an_empty_document() {
+    check_refused(&[
+        (r#"{"@context": {}, "error": "not found"}"#, "no triple"),
+        (r#"[{"@context": {"@vocab": "e:"}, "error": null}]"#, "no triple"),
+    ]);
+    for text in ["[]", r#"{"@context": {}, "@graph": []}"#] {
+        assert!(read(JSON_LD, text).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn documents_in_published_styles_mean_what_their_trig_does() {
+    for (json, trig) in [
+        (
+            r#"{"@context": [{"@vocab": "e:", "id": "@id", "type": "@type", "url": {"@type": "@id"}},
+                             {"parts": {"@reverse": "partOf"}}],
+                "id": "a", "type": ["T", "U"], "url": "../page", "parts": [{"id": "b", "size": 3}],
+                "by": {"@context": {"@language": "EN", "id": "@id"}, "name": "Lab"}, "name": "x"}"#,
+            "<a> a :T, :U; :url <../page>; :by [ :name 'Lab'@en ]; :name 'x' . <b> :partOf <a>; :size 3 .",
+        ),
+        (
+            r#"{"@context": {"name": {"@id": "e:name", "@container": "@list", "@context": {
+                    "name": {"@id": "e:part", "@context": {"v": "e:v"}}, "v": "e:w"}}},
+                "name": [{"name": {"v": "Doe"}}], "v": 1}"#,
+            "[ :name ([ :part [ :v 'Doe' ] ]) ] .",
+        ),
+        (
+            r#"{"@context": {"GO": {"@id": "e:GO_", "@prefix": true}, "z": {"@id": "e:/"}, "e:l": {"@container": "@language"}},
+                "@graph": [{"@id": "GO:1", "e:l": {"en": "a", "de": ["b"], "@none": "c"}, "z:p": true}]}"#,
+            ":GO_1 :l 'a'@en, 'b'@de, 'c'; <z:p> true .",
+        ),
+        (
+            r#"[{"@id": "e:g", "@graph": [{"@id": "_:x", "e:p": [{"@value": "1", "@type": "e:unit"}]}]},
+                {"@id": "//a/b/../s", "e:p": [{"@id": "_:x"}, {"@list": [{"@list": []}]}]}]"#,
+            ":g { _:x :p '1'^^:unit } <http://a/s> :p _:x, (()) .",
+        ),
+        (
+            r#"{"e:p": [-0, 1.0, 1e2, 100000000000000000001, 1e21, -0.015, 0.30000000000000004]}"#,
+            "[ :p 0, 1, 100, 100000000000000000001, 1.0E21, -1.5E-2, 3.0000000000000004E-1 ] .",
+        ),
+        (
+            r#"{"e:p": {"@type": "@json", "@value": {"b": [1.0, 1e-7, 1e21, 0.5], "a": "\u000a\u0001"}}}"#,
+            r#"[ :p '{"a":"\\n\\u0001","b":[1,1e-7,1e+21,0.5]}'^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#JSON> ] ."#,
+        ),
+    ] {
+        let wanted = read(RdfFormat::TriG, format!("PREFIX : <e:> {trig}")).unwrap();
+        assert_eq!(canonical(read(JSON_LD, json).unwrap()), canonical(wanted), "{json}");
     }
 }
 
@@ -147,12 +237,10 @@ fn a_key_that_no_context_maps_adds_nothing_and_moves_nothing() {
         r#"{"@id": "e:s", "e:p": "x", "u": {"@list": [true, null]}}"#,
         r#"{"version": 1, "@graph": [{"@id": "e:s", "e:p": "x"}]}"#,
         r#"{"e:q": null, "@graph": [{"@id": "e:s", "e:p": "x"}]}"#,
-        r#"{"@context": {"p": {"@id": "e:p", "@container": "@index"}}, "@id": "e:s", "p": {"u": "x"}, "u": 1}"#,
+        r#"[{"@context": {"u": "e:p"}, "@id": "e:s", "u": "x"}, {"u": {"@type": "e:T"}}]"#,
     ] {
         assert_eq!(read(JSON_LD, text).unwrap(), [r#"<e:s> <e:p> "x""#], "{text}");
     }
     let literal = r#"{"e:p": {"@type": "@json", "@value": {"u": [true, null]}}, "u": 1}"#;
     assert!(read(JSON_LD, literal).unwrap()[0].contains(r#"{\"u\":[true,null]}"#));
-    let partly_mapped = r#"{"e:p": {"@context": {"@vocab": "e:"}, "u": 1}, "u": {"@type": "e:T"}}"#;
-    assert!(read(JSON_LD, partly_mapped).unwrap_err().to_string().contains("only in a part"));
 }

@@ -48,28 +48,26 @@ fn n_triples_that_are_cut_off_inside_a_line_are_refused() {
 }
 
 #[test]
-fn a_carriage_return_ends_a_string_or_an_iri_that_is_not_closed() {
-    for bad in ["'x", "<e:x"] {
-        let text = format!("<e:s> <e:p> {bad} .\r<e:s> <e:p> <e:1> .\r<e:s> <e:p> <e:2> .\r");
-        check(RdfFormat::Turtle, text, 2, &[1]);
+fn an_error_page_after_part_of_a_download_is_not_passed_over() {
+    for page in ["<!DOCTYPE html>\n<p>502</p>\n", "<e:s> <e:<html lang='en'>\n</html>\n"] {
+        assert!(read_leniently(RdfFormat::NTriples, format!("<e:s> <e:p> <e:1> .\n{page}")).is_err());
     }
+    check(RdfFormat::NTriples, "<e:a b> <e:p> \"<html>\" .\n<e:s> <e:p> <e:1> .", 1, &[1]);
 }
 
 #[test]
-fn a_bad_term_in_turtle_costs_its_triple_and_bad_syntax_its_statement() {
-    let text = "@prefix : <e:> .
-        :s :p :1, <e:a b>, 'x'@not-a-real-tag-at-all-toolongsubtag ;
-           unknown:p :o ; :p :2 .
-        :s :p :lost, [ :p :lost :o ] .
-        :s :p 'not closed .
-        :s :p :3 .";
-    check(RdfFormat::Turtle, text, 3, &[2, 2, 3, 4, 5]);
+fn an_invalid_iri_or_language_tag_in_turtle_costs_its_triple() {
+    let text = r"@prefix : <e:> . @prefix bad: <e:%> .
+        :s :p :1, <e:a b>, 'x'@not-a-real-tag-at-all-toolongsubtag, 'x'@en_US ;
+           bad:41 :o ; :p :2, <e:C:\temp>, <e:Smith, John (1's)> .
+        <e:a[b> :p :o, :o . :s :p :3 .";
+    check(RdfFormat::Turtle, text, 3, &[2, 2, 2, 3, 3, 3, 4, 4]);
 }
 
 #[test]
 fn what_follows_an_error_in_trig_stays_in_its_graph() {
-    let text = "<e:g> { <e:s> <e:p> .\n <e:s> <e:p> <e:1> . <e:s> }\n <e:a b> { <e:s> <e:p> <e:o> }\n <e:s> <e:p> <e:2> .";
-    assert_eq!(check(RdfFormat::TriG, text, 2, &[1, 2, 3]), ["<e:s> <e:p> <e:1> <e:g>", "<e:s> <e:p> <e:2>"]);
+    let text = "<e:g> { <e:s> <e:p> <e:a b> .\n <e:s> <e:p> <e:1> }\n <e:a b> { <e:s> <e:p> <e:o> }\n <e:s> <e:p> <e:2> .";
+    assert_eq!(check(RdfFormat::TriG, text, 2, &[1, 3]), ["<e:s> <e:p> <e:1> <e:g>", "<e:s> <e:p> <e:2>"]);
 }
 
 #[test]
@@ -107,43 +105,52 @@ fn an_error_that_could_change_what_follows_is_never_passed_over() {
 fn a_piece_of_a_bad_statement_is_never_taken_for_a_triple() {
     for bad in [
         ":s :p :Acme_Inc. ; :q :o .",
-        ":s :p :Acme_Inc. .",
-        ":s :p 3.x .",
+        ":s :p :Acme_Inc.(US) .",
+        ":s :p :Acme_Inc.\n, :Other .",
+        ":s :p (\n:Acme_Inc.\n:Bayer :Roche :Merck_Co.\n:Pfizer ) .",
+        "PREFIX go: <e:obo/>GO_>\n:c :p :d .\n:gene :p go:1 .",
+        ":s :p \"\"\nDo not write this.\n:a :b :c .\n\"\" .",
+        ":s :p 'Write\n:a :b :c .\nend' .",
         ":s :p 'Write 'this. :a :b :c . Then' stop' .",
+        ":s :p 3.x .",
         ":s :p <e:open . :t :p <e:o> ; :q :r .",
-        ":s :p <e:open ; :q <e:o>, :r .",
+        ":s :p <e:open ; :q :o # see ->\n.",
+        ":s :p unknown:o .",
     ] {
-        check(RdfFormat::Turtle, format!("PREFIX : <e:> :s :p :1 . :s :p :2 .\n{bad}\n:s :p :3 ."), 3, &[2]);
+        let text = format!("PREFIX : <e:> :s :p :1 .\n{bad}\n:s :p :2 .");
+        assert!(read_leniently(RdfFormat::TriG, text).is_err(), "{bad}");
     }
 }
 
+/// An edit that a strict reader takes is beyond any reader. Any other must give only triples of the original.
 #[test]
-fn the_lines_of_a_string_are_never_taken_for_statements() {
-    for inside in [":a :b :c .", "PREFIX : <f:>"] {
-        for end in ["' .", "end'@en ; :q 'x' ."] {
-            let text = format!("PREFIX : <e:> :s :p 'Write\n:x :y :z .\n{inside}\n{end}\n:s :p :1 .");
-            assert!(read_leniently(RdfFormat::Turtle, &text).is_err(), "{text}");
+fn turtle_with_one_character_damaged_gives_no_triple_that_was_not_written() {
+    let text = "PREFIX go: <http://e/obo/GO_>\n@prefix : <e:> .\n:g { :s :p :Acme_Inc, <http://e/a#b> ; :q 'a. :b :c :d . e'@en .\n\
+        :t :p \"\"\"x\n:a :b :c .\n\"\"\", 1.5, go:1 . # a > b\n}\n<e:u> a :T, 'y'^^:d .\n";
+    let written = read(RdfFormat::TriG, text).unwrap();
+    for position in 0..text.len() {
+        let (before, after) = text.split_at(position);
+        let insertions = " .,;<>'\"#@:(){}[]\\\n".chars().map(|it| format!("{before}{it}{after}"));
+        for edited in insertions.chain([format!("{before}{}", &after[1..])]) {
+            let (Err(_), Ok((quads, left_out))) =
+                (read(RdfFormat::TriG, &edited), read_leniently(RdfFormat::TriG, &edited))
+            else {
+                continue;
+            };
+            assert!(quads.iter().all(|quad| written.contains(quad)), "{edited}");
+            assert!(quads.len() + left_out.len() >= written.len(), "{edited}");
         }
     }
-    let text = "PREFIX : <e:> :s :p 'two\nlines' .\n:s :p :1 .\n:s :p 'two\nlines' .\n:s :p :2 .
-        :s :p 'open .\n:s :p :3 .\n:s :p 'open .\n:s :p :4 .";
-    check(RdfFormat::Turtle, text, 4, &[1, 4, 7, 9]);
 }
 
 #[test]
-fn turtle_that_is_cut_off_after_a_dot_in_a_string_is_refused() {
-    let text = "<e:s> <e:p> <e:1> .\n<e:s> <e:p> 'A sentence . ";
-    assert!(read_leniently(RdfFormat::Turtle, text).is_err());
-    check(RdfFormat::Turtle, format!("{text}\n"), 1, &[2]);
-}
-
-#[test]
-fn text_that_only_resembles_a_directive_costs_no_more_than_its_statement() {
-    let text = "BASE <e:> <e:s> <e:p> <e:1> .
-        <e:s> <e:p> 'the base', <e:{a}/{b}> ;
-            a <e:C> ; label <e:o> .
-        <e:s> <e:p> <e:2> .";
-    check(RdfFormat::TriG, text, 2, &[2, 3]);
+fn what_is_below_an_invalid_key_of_json_ld_is_kept() {
+    for key in ["e:has arm", "_:p"] {
+        let text = format!(
+            r#"{{"@id": "e:s", "{key}": [{{"@id": "e:a", "e:p": {{"@id": "e:1", "@type": "e:2"}}}}, 1]}}"#
+        );
+        check(JSON_LD, text, 2, &[1, 1]);
+    }
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! a long line or a large zstd window, waits for its turn at a large allowance, and keeps that until its document
 //! ends. So any number of threads can read terms of megabytes, and only one of them does so at a time.
 
+use std::cell::OnceCell;
+
 use hexad_model::{Error, Result};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -14,16 +16,17 @@ pub(crate) struct Allowance<'a> {
     settings: &'a Settings,
     /// All readers share this lock.
     large: &'a Mutex<()>,
-    turn: Option<MutexGuard<'a, ()>>,
+    /// The decompressor and the parser of a document share it, and either may take it at any time.
+    turn: OnceCell<MutexGuard<'a, ()>>,
 }
 
 impl<'a> Allowance<'a> {
     pub fn new(settings: &'a Settings, large: &'a Mutex<()>) -> Self {
-        Self { settings, large, turn: None }
+        Self { settings, large, turn: OnceCell::new() }
     }
 
     /// Returns once the reader may hold `bytes`, or fails if no reader may.
-    pub fn reserve(&mut self, bytes: usize) -> Result<()> {
+    pub fn reserve(&self, bytes: usize) -> Result<()> {
         let bytes_max = self.settings.reader_bytes_max();
         if bytes > bytes_max {
             return Err(Error::OverBudget(format!(
@@ -36,9 +39,9 @@ impl<'a> Allowance<'a> {
     }
 
     /// Takes the turn at the large allowance if `bytes` is more than a reader's share.
-    pub fn wait_for(&mut self, bytes: usize) {
-        if bytes > self.settings.reader_share_bytes() && self.turn.is_none() {
-            self.turn = Some(self.large.lock());
+    pub fn wait_for(&self, bytes: usize) {
+        if bytes > self.settings.reader_share_bytes() {
+            self.turn.get_or_init(|| self.large.lock());
         }
     }
 }

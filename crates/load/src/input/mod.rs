@@ -31,6 +31,10 @@ use crate::scratch::ScratchSpace;
 use crate::settings::{Origin, Settings};
 
 const BLOCK_BYTES: usize = 512 << 10;
+/// How much of one source `--lenient` may leave out. Beyond that, it is more likely to be an error page than data.
+const LEFT_OUT_PERCENT_MAX: u64 = 10;
+/// A short source may lose this many statements all the same, if that is at most half of them.
+const LEFT_OUT_FEW: u64 = 10;
 
 /// A document's position among the inputs, and the lines before a block of it.
 type Place = (usize, u64);
@@ -62,10 +66,40 @@ struct Input<'a> {
     spare_buffers: Mutex<Vec<Vec<u8>>>,
     large_allowance: Mutex<()>,
     contexts: Contexts<'a>,
-    /// How many statements `--lenient` has left out.
+    /// One for each source.
+    counts: Vec<Counts>,
+}
+
+/// How many statements a source has given, and how many of its statements `--lenient` has left out.
+#[derive(Default)]
+struct Counts {
+    given: AtomicU64,
     left_out: AtomicU64,
-    /// How many statements each source has given.
-    quad_counts: Vec<AtomicU64>,
+}
+
+impl Counts {
+    /// Refuses a source that looks like what a failed producer or download leaves.
+    fn check(&self, settings: &Settings) -> Result<()> {
+        let (given, left_out) = (self.given.load(Relaxed), self.left_out.load(Relaxed));
+        let all = given + left_out;
+        let is_tolerable =
+            left_out <= all * LEFT_OUT_PERCENT_MAX / 100 || left_out <= given.min(LEFT_OUT_FEW);
+        let problem = match (given, is_tolerable) {
+            (0, true) if settings.refuses_empty_sources => {
+                return Err(Error::Invalid(
+                    "it gives no statement. If it is meant to be empty, add --allow-empty".into(),
+                ));
+            }
+            (_, true) => return Ok(()),
+            (0, false) => "no statement of it is valid".to_owned(),
+            (_, false) => {
+                format!("{left_out} of its {all} statements are invalid, which is too many to leave out")
+            }
+        };
+        Err(Error::Invalid(format!(
+            "{problem}; is it the right file, in the right syntax? If so, repair it first"
+        )))
+    }
 }
 
 pub(crate) fn parse(
@@ -85,7 +119,7 @@ pub(crate) fn parse(
         Document::new(source.format, source.base_iri.as_deref(), blank_nodes)
     };
     let documents = sources.iter().map(document).collect::<Result<_>>()?;
-    let (error, spare_buffers, large_allowance, left_out) = Default::default();
+    let (error, spare_buffers, large_allowance) = Default::default();
     let input = Input {
         sources,
         documents,
@@ -96,8 +130,7 @@ pub(crate) fn parse(
         spare_buffers,
         large_allowance,
         contexts,
-        left_out,
-        quad_counts: sources.iter().map(|_| AtomicU64::new(0)).collect(),
+        counts: sources.iter().map(|_| Counts::default()).collect(),
     };
     let parsed = Mutex::new(Parsed::new(partitions));
     let chunks = (0..settings.threads)
@@ -122,39 +155,24 @@ pub(crate) fn parse(
             None => error,
         }),
         None => {
-            let parsed = finish(parsed.into_inner(), input.left_out.into_inner())?;
-            if settings.refuses_empty_sources {
-                refuse_empty(sources, &input.quad_counts)?;
+            for (source, counts) in sources.iter().zip(&input.counts) {
+                counts.check(settings).map_err(|error| naming(source, error))?;
             }
+            let parsed = parsed.into_inner();
+            warn(&parsed, input.counts.iter().map(|counts| counts.left_out.load(Relaxed)).sum());
             Ok(parsed)
         }
     }
 }
 
-/// A producer or a download that failed leaves a source without statements, which must not replace a release.
-fn refuse_empty(sources: &[Source], quad_counts: &[AtomicU64]) -> Result<()> {
-    match sources.iter().zip(quad_counts).find(|(_, quads)| quads.load(Relaxed) == 0) {
-        Some((source, _)) => Err(Error::Invalid(format!(
-            "{}: it gives no statement. If it is meant to be empty, add --allow-empty",
-            source.name
-        ))),
-        None => Ok(()),
-    }
-}
-
 /// Prints the warnings about an input that has been read to its end.
-fn finish(parsed: Parsed, left_out: u64) -> Result<Parsed> {
+fn warn(parsed: &Parsed, left_out: u64) {
     match left_out {
         0 => {}
-        // It is more likely to be in another syntax, and with `--replace` it would empty the graph.
-        _ if parsed.quad_count == 0 => {
-            return Err(Error::Invalid("no statement of the input is valid".into()));
-        }
         1 => eprintln!("warning: 1 invalid statement was left out."),
         _ => eprintln!("warning: {left_out} invalid statements were left out."),
     }
     parsed.ill_typed.warn();
-    Ok(parsed)
 }
 
 /// Adds the name of the document to an error that is the document's fault.
@@ -170,15 +188,16 @@ fn naming(source: &Source, error: Error) -> Error {
 }
 
 /// Puts the quads of documents into a chunk.
-struct ChunkSink<'a, 'c> {
+struct ChunkSink<'a, 'c, 'i> {
     input: &'a Input<'a>,
     source: &'a Source,
+    counts: &'a Counts,
     chunk: &'a mut ChunkBuilder<'c>,
-    allowance: Allowance<'a>,
+    allowance: &'a Allowance<'i>,
     quad_count: u64,
 }
 
-impl Sink for ChunkSink<'_, '_> {
+impl Sink for ChunkSink<'_, '_, '_> {
     #[inline]
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
         let given = self.input.settings.graph.as_ref().map(|iri| TermParts::Iri(iri.as_str()));
@@ -207,7 +226,7 @@ impl Sink for ChunkSink<'_, '_> {
     }
 
     fn left_out(&mut self, problem: Error) {
-        self.input.left_out.fetch_add(1, Relaxed);
+        self.counts.left_out.fetch_add(1, Relaxed);
         let name = &self.source.name;
         self.input.progress.suspend(|| match problem {
             Error::Syntax { message, line, column } => {
@@ -247,8 +266,8 @@ impl Input<'_> {
             self.send(parsers, (index, 0), Text::WholeDocument);
             return;
         }
-        let mut allowance = self.allowance();
-        let mut blocks = match self.sources[index].read(self.progress, self.settings, &mut allowance) {
+        let allowance = self.allowance();
+        let mut blocks = match self.sources[index].read(self.progress, self.settings, &allowance) {
             Ok(text) => self.documents[index].blocks(text, BLOCK_BYTES),
             Err(error) => return self.fail((index, 0), error),
         };
@@ -271,12 +290,13 @@ impl Input<'_> {
 
     fn parse_all(&self, work: &Receiver<Work>, mut chunk: ChunkBuilder<'_>) {
         for Work { place, text, _unfinished } in work.iter().filter(|work| !self.is_moot(work.place)) {
-            let document = &self.documents[place.0];
+            let (document, allowance) = (&self.documents[place.0], self.allowance());
             let mut sink = ChunkSink {
                 input: self,
                 source: &self.sources[place.0],
+                counts: &self.counts[place.0],
                 chunk: &mut chunk,
-                allowance: self.allowance(),
+                allowance: &allowance,
                 quad_count: 0,
             };
             let parsed = match text {
@@ -288,10 +308,10 @@ impl Input<'_> {
                     parsed
                 }
                 Text::WholeDocument => self.sources[place.0]
-                    .read(self.progress, self.settings, &mut sink.allowance)
+                    .read(self.progress, self.settings, &allowance)
                     .and_then(|text| document.read(text, &mut sink)),
             };
-            self.quad_counts[place.0].fetch_add(sink.quad_count, Relaxed);
+            sink.counts.given.fetch_add(sink.quad_count, Relaxed);
             parsed.unwrap_or_else(|error| self.fail(place, error));
         }
         chunk.spill().unwrap_or_else(|error| self.fail((usize::MAX, 0), error));

@@ -1,10 +1,11 @@
 //! Finds and opens the inputs. Each is a file, standard input, or a part of a backup.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::path::Path;
 
-use hexad_formats::{decompress_reserving, format_of_name, refuse_by_name};
+use hexad_formats::{FileVersion, decompress_reserving, format_of_name, refuse_by_name};
 use hexad_model::{Error, Result, iri_of_url};
 use indicatif::ProgressBar;
 use oxrdfio::{JsonLdProfileSet, RdfFormat};
@@ -68,7 +69,10 @@ impl Source {
         if path == Path::new("-") {
             // N-Quads includes N-Triples.
             let format = format.unwrap_or(RdfFormat::NQuads);
-            let open = Box::new(|| Ok(Box::new(io::stdin()) as Reader));
+            // The shell may have connected it to a file.
+            let stdin = || io::stdin().as_fd().try_clone_to_owned().map(File::from);
+            let version = stdin().and_then(|file| file.metadata()).ok().as_ref().and_then(version_of);
+            let open = Box::new(move || Ok(reader_of(stdin()?, version)));
             return Ok(Self { name: "standard input".into(), format, base_iri, size_bytes: None, open });
         }
         let name = path.display().to_string();
@@ -92,24 +96,37 @@ impl Source {
             let url = reqwest::Url::parse(url.as_str()).ok()?;
             Some(iri_of_url(url.as_str()).ok()?.into_inner())
         });
-        let path = path.to_owned();
-        let open = Box::new(move || Ok(Box::new(File::open(&path)?) as Reader));
+        let (path, version) = (path.to_owned(), version_of(&metadata));
+        let open = Box::new(move || Ok(reader_of(File::open(&path)?, version)));
         Ok(Self { name, format, base_iri, size_bytes: metadata.is_file().then_some(metadata.len()), open })
     }
 
     /// The document's text. `progress` counts its stored bytes.
-    pub fn read(
+    pub fn read<'a>(
         &self,
         progress: &ProgressBar,
         settings: &Settings,
-        allowance: &mut Allowance<'_>,
-    ) -> Result<Reader> {
+        allowance: &'a Allowance<'_>,
+    ) -> Result<Box<dyn Read + 'a>> {
         // Large dumps are often made with `zstd --long=31`, whose window is as large as the default memory.
         let text = (self.open)().and_then(|stored| {
             let reserve = |window_bytes| allowance.wait_for(window_bytes);
             decompress_reserving(&self.name, progress.wrap_read(stored), settings.memory_bytes, reserve)
         });
         text.map_err(|error| Error::Invalid(error.to_string()))
+    }
+}
+
+/// Pipes and devices have no version.
+fn version_of(metadata: &Metadata) -> Option<FileVersion> {
+    metadata.is_file().then(|| FileVersion::of(metadata))
+}
+
+/// `version` is the one that the file had when the inputs were listed, so that all of them are of one moment.
+fn reader_of(file: File, version: Option<FileVersion>) -> Reader {
+    match version {
+        Some(version) => Box::new(version.reader(file)),
+        None => Box::new(file),
     }
 }
 

@@ -2,16 +2,17 @@
 //! `LOAD` becomes the `INSERT DATA` of its triples.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use axum::http::{StatusCode, Version, header};
-use hexad_formats::{CONTEXT_MEDIA_TYPES, RemoteContext, alternate_context};
+use hexad_formats::{CONTEXT_MEDIA_TYPES, FileVersion, RemoteContext, alternate_context};
 use hexad_model::iri_of_url;
 use hexad_sparql::{Operation, Update};
 use oxrdfio::RdfFormat;
 use reqwest::{Response, Url, redirect};
 use spargebra::term::{GraphName, NamedNode};
 use tokio::io::AsyncReadExt;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Places;
 use crate::documents::{Parsed, Stored};
@@ -20,6 +21,8 @@ use crate::room::Room;
 use crate::{Problem, Server, documents};
 
 const REDIRECTS_MAX: usize = 5;
+/// A document keeps its memory while it waits for a context, so it may not wait for as long as a request may run.
+const CONTEXT_TIME_MAX: Duration = Duration::from_secs(20);
 const READ_BYTES: usize = 64 << 10;
 const ACCEPT: &str =
     "application/n-triples, text/turtle, application/rdf+xml;q=0.8, application/ld+json;q=0.7";
@@ -95,8 +98,13 @@ async fn quads_of(
 /// Gets the context of a JSON-LD document, if it is in one of the `places`.
 pub async fn fetch_context(places: &Places, iri: &str, room: Room) -> Result<RemoteContext, Problem> {
     let source = NamedNode::new_unchecked(iri);
-    let mut url = places.admit(iri).ok_or_else(|| forbidden(&source))?;
-    let mut document = Document::new(&source, room);
+    let fetched = timeout(CONTEXT_TIME_MAX, context_at(places, &source, room)).await;
+    fetched.unwrap_or_else(|_| Err(cannot_load(&source, "it came too slowly")))
+}
+
+async fn context_at(places: &Places, source: &NamedNode, room: Room) -> Result<RemoteContext, Problem> {
+    let mut url = places.admit(source.as_str()).ok_or_else(|| forbidden(source))?;
+    let mut document = Document::new(source, room);
     document.fetch(&url, CONTEXT_MEDIA_TYPES, places).await?;
     if let Some(alternate) = document.alternate.take() {
         if alternate.scheme() == "file" || !places.contain(&alternate) {
@@ -156,7 +164,7 @@ impl<'a> Document<'a> {
             return Err(forbidden(self.source));
         }
         let (mut file, mut chunk) = (tokio::fs::File::open(path).await.map_err(failed)?, vec![0; READ_BYTES]);
-        let version = |it: std::fs::Metadata| (it.len(), it.modified().ok());
+        let version = |metadata| FileVersion::of(&metadata);
         let opened = file.metadata().await.map(version).map_err(failed)?;
         while let read @ 1.. = file.read(&mut chunk).await.map_err(failed)? {
             self.append(&chunk[..read])?;

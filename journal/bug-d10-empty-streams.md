@@ -1,0 +1,11 @@
+# D10: A bzip2 body kept a node working long after its timeout
+
+Status: fixed
+
+A body of a million empty bzip2 streams used a core, and held its memory, for nearly a minute. The deadline was checked only as text came out, and none did.
+
+The reader of the compressed bytes now checks every 4 KiB whether the request has ended. That serves all four compressions, and `LOAD` too. It costs nothing more.
+
+Test: `a_body_that_decompresses_to_nothing_is_given_up_with_its_request` in `published_data`.
+
+The reproduction script exits with 1 on 3cbfda1, and now with 0.

@@ -1,0 +1,14 @@
+# D11: A slow server of JSON-LD contexts stopped a node's other work
+
+Status: fixed
+
+Each document waited for its context on one of the node's 16 blocking threads, so sixteen of them stopped all that needs one.
+
+The reading now ends when a context is missing. The context is fetched without a thread, and the document is read again. A fetch may take 20 s, and documents that are long, compressed or have remote contexts
+share 8 of the threads.
+
+The cost is that a node reads a document once more for each remote context that it names, and that a context which takes over 20 s gets a 400.
+
+Test: `documents_that_wait_for_their_contexts_hold_no_thread` in `published_data`.
+
+The reproduction script exits with 1 on 3cbfda1, and now with 0.

@@ -1,0 +1,11 @@
+# D2: JSON-LD lists lost members, or were made up
+
+Status: fixed
+
+An empty `@set` or an empty array in a list shifted its members, and a null `@value` under an alias stored an empty list. The cause was the library, as in [D1](bug-d1-json-ld-subset.md).
+
+The subset refuses all three, and reads arrays in arrays only under a term whose container is `@list`. It costs those valid documents, which must be expanded first.
+
+Test: `lists_that_processors_read_differently_are_refused` in `syntaxes`.
+
+The reproduction script exits with 1 on 3cbfda1, and now with 0.

@@ -1,0 +1,11 @@
+# D5: `--lenient` dropped valid JSON-LD triples without naming them
+
+Status: fixed
+
+The valid triples below a key that was not a valid IRI vanished. Problems were found in one pass of the library and quads taken from another, which dropped more.
+
+There is now one pass ([D1](bug-d1-json-ld-subset.md)), and it checks each statement alone. So exactly the invalid ones are left out, and each is named. It costs nothing.
+
+Test: `what_is_below_an_invalid_key_of_json_ld_is_kept` in `syntaxes`. `tests/json_ld/run.sh` checks the same on random documents.
+
+The reproduction script exits with 1 on 3cbfda1, and now with 0.

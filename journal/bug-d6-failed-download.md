@@ -1,0 +1,14 @@
+# D6: `--replace` with a failed download removed a graph's triples and exited with 0
+
+Status: fixed
+
+An error page beside a valid file, an empty file, or JSON without a triple replaced a graph. The command asked only whether the whole input had one valid statement.
+
+It now counts for each file. One of which over a tenth is invalid is refused, unless that is at most ten statements and at most half. A line of N-Triples that begins a web page fails the load wherever it is.
+With `--replace`, a file without a statement needs `--allow-empty` (C2). JSON-LD that has data but gives no triple is refused everywhere, and the Graph Store and `LOAD` refuse any JSON with keys and no triple.
+
+The cost is that a file which is mostly invalid must be repaired first, and that an empty graph is sent to a node as `[]`.
+
+Tests: `a_failed_download_does_not_replace_a_graph` in `published_data`; `an_error_page_after_part_of_a_download_is_not_passed_over` and `json_with_keys_but_no_triple_is_not_an_empty_document` in `syntaxes`.
+
+The reproduction script exits with 1 on 3cbfda1, and now with 0.
