@@ -9,6 +9,7 @@ use oxrdf::{GraphNameRef, Quad};
 use oxrdfio::RdfFormat;
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
+use crate::broken_strings::end_of_string_with_statement;
 use crate::dump_marks::{Marks, WholeDumps};
 use crate::lines::{Block, Blocks};
 use crate::meter::{Meter, unreadable};
@@ -155,6 +156,11 @@ impl Document {
         // A strict reader finds this too, after any earlier error.
         if sink.is_lenient() && is_cut_off(bytes) {
             return Err(Error::Invalid("the document is cut off inside its last line".into()));
+        }
+        if let Some(line) = sink.is_lenient().then(|| end_of_string_with_statement(block)).flatten() {
+            let message =
+                "this seems to end a literal whose lines look like statements; write its line breaks as \\n";
+            return Err(Error::Syntax { message: message.into(), line, column: 1 });
         }
         let Ok(text) = str::from_utf8(bytes) else {
             let mut lines = (block.lines_before..).zip(bytes.split(|&byte| byte == b'\n'));

@@ -48,6 +48,22 @@ fn n_triples_that_are_cut_off_inside_a_line_are_refused() {
 }
 
 #[test]
+fn a_line_of_a_literal_is_not_taken_for_a_statement_of_n_triples() {
+    for end in ["\" .", "more\nend\"@en ."] {
+        let text = format!("<e:s> <e:p> \"Do not write\n<e:a> <e:b> <e:c> .\n{end}\n<e:s> <e:p> <e:1> .");
+        assert!(read_leniently(RdfFormat::NTriples, text).is_err(), "{end}");
+    }
+    let lines = [
+        "<e:s> <e:p> \"two\nlines\" .",
+        "<e:s> <e:p> <e:1> .",
+        "<e:s> <e:p> \"not closed .",
+        "<e:s> <e:p> <e:2> .",
+        "<e:s> <e:p> not opened\" .",
+    ];
+    check(RdfFormat::NTriples, lines.join("\n") + "\n", 2, &[1, 2, 4, 6]);
+}
+
+#[test]
 fn an_error_page_after_part_of_a_download_is_not_passed_over() {
     for page in ["<!DOCTYPE html>\n<p>502</p>\n", "<e:s> <e:<html lang='en'>\n</html>\n"] {
         assert!(read_leniently(RdfFormat::NTriples, format!("<e:s> <e:p> <e:1> .\n{page}")).is_err());
