@@ -13,6 +13,9 @@ did.
 
 **Cost.** Longer terms are refused, however large the nodes are.
 
+**A test that changed.** backup: `long_lines_in_many_files_are_loaded_backed_up_and_restored_in_bounded_memory` had terms of 4 MiB. Its
+input has lines as long as before, with a longer escape, and its limit is the same. The backup's lines are now 14 MiB instead of 24.
+
 **Test.** memory: `the_longest_term_that_a_large_node_takes_is_restored_into_the_smallest`, which fails on 3cbfda1. In load:
 `long_terms_are_merged_read_and_dumped_within_the_budget_and_longer_ones_are_refused`, only the expected words of the refusal have
 changed. `C13-backup-that-cannot-be-restored.py` exited with 1 before, and with 0 now.

@@ -10,10 +10,14 @@ Status: tried
 and then the leader, refuse (422) a commit that is too large for the smallest. The terms that a write looks up are limited in the
 same way, and a single term by a constant (C13).
 
-**What is left.** A node that restarts with a smaller budget is not refused, and may replay a commit that was made for its old
-one.
+A node that returns with less memory says how large a slice it can hold, is not sent a larger one, and stops with a message that
+says what to do. Shards that would together overdraw the memory for memtables twice over take turns, and each flushes at once.
 
-**Cost.** One small node limits the updates of the whole cluster. `Member` has a new field, on disk and on the wire.
+**What is left.** A voter whose own budget is lowered still gets, or reads from its disk, the whole entries that were made before.
+If one of them is large, it can pass its budget for that moment.
 
-**Test.** memory: `a_large_node_takes_no_write_that_a_small_one_could_not_hold`, which fails on 3cbfda1. `F10-mixed-budgets.py`
-exited with 1 before, and with 0 now.
+**Cost.** One small node limits the updates of the whole cluster. `Member` and a feed's question each have a new field.
+
+**Test.** memory: `a_large_node_takes_no_write_that_a_small_one_could_not_hold`, which fails on 3cbfda1, and
+`a_node_that_returns_with_too_little_memory_for_a_commit_stops_and_says_so`. `F10-mixed-budgets.py` exited with 1 before, and with
+0 now.

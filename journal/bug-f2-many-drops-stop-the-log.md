@@ -10,6 +10,9 @@ Status: fixed
 not hold it (`sequencer/admission.rs`). The check covers every record but a placement, which grows only with the cluster. A load's
 record and a token's name now have a size too.
 
+The overlay that a later operation of the same update reads lists the clears for each shard too. Those copies are now reserved
+(`drops_count_once_for_each_shard_in_the_overlay_of_an_update`, which fails on 3cbfda1).
+
 **Cost.** One update can clear about 4,000 graphs on 256 shards of nodes of 1 GiB. More must be split.
 
 **Test.** memory: `drops_count_once_for_each_shard_towards_the_size_of_a_commit`, which fails on 3cbfda1.

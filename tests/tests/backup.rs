@@ -293,8 +293,9 @@ fn long_lines_in_many_files_are_loaded_backed_up_and_restored_in_bounded_memory(
     let cluster = Cluster::builder().nodes(1).start();
     let files = (0..16).map(|n| {
         let path = cluster.dir().join(format!("{n}.{}.zst", ["nt", "nt", "ttl"][n % 3]));
-        let escapes = if n % 3 == 2 { 1 << 20 } else { 4 << 20 };
-        let text = format!("<urn:s> <urn:p> \"{n}{}\" .\n", "\\u0001".repeat(escapes));
+        // Lines of 6 and of 24 MiB. The longer need the longest escape, since a term may have only 2.5 MiB.
+        let escapes = if n % 3 == 2 { "\\u0001".repeat(1 << 20) } else { "\\U00000001".repeat(2_517_000) };
+        let text = format!("<urn:s> <urn:p> \"{n}{escapes}\" .\n");
         std::fs::write(&path, zstd::encode_all(text.as_bytes(), 1).unwrap()).unwrap();
         path.to_str().unwrap().to_owned()
     });

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Growth;
 use crate::cells::{Cells, ShardSet};
-use crate::operator::Op;
+use crate::operator::{Dataset, Op};
 use crate::rows::Batch;
 
 /// A position in [`Header::routes`], or [`ENTRY`].
@@ -24,6 +24,8 @@ pub(crate) type ShardIndex = u16;
 pub(crate) const ENTRY: ShardIndex = ShardIndex::MAX;
 /// Names a set of rows that is spread over the shards.
 pub(crate) type RelationId = u32;
+/// One shard's part of a relation.
+pub(crate) type Part = (RelationId, ShardIndex);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct AttemptId {
@@ -40,7 +42,7 @@ impl AttemptId {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub id: AttemptId,
     pub query_id: u64,
@@ -53,6 +55,7 @@ pub(crate) struct Header {
     pub context: hexad_sparql::Context,
     /// Whether to measure every message, for `explain=analyze`.
     pub analyze: bool,
+    pub dataset: Dataset,
 }
 
 impl Header {
@@ -248,7 +251,7 @@ pub(crate) struct Usage {
     pub expense: Expense,
     pub rows_shipped: u64,
     pub spilled_bytes: u64,
-    /// Only when the query is being analysed.
+    /// One for each receiver, in their order, and only when the query is being analysed.
     pub traffic: Vec<Transfer>,
 }
 
@@ -260,13 +263,24 @@ impl Usage {
         self.expense.add_parallel(other.expense);
         self.rows_shipped += other.rows_shipped;
         self.spilled_bytes += other.spilled_bytes;
-        self.traffic.extend(other.traffic);
+        other.traffic.into_iter().for_each(|transfer| self.add_transfer(transfer));
+    }
+
+    pub fn add_transfer(&mut self, transfer: Transfer) {
+        match self.traffic.binary_search_by_key(&transfer.to, |known| known.to) {
+            Ok(position) => {
+                self.traffic[position].messages += transfer.messages;
+                self.traffic[position].bytes += transfer.bytes;
+            }
+            Err(position) => self.traffic.insert(position, transfer),
+        }
     }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     pub to: NodeId,
+    pub messages: u64,
     pub bytes: u64,
 }
 
@@ -346,6 +360,13 @@ pub(crate) struct Finish {
     pub abandoned: bool,
 }
 
+/// Frees what shards hold of relations and of searches' sets that nothing will read. Losing it does no harm.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Free {
+    pub attempt: AttemptId,
+    pub parts: Vec<Part>,
+}
+
 /// Asks the entry node whether an attempt is still running.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct IsRunning(pub AttemptId);
@@ -390,6 +411,7 @@ messages! {
     Bundle<TermsOf>: Query -> Vec<WithEpoch<Option<TermList>>>, cancellable: true;
     Bundle<Intern>: Query -> Vec<WithEpoch<Interned>>, cancellable: true;
     Bundle<Estimate>: Query -> Vec<Vec<(u64, u64)>>, cancellable: true;
+    Free: Query -> (), cancellable: false;
     Finish: Query -> (), cancellable: false;
     IsRunning: Control -> bool, cancellable: false;
     ReportStall: Control -> (), cancellable: false;

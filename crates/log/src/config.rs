@@ -6,6 +6,9 @@ use hexad_runtime::{MESSAGE_BYTES_MAX, Memory, Pool};
 use crate::state::RECENT_BYTES_MAX;
 use crate::storage::FILTER_BITS_PER_KEY;
 
+/// An entry holds a quad up to three times, and an encoded id may take ten bytes.
+const ENTRY_BYTES_PER_RECORD_BYTE: usize = 4;
+
 #[derive(Debug, Clone)]
 pub struct LogConfig {
     /// The placement that the cluster was founded with; the same on every node, for ever.
@@ -83,6 +86,11 @@ impl Limits {
         pending_bytes(placement.smallest_budget(self.budget_bytes))
     }
 
+    /// No record that was let in for this node's budget gives a shard a larger slice than this.
+    pub fn slice_bytes(self) -> usize {
+        ENTRY_BYTES_PER_RECORD_BYTE * self.pending_bytes
+    }
+
     /// Refuses a commit of `bytes` that the smallest member could not hold. `advice` says what to do instead.
     pub fn check_commit(self, placement: &Placement, bytes: usize, advice: &str) -> Result<()> {
         let bytes_max = self.record_bytes(placement);
@@ -99,6 +107,5 @@ impl Limits {
 }
 
 fn pending_bytes(budget_bytes: usize) -> usize {
-    // An entry holds a quad up to three times, and must still fit in a message.
-    (Pool::Log.limit_within(budget_bytes) / 100 * 25).min(MESSAGE_BYTES_MAX / 4)
+    (Pool::Log.limit_within(budget_bytes) / 100 * 25).min(MESSAGE_BYTES_MAX / ENTRY_BYTES_PER_RECORD_BYTE)
 }

@@ -63,7 +63,7 @@ fn ours(format: Format, batch: &AnswerRows, out: &mut Vec<u8>) {
     let mut writer = ResultWriter::new(format, &Shape::Solutions(VARIABLES.map(String::from).to_vec()));
     writer.begin(out);
     for _ in 0..BATCHES {
-        writer.prepare(batch).unwrap();
+        assert!(writer.prepare(batch, |_| true).unwrap());
         writer.write(batch, 0, out, usize::MAX).unwrap();
     }
     writer.end(out).unwrap();

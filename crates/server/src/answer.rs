@@ -136,7 +136,11 @@ impl Question {
         let answer = server.node.query(self.request, new_sink).await?;
         let Digesting { sink, digest } = answer.sink;
         let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
-            return Ok((([(COMMIT, answer.commit)], axum::Json(answer.explain)).into_response(), None));
+            let json =
+                serde_json::to_vec(&answer.explain).map_err(|error| Error::Internal(error.to_string()))?;
+            let body = server.spools.respond_with(&self.connection, json).await?;
+            let media_type = [(header::CONTENT_TYPE, "application/json")];
+            return Ok((([(COMMIT, answer.commit)], media_type, body).into_response(), None));
         };
         let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
         let response = respond(self.format, answer.commit, gzip.is_some(), spool.into_body());

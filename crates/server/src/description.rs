@@ -51,8 +51,11 @@ pub fn service(server: &Server, headers: &HeaderMap) -> Result<Response, Problem
     let format = Format::negotiate(&Shape::Triples, &accept).unwrap_or(Format::Turtle);
     let (mut writer, mut out) = (ResultWriter::new(format, &Shape::Triples), Vec::new());
     writer.begin(&mut out);
-    writer.prepare(&batch)?;
-    writer.write(&batch, 0, &mut out, usize::MAX)?;
+    for row in 0..batch.rows {
+        for mut piece in writer.pieces(&batch, row)? {
+            while piece.write_some(&mut out) {}
+        }
+    }
     writer.end(&mut out)?;
     Ok(([(header::CONTENT_TYPE, format.content_type()), (header::VARY, "Accept")], out).into_response())
 }

@@ -90,8 +90,8 @@ async fn handle(
                         })?)
                     };
                     let (mut update, room) = body::parse(&server, room, parse).await?;
-                    if let Some(dataset) = &dataset {
-                        set_update_dataset(&mut update, dataset)?;
+                    if let Some(dataset) = dataset {
+                        set_update_dataset(&mut update, &Arc::new(dataset))?;
                     }
                     let loaded =
                         outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
@@ -164,7 +164,7 @@ fn set_query_dataset(query: &mut Query, parameters: &mut Parameters) -> Result<(
 }
 
 /// For an update, [giving both](https://www.w3.org/TR/sparql11-protocol/#update-dataset) is an error.
-fn set_update_dataset(update: &mut Update, given: &QueryDataset) -> Result<(), Problem> {
+fn set_update_dataset(update: &mut Update, given: &Arc<QueryDataset>) -> Result<(), Problem> {
     for operation in &mut update.operations {
         if let Operation::DeleteInsert { using, .. } = operation
             && using.replace(given.clone()).is_some()

@@ -36,6 +36,8 @@ const SHORT_TEXT_BYTES: usize = 16 << 10;
 /// A request that has been let in may grow to this without asking. If that overfills the pool, the next waits.
 const QUERY_BYTES_GRANTED: usize = 128 << 10;
 const UPDATE_BYTES_GRANTED: usize = 512 << 10;
+/// A line full of requests that all grow so would take the pool many times over. At this many times, they are refused.
+const OVERFILLED_TIMES_MAX: usize = 2;
 const QUERY_WAIT_MAX: Duration = Duration::from_millis(500);
 
 /// The memory for all of a node's requests.
@@ -244,7 +246,13 @@ impl Room {
             return Err(Error::Timeout("before the request was parsed; nothing was changed".into()));
         }
         if bytes <= self.reservation.bytes().max(granted_bytes) {
-            self.reservation.force_grow(bytes.saturating_sub(self.reservation.bytes()));
+            let more_bytes = bytes.saturating_sub(self.reservation.bytes());
+            if more_bytes > 0
+                && self.memory.used(self.pool) > OVERFILLED_TIMES_MAX * self.memory.limit(self.pool)
+            {
+                return Err(full());
+            }
+            self.reservation.force_grow(more_bytes);
             return Ok(());
         }
         if bytes > long_line.client_bytes(&self.memory) {
@@ -312,6 +320,22 @@ mod tests {
             }
             assert!(!held.is_empty() && reserve("modest").await.is_ok(), "{kind:?} of {text_bytes} bytes");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_updates_that_all_grow_as_they_are_parsed_cannot_overfill_the_pool_without_limit() {
+        let memory = Memory::new(128 << 20);
+        let (rooms, mut held) = (Rooms::new(&memory, 1_024), Vec::new());
+        while let Ok(room) =
+            rooms.reserve("greedy", Kind::Update, 100, Instant::now() + Duration::from_secs(1)).await
+        {
+            held.push(room);
+        }
+        held.retain_mut(|room| room.cover(UPDATE_BYTES_GRANTED - FUTURES_BYTES).is_ok());
+        assert!(
+            memory.used(Pool::Client)
+                <= OVERFILLED_TIMES_MAX * memory.limit(Pool::Client) + UPDATE_BYTES_GRANTED
+        );
     }
 
     #[tokio::test(start_paused = true)]

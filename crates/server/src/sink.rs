@@ -20,11 +20,18 @@ const GZIP_BYTES_MIN: usize = 1024;
 
 pub struct Sink {
     writer: ResultWriter,
+    output: Output,
+    /// For the escaped terms of the batch that is being written.
+    escaped: Reservation,
+    memory: Memory,
+}
+
+struct Output {
     chunk: Vec<u8>,
     destination: Destination,
-    /// The writer's buffers and the chunk. The engine bounds the queries that run and the size of their
-    /// batches, so these are counted without waiting.
-    scratch: Reservation,
+    /// A few chunks, whatever the answer is. The engine bounds the queries that run, so these are counted without
+    /// waiting.
+    buffers: Reservation,
 }
 
 pub enum Destination {
@@ -54,29 +61,56 @@ impl Sink {
         let writer = ResultWriter::new(format, shape);
         let mut chunk = Vec::with_capacity(4096);
         writer.begin(&mut chunk);
-        Self { writer, chunk, destination, scratch: memory.empty(Pool::Client) }
+        let output = Output { chunk, destination, buffers: memory.empty(Pool::Client) };
+        Self { writer, output, escaped: memory.empty(Pool::Client), memory: memory.clone() }
     }
 
-    pub async fn finish(mut self) -> Result<Destination> {
-        self.writer.end(&mut self.chunk)?;
-        self.destination.push(self.chunk, true).await?;
-        Ok(self.destination)
+    pub async fn finish(self) -> Result<Destination> {
+        let Output { mut chunk, mut destination, buffers: _buffers } = self.output;
+        self.writer.end(&mut chunk)?;
+        destination.push(chunk, true).await?;
+        Ok(destination)
     }
 }
 
 impl AnswerSink for Sink {
     async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
-        self.writer.prepare(&batch)?;
-        let mut row = 0;
-        while row < batch.rows {
-            row = self.writer.write(&batch, row, &mut self.chunk, CHUNK_BYTES)?;
-            let held_bytes = self.writer.size_bytes() + self.chunk.capacity() + self.destination.size_bytes();
-            self.scratch.force_grow(held_bytes.saturating_sub(self.scratch.bytes()));
-            if self.chunk.len() >= CHUNK_BYTES {
-                let full = std::mem::replace(&mut self.chunk, Vec::with_capacity(CHUNK_CAPACITY_BYTES));
-                self.destination.push(full, false).await?;
-                tokio::task::consume_budget().await;
+        let Self { writer, output, escaped, memory } = self;
+        // It only saves time, so it leaves half of the pool to requests.
+        let reserve = |bytes: usize| {
+            memory.used(Pool::Client) + bytes <= memory.limit(Pool::Client) / 2 && escaped.try_grow(bytes)
+        };
+        if writer.prepare(&batch, reserve)? {
+            let mut row = 0;
+            while row < batch.rows {
+                row = writer.write(&batch, row, &mut output.chunk, CHUNK_BYTES)?;
+                output.pass_on_if_full().await?;
             }
+        } else {
+            for row in 0..batch.rows {
+                for mut piece in writer.pieces(&batch, row)? {
+                    while piece.write_some(&mut output.chunk) {
+                        output.pass_on_if_full().await?;
+                    }
+                }
+            }
+        }
+        writer.forget_batch();
+        escaped.shrink(usize::MAX);
+        Ok(())
+    }
+}
+
+impl Output {
+    async fn pass_on_if_full(&mut self) -> Result<()> {
+        let held_bytes = self.chunk.capacity() + self.destination.size_bytes();
+        if held_bytes > self.buffers.bytes() {
+            self.buffers.force_grow(held_bytes - self.buffers.bytes());
+        }
+        if self.chunk.len() >= CHUNK_BYTES {
+            let full = std::mem::replace(&mut self.chunk, Vec::with_capacity(CHUNK_CAPACITY_BYTES));
+            self.destination.push(full, false).await?;
+            tokio::task::consume_budget().await;
         }
         Ok(())
     }

@@ -12,6 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -72,6 +74,13 @@ impl Spools {
             file_bytes: 0,
             len_bytes: 0,
         }
+    }
+
+    /// A response whose `body` waits in a spool. The caller need have memory for the body only until this returns.
+    pub async fn respond_with(self: &Arc<Self>, connection: &Connection, body: Vec<u8>) -> Result<Response> {
+        let mut spool = self.open(connection);
+        spool.push(body, true).await?;
+        Ok(([(header::CONTENT_LENGTH, spool.len_bytes())], spool.into_body()).into_response())
     }
 
     /// Spools stop short of filling the pool, so that requests always find room however slow other clients are.

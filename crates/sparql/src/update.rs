@@ -1,6 +1,8 @@
 //! A parsed [SPARQL Update](https://www.w3.org/TR/sparql11-update/) request, with one operation for each that
 //! was written.
 
+use std::sync::Arc;
+
 use oxiri::Iri;
 use oxrdf::NamedNode;
 use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
@@ -25,8 +27,8 @@ pub enum Operation {
     DeleteInsert {
         delete: Vec<GroundQuadPattern>,
         insert: Vec<QuadPattern>,
-        /// The dataset that `USING` gives or, without it, `WITH`.
-        using: Option<QueryDataset>,
+        /// The dataset that `USING` gives or, without it, `WITH`. The protocol's is shared by all operations.
+        using: Option<Arc<QueryDataset>>,
         pattern: Box<GraphPattern>,
         /// The base in force at this operation, against which `IRI()` resolves.
         base_iri: Option<Iri<String>>,

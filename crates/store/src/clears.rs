@@ -15,6 +15,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::entry::Entry;
 
+/// The most memory that a shard takes for one clear, with its place in a hash table.
+pub const CLEAR_BYTES_MAX: usize = 32;
 /// Stands for all named graphs. No term has this id.
 const NAMED_GRAPHS: Id = Id::MAX;
 /// A segment is merged with the next unless it is more than this many times as long.

@@ -36,6 +36,7 @@ mod snapshot;
 mod store;
 
 pub use cache::Cache;
+pub use clears::CLEAR_BYTES_MAX;
 pub use codec::exercise_decoders;
 pub use copy::Checkpoint;
 pub use estimate::Estimate;

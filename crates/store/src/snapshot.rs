@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hexad_model::{Commit, Id, Order, Quad, Result, ShardChanges, ShardId, TermList};
 use hexad_runtime::{Memory, Pool};
 
-use crate::clears::Clears;
+use crate::clears::{CLEAR_BYTES_MAX, Clears};
 use crate::entry::Key;
 use crate::memtable::Memtable;
 use crate::run::Runs;
@@ -88,14 +88,14 @@ impl Snapshot {
         let commit = view.at + 1 + view.overlays.len() as Commit;
         view.clears.add(commit, &changes.clears);
         let mut charge = view.memory.empty(Pool::Query);
-        charge.force_grow(Memtable::bytes_for(changes));
+        charge.force_grow(Self::overlay_bytes(changes));
         view.overlays.push(Arc::new(Memtable::new(commit, changes, charge)));
         Self(Arc::new(view))
     }
 
     /// How much query memory [`Self::with_overlay`] takes for `changes`.
     pub fn overlay_bytes(changes: &ShardChanges) -> usize {
-        Memtable::bytes_for(changes)
+        Memtable::bytes_for(changes) + changes.clears.len() * CLEAR_BYTES_MAX
     }
 
     /// This snapshot with the overlays of `other`, which is of the same shard and commit. They share one index.

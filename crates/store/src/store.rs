@@ -23,6 +23,11 @@ const MEMTABLE_SIZE_RATIO: usize = 4;
 const FLUSH_BYTES: usize = 16 << 20;
 /// Clears take memory, and only a flush finds those that hide nothing.
 const FLUSH_CLEARS: usize = 1000;
+/// A commit that takes the memory for memtables beyond this many times its limit is flushed at once.
+const OVERDRAWN_TIMES: usize = 2;
+
+/// Held by the one shard of the process that is applying and flushing such a commit.
+static LARGE_OVERDRAFT: Mutex<()> = Mutex::new(());
 
 /// What a snapshot reads. It is replaced, never changed.
 #[derive(Clone, Default)]
@@ -237,11 +242,17 @@ impl ShardStore {
         }
         self.check_terms(changes)?;
         let (mut charge, bytes) = (self.memory.empty(Pool::Memtable), Memtable::bytes_for(changes));
+        let mut overdraft = None;
         if !charge.try_grow(bytes) {
             // Waiting for other shards or for old snapshots to let go could take for ever. Instead each shard
             // may overdraw the pool by one commit.
             if !self.layers().memtables.is_empty() {
                 self.flush()?;
+            }
+            // With many shards that adds up, as when they all replay large commits. They then take turns.
+            if self.memory.used(Pool::Memtable) + bytes > OVERDRAWN_TIMES * self.memory.limit(Pool::Memtable)
+            {
+                overdraft = Some(LARGE_OVERDRAFT.lock());
             }
             charge.force_grow(bytes);
         }
@@ -255,6 +266,11 @@ impl ShardStore {
             state.applied = state.applied.max(commit);
         });
         drop(arranging);
+        if overdraft.is_some()
+            && let Err(error) = self.flush()
+        {
+            tracing::warn!(%error, "a commit stays in memory until the next flush");
+        }
         self.merge_memtables();
         Ok(())
     }

@@ -108,3 +108,39 @@ fn the_longest_term_that_a_large_node_takes_is_restored_into_the_smallest() {
     let lengths = small.select(1, "SELECT (STRLEN(?o) AS ?n) { ?s ?p ?o }");
     assert_eq!(lengths.concat(), [TERM_BYTES_MAX.to_string(), TERM_BYTES_MAX.to_string()]);
 }
+
+#[test]
+fn a_node_that_returns_with_too_little_memory_for_a_commit_stops_and_says_so() {
+    let builder = Cluster::builder().nodes(4).flag("--shards=2").memory("2GiB");
+    let cluster = builder.set("voters_max", "3").start();
+    let node = cluster.status().iter().find(|node| !node.voter).unwrap().id;
+    cluster.kill(node);
+    let text = "x".repeat(2_000_000);
+    let literals = pieces(12, |n| format!("<urn:s> <urn:p> '{n}{text}' ."));
+    cluster.update(1, &format!("INSERT DATA {{ {literals} }}")).ok();
+
+    let mut smaller = hexad_tests::hexad();
+    smaller.args([
+        "node",
+        "--memory=128MiB",
+        &format!("--id={node}"),
+        &format!("--owner={}", std::process::id()),
+    ]);
+    smaller.arg("--config").arg(cluster.dir().join("cluster.toml")).arg("--dir").arg(cluster.data_dir(node));
+    let mut process = smaller.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    wait_until("the node has stopped", || process.try_wait().unwrap().is_some());
+    let complaint = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("too large for its memory"), "{complaint}");
+
+    cluster.up();
+    assert_eq!(cluster.select(node, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["12"]]);
+}
+
+/// The second operation reads an overlay, which lists the clears of the first for every shard.
+#[test]
+fn drops_count_once_for_each_shard_in_the_overlay_of_an_update() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=256").memory("256MiB").start();
+    let update = drops(30_000) + "INSERT { ?s <urn:q> 1 } WHERE { GRAPH ?g { ?s ?p ?o } }";
+    assert_eq!(cluster.update(1, &update).status, 422);
+    assert!(cluster.peak_mib(1) < 256, "{} MiB", cluster.peak_mib(1));
+}

@@ -1,7 +1,11 @@
 //! Requests that multiply something after its memory was reserved. None may take a node beyond its budget.
 
+mod answers;
 mod commits;
+mod datasets;
+mod large_nodes;
 mod nesting;
+mod stages;
 
 use hexad_tests::Cluster;
 
@@ -13,6 +17,14 @@ fn small_node() -> Cluster {
 #[track_caller]
 fn assert_within_budget(cluster: &Cluster, node: u32) {
     assert!(cluster.peak_mib(node) < 128, "node {node} took {} MiB", cluster.peak_mib(node));
+}
+
+/// Loads N-Triples or Turtle.
+fn load(cluster: &Cluster, text: &str) {
+    let file = cluster.dir().join("input.ttl");
+    std::fs::write(&file, text).unwrap();
+    let output = cluster.hexad(&["load", file.to_str().unwrap()]);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 /// The pieces for the numbers below `count`, each followed by a space.

@@ -1,12 +1,21 @@
 //! Keeps track of which nodes hold something for an attempt, and tells them when it is over.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hexad_model::NodeId;
+use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::protocol::{ENTRY, Header, RelationId, RunCell, ShardIndex};
+use crate::protocol::{ENTRY, Free, Header, Part, RunCell, ShardIndex};
 use crate::worker::Engine;
+
+/// Nodes are told to free what is no longer needed once this many stages have left some. Most queries end sooner, and
+/// so send no such message.
+const STAGES_PER_FREE: usize = 16;
+
+/// The parts of the relations that the coordinator has dropped since the last stage began.
+pub(super) type Dropped = Arc<Mutex<Vec<Part>>>;
 
 /// Ends the attempt when it is dropped. A node that it misses finds out by itself, a second or two later.
 pub(super) struct Ending {
@@ -16,15 +25,56 @@ pub(super) struct Ending {
     /// Of the nodes with state that outlives a task.
     pub epochs: FxHashMap<NodeId, u64>,
     /// The parts of relations that shards still hold.
-    pub unread: FxHashSet<(RelationId, ShardIndex)>,
+    pub unread: FxHashSet<Part>,
+    pub dropped: Dropped,
+    /// What shards still hold, and nothing will read.
+    pub unneeded: Vec<Part>,
+    /// How many stages have begun since the first of those became so.
+    stages_with_unneeded: usize,
     /// The shards of the stage that is under way.
     pub running: Vec<ShardIndex>,
 }
 
 impl Ending {
     pub fn new(engine: Arc<Engine>, header: Arc<Header>) -> Self {
-        let (epochs, unread, running) = Default::default();
-        Self { engine, header, is_complete: false, epochs, unread, running }
+        let (epochs, unread, dropped, unneeded, running) = Default::default();
+        Self {
+            engine,
+            header,
+            is_complete: false,
+            epochs,
+            unread,
+            dropped,
+            unneeded,
+            stages_with_unneeded: 0,
+            running,
+        }
+    }
+
+    /// A shard frees a relation as its last reader reads it. But a reader is not known to be the last while a copy of its
+    /// fragment is kept, as for the arms of a `UNION`, and some relations are never read.
+    ///
+    /// This must be called between stages: a stage drops the relations that it reads before its tasks have run.
+    pub fn free_unneeded(&mut self) {
+        let dropped = std::mem::take(&mut *self.dropped.lock());
+        self.unneeded.extend(dropped.into_iter().filter(|part| self.unread.remove(part)));
+        self.stages_with_unneeded += usize::from(!self.unneeded.is_empty());
+        if self.stages_with_unneeded < STAGES_PER_FREE {
+            return;
+        }
+        self.stages_with_unneeded = 0;
+        let mut by_node = BTreeMap::<NodeId, Vec<Part>>::new();
+        for part in self.unneeded.drain(..) {
+            by_node.entry(self.header.node(part.1)).or_default().push(part);
+        }
+        for (node, parts) in by_node {
+            let message = Free { attempt: self.header.id, parts };
+            if node == self.engine.env.node {
+                self.engine.free(&message);
+            } else {
+                self.engine.env.net.send(node, message);
+            }
+        }
     }
 
     /// Notes where `cell` will run, and which rows that frees.
@@ -43,7 +93,9 @@ impl Drop for Ending {
     fn drop(&mut self) {
         let (header, is_abandoned) = (&self.header, !self.is_complete);
         let mut holders = std::mem::take(&mut self.running);
-        holders.extend(self.unread.iter().map(|&(_, shard)| shard).filter(|&shard| shard != ENTRY));
+        holders.extend(
+            self.unread.iter().chain(&self.unneeded).map(|&(_, shard)| shard).filter(|&shard| shard != ENTRY),
+        );
         if is_abandoned || !self.epochs.is_empty() {
             // Rows from a stage that broke off have not been reported, but most of them are at shuffle relays.
             holders.extend((0..header.routes.len() as ShardIndex).filter(|&shard| {

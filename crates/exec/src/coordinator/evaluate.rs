@@ -249,7 +249,9 @@ impl Coordinator<'_> {
         inner: &Plan,
         required: &RequiredProperties,
     ) -> Result<Fragment> {
-        let mut graphs = self.list_graphs().await?;
+        let (mut graphs, mut grant) = (self.list_graphs().await?, self.context.grant());
+        // Each `GRAPH` that is nested in this one holds a list too.
+        grant.reserve_required(graphs.capacity() * size_of::<Id>(), "visiting each named graph")?;
         if let Slot::Const(constant) = name {
             graphs.retain(|graph| *graph == self.constants[constant]);
         }
@@ -276,8 +278,8 @@ impl Coordinator<'_> {
     }
 
     async fn list_graphs(&mut self) -> Result<Vec<Id>> {
-        if let Graphs::Among(graphs) = &self.named_graphs {
-            return Ok(graphs.clone());
+        if self.named_graphs == Graphs::ListedNamed {
+            return Ok(self.context.header.dataset.named.clone());
         }
         let var = self.fresh_var();
         let sources = (0..self.shards() as ShardIndex).map(|shard| (shard, Source::Graphs(var))).collect();

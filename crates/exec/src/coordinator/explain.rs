@@ -13,21 +13,59 @@ use super::{AnswerSink, Coordinator, Fragment};
 use crate::operator::{JoinKind, Op, Place};
 use crate::protocol::{ENTRY, Route, Usage};
 
+/// The number of stages follows the data. Those after this many, or after this much text, are only added up.
+const LISTED_STAGES_MAX: usize = 1_000;
+const LISTED_BYTES_MAX: usize = 2 << 20;
+/// A stage's steps are listed up to this much text, and a name in them up to this many characters.
+const STEPS_BYTES_MAX: usize = 64 << 10;
+const NAME_CHARS_MAX: usize = 256;
+/// The memory for an object of the explanation and for a string in it, besides their text.
+const OBJECT_BYTES: usize = 1 << 10;
+const STRING_BYTES: usize = 64;
+
+/// What one stage did, or several together.
+#[derive(Default)]
+pub(super) struct Stage {
+    pub steps: Vec<String>,
+    pub tasks: usize,
+    pub estimated_rows: f64,
+    pub rows: u64,
+    pub took: Duration,
+}
+
+impl Stage {
+    fn describe(&self, messages: u64, bytes: u64) -> Value {
+        json!({
+            "steps": self.steps,
+            "tasks": self.tasks,
+            "estimated_rows": self.estimated_rows.round(),
+            "actual_rows": self.rows,
+            "time_ms": milliseconds(self.took),
+            "messages": messages,
+            "bytes_shipped": bytes,
+        })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Trace {
     stages: Vec<Value>,
+    listed_bytes: usize,
+    /// The stages that are not listed, and their number.
+    unlisted: Stage,
+    unlisted_count: u64,
     messages: u64,
     rows_shipped: u64,
     spilled_bytes: u64,
     bytes_in: FxHashMap<NodeId, u64>,
-    /// The totals when the last stage ended.
+    /// The totals when the last listed stage ended.
     messages_before: u64,
     bytes_before: u64,
 }
 
 impl Trace {
     pub fn add_usage(&mut self, usage: &Usage) {
-        self.messages += usage.traffic.len() as u64;
+        self.messages += usage.traffic.iter().map(|transfer| transfer.messages).sum::<u64>();
         self.rows_shipped += usage.rows_shipped;
         self.spilled_bytes += usage.spilled_bytes;
         usage
@@ -36,25 +74,41 @@ impl Trace {
             .for_each(|transfer| *self.bytes_in.entry(transfer.to).or_default() += transfer.bytes);
     }
 
-    pub fn add_stage(
-        &mut self,
-        steps: Vec<String>,
-        tasks: usize,
-        estimated_rows: f64,
-        rows: u64,
-        took: Duration,
-    ) {
-        let bytes = self.bytes_in.values().sum::<u64>();
-        self.stages.push(json!({
-            "steps": steps,
-            "tasks": tasks,
-            "estimated_rows": estimated_rows.round(),
-            "actual_rows": rows,
-            "time_ms": milliseconds(took),
-            "messages": self.messages - std::mem::replace(&mut self.messages_before, self.messages),
-            "bytes_shipped": bytes - std::mem::replace(&mut self.bytes_before, bytes),
-        }));
+    fn is_full(&self) -> bool {
+        self.stages.len() >= LISTED_STAGES_MAX || self.listed_bytes >= LISTED_BYTES_MAX
     }
+
+    fn add_stage(&mut self, stage: Stage) {
+        if !self.is_full() {
+            return self.list(&stage);
+        }
+        self.unlisted_count += 1;
+        self.unlisted.tasks += stage.tasks;
+        self.unlisted.estimated_rows += stage.estimated_rows;
+        self.unlisted.rows += stage.rows;
+        self.unlisted.took += stage.took;
+    }
+
+    fn list(&mut self, stage: &Stage) {
+        let bytes = self.bytes_in.values().sum::<u64>();
+        self.listed_bytes +=
+            OBJECT_BYTES + stage.steps.iter().map(|step| STRING_BYTES + step.len()).sum::<usize>();
+        self.stages.push(stage.describe(self.messages - self.messages_before, bytes - self.bytes_before));
+        (self.messages_before, self.bytes_before) = (self.messages, bytes);
+    }
+
+    /// The listed stages, and one for all the others.
+    fn take_stages(&mut self) -> Vec<Value> {
+        if self.unlisted_count > 0 {
+            let steps = vec![format!("{} more stages, added up", self.unlisted_count)];
+            self.list(&Stage { steps, ..self.unlisted });
+        }
+        std::mem::take(&mut self.stages)
+    }
+}
+
+fn shortened(name: String) -> String {
+    name.char_indices().nth(NAME_CHARS_MAX).map(|(end, _)| format!("{}…", &name[..end])).unwrap_or(name)
 }
 
 fn milliseconds(duration: Duration) -> f64 {
@@ -65,13 +119,16 @@ impl Coordinator<'_> {
     /// The plan, and the order in which each group would be joined if every estimate came true.
     pub(super) async fn explain(&mut self) -> Result<Value> {
         let (plan, groups) = self.program.describe();
-        let mut joins = Vec::new();
+        let (mut joins, mut grant) = (Vec::new(), self.context.grant());
+        let steps: usize = groups.iter().map(|group| 1 + group.triples.len() + group.members.len()).sum();
+        grant.reserve_required(steps * OBJECT_BYTES, "its explanation")?;
         for group in groups {
             joins.push(self.expected_steps(group).await?);
         }
-        Ok(
-            json!({ "commit": self.context.header.commit, "shards": self.shards(), "plan": plan, "joins": joins }),
-        )
+        // The macro would copy them.
+        let mut explanation = json!({ "commit": self.context.header.commit, "shards": self.shards() });
+        (explanation["plan"], explanation["joins"]) = (plan, joins.into());
+        Ok(explanation)
     }
 
     async fn expected_steps(&mut self, group: &Group) -> Result<Value> {
@@ -101,14 +158,25 @@ impl Coordinator<'_> {
         Ok(steps.into())
     }
 
+    /// The steps of a stage that is about to run, unless the trace has no place for them.
+    pub(super) fn steps_to_list(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
+        if self.trace.is_full() { Vec::new() } else { self.describe_steps(fragment, route) }
+    }
+
+    pub(super) fn trace_stage(&mut self, stage: Stage) -> Result<()> {
+        self.trace.add_stage(stage);
+        self.explanation.reserve_required(self.trace.listed_bytes, "its explanation")
+    }
+
     pub(super) async fn analyze(&mut self, sink: &mut impl AnswerSink) -> Result<Value> {
         let started_at = Instant::now();
         self.answer(sink).await?;
         self.absorb_own_usage()?;
         // Explaining may take stages of its own, to sample a cycle.
-        let (took, trace) = (started_at.elapsed(), std::mem::take(&mut self.trace));
+        let (took, mut trace) = (started_at.elapsed(), std::mem::take(&mut self.trace));
+        let _listed = std::mem::replace(&mut self.explanation, self.context.grant());
         let (mut explanation, me) = (self.explain().await?, self.context.engine.env.node);
-        explanation["stages"] = trace.stages.clone().into();
+        explanation["stages"] = trace.take_stages().into();
         explanation["time_ms"] = milliseconds(took).into();
         explanation["totals"] = json!({
             "nodes_touched": 1 + trace.bytes_in.keys().filter(|node| **node != me).count(),
@@ -122,10 +190,19 @@ impl Coordinator<'_> {
         Ok(explanation)
     }
 
-    pub(super) fn describe_steps(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
-        let branches =
-            fragment.branches.iter().map(|branch| branch.ops.iter().map(|op| self.op_text(op)).collect());
-        let mut steps = branches.collect::<Vec<Vec<String>>>().join(&"and also".to_owned());
+    fn describe_steps(&self, fragment: &Fragment, route: &Route) -> Vec<String> {
+        let branches = fragment.branches.iter().flat_map(|branch| {
+            std::iter::once("and also".to_owned()).chain(branch.ops.iter().map(|op| self.op_text(op)))
+        });
+        let (mut steps, mut bytes) = (Vec::new(), 0);
+        for step in branches.skip(1) {
+            bytes += STRING_BYTES + step.len();
+            if bytes > STEPS_BYTES_MAX {
+                steps.push("and more".into());
+                break;
+            }
+            steps.push(step);
+        }
         steps.push(match route {
             Route::Stay => "keep".into(),
             Route::Home { var, .. } => format!("send to the shard of {}", self.vars_text(&[*var])),
@@ -140,14 +217,14 @@ impl Coordinator<'_> {
     }
 
     fn vars_text(&self, vars: &[Var]) -> String {
-        vars.iter().map(|&var| self.program.var_text(var)).collect::<Vec<_>>().join(" ")
+        vars.iter().map(|&var| shortened(self.program.var_text(var))).collect::<Vec<_>>().join(" ")
     }
 
     fn op_text(&self, op: &Op) -> String {
         let place_text = |place: Place| match place {
-            Place::Bound(var) | Place::Free(var) => self.program.var_text(var),
+            Place::Bound(var) | Place::Free(var) => shortened(self.program.var_text(var)),
             Place::Const(id) => match self.constants.iter().position(|constant| *constant == id) {
-                Some(constant) => self.program.constant_text(constant),
+                Some(constant) => shortened(self.program.constant_text(constant)),
                 None => format!("{id:?}"),
             },
         };

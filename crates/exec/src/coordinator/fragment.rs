@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hexad_model::Order;
+use hexad_model::{Error, Order, Result};
 use hexad_plan::order::Site;
 use hexad_plan::{Var, VarSet};
 use hexad_sparql::Expr;
 
+use super::ending::Dropped;
 use crate::budget::Grant;
 use crate::operator::{Fold, Op, Operand, Place, Reduce};
 use crate::protocol::{Due, RelationId, Route, ShardIndex, Source};
@@ -72,7 +73,15 @@ pub(super) struct Relation {
     pub held_id: RelationId,
     /// The few rows that came here, by the shuffle relay of their cell.
     pub returned: BTreeMap<ShardIndex, Batch>,
+    pub dropped: Dropped,
     pub _grant: Grant,
+}
+
+impl Drop for Relation {
+    fn drop(&mut self) {
+        let own = self.parts.keys().map(|&shard| (self.id, shard));
+        self.dropped.lock().extend(own.chain(self.held.keys().map(|&shard| (self.held_id, shard))));
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -161,6 +170,16 @@ impl Fragment {
 
     pub fn is_long(&self) -> bool {
         self.branches.iter().any(|branch| branch.ops.len() > PIPELINE_OPS_MAX)
+    }
+
+    /// The rows of a `VALUES` travel with their task, in one message.
+    pub fn check_fits_in_messages(&self) -> Result<()> {
+        let is_too_large =
+            |branch: &Branch| matches!(&branch.start, Start::Unplaced(rows) if !rows.is_decodable());
+        if self.branches.iter().any(is_too_large) {
+            return Err(Error::OverBudget("a VALUES has too many cells to be sent to a shard".into()));
+        }
+        Ok(())
     }
 
     pub fn has_work(&self) -> bool {

@@ -51,7 +51,7 @@ use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
 use crate::budget::Grant;
 use crate::cells::Cells;
-use crate::operator::{Graphs, Operand};
+use crate::operator::{Dataset, Graphs, Operand};
 use crate::protocol::{ENTRY, Header, OverlaySlice, RelationId, ShardIndex, Stall};
 use crate::worker::{Context, Engine, SharedOverlay};
 
@@ -152,6 +152,7 @@ impl Engine {
                 seed: 0,
             },
             analyze: attempt.explain == Explain::Analyze,
+            dataset: Dataset::default(),
         });
         let ending = Ending::new(self.clone(), header.clone());
         let ids_per_row = 4 * (attempt.program.select.columns.len() + 1);
@@ -212,6 +213,8 @@ struct Coordinator<'a> {
     truncated: bool,
     ending: Ending,
     trace: Trace,
+    /// The memory for `trace`.
+    explanation: Grant,
     /// How deep evaluation has recursed.
     nesting: usize,
     /// The most stack that it has used, once that is more than a thread keeps anyway, and the memory for it.
@@ -240,6 +243,7 @@ impl<'a> Coordinator<'a> {
                 as ShardIndex,
             deep_stack_bytes,
             deep_stack: context.grant(),
+            explanation: context.grant(),
             context,
             program: attempt.program,
             layout,
@@ -260,16 +264,24 @@ impl<'a> Coordinator<'a> {
 
     /// Sets the graphs that the query reads, once its constants are known.
     fn choose_graphs(&mut self, union_default_graph: bool) {
-        let among = |graphs: &Vec<usize>| {
-            let mut ids: Vec<Id> = graphs.iter().map(|&graph| self.constants[graph]).collect();
+        let ids = |graphs: &Option<Vec<usize>>| {
+            let mut ids: Vec<Id> = graphs.iter().flatten().map(|&graph| self.constants[graph]).collect();
             ids.sort_unstable();
             ids.dedup();
-            Graphs::Among(ids)
+            ids
         };
-        let own_default =
-            if union_default_graph { Graphs::All } else { Graphs::Among(vec![Id::DEFAULT_GRAPH]) };
-        self.default_graphs = self.program.dataset.default.as_ref().map_or(own_default, among);
-        self.named_graphs = self.program.dataset.named.as_ref().map_or(Graphs::Named, among);
+        let given = &self.program.dataset;
+        let dataset = Dataset { default: ids(&given.default), named: ids(&given.named) };
+        self.default_graphs = match (&given.default, &dataset.default[..]) {
+            (None, _) if union_default_graph => Graphs::All,
+            (None, _) => Graphs::Only(Some(Id::DEFAULT_GRAPH)),
+            (Some(_), few @ ([] | [_])) => Graphs::Only(few.first().copied()),
+            (Some(_), _) => Graphs::ListedDefault,
+        };
+        self.named_graphs = if given.named.is_some() { Graphs::ListedNamed } else { Graphs::Named };
+        if dataset.size_bytes() > 0 {
+            self.context.header = Arc::new(Header { dataset, ..Header::clone(&self.context.header) });
+        }
     }
 
     fn shards(&self) -> usize {

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use hexad_model::{Error, Result};
 use tokio::time::Instant;
 
+use super::explain::Stage;
 use super::fragment::{Branch, Relation, Start};
 use super::{Coordinator, Fragment, Location};
 use crate::budget::Growth;
@@ -42,15 +43,18 @@ impl Coordinator<'_> {
         if fragment.is_empty() {
             return Ok(fragment);
         }
+        fragment.check_fits_in_messages()?;
+        self.ending.free_unneeded();
         let started_at = Instant::now();
-        let steps = self.context.header.analyze.then(|| self.describe_steps(&fragment, &route));
+        let steps = self.context.header.analyze.then(|| self.steps_to_list(&fragment, &route));
         let was_combined =
             matches!(fragment.branches[0].ops.last(), Some(Op::Reduce(_))) && route != Route::Stay;
         let (output, cells) = self.divide(std::mem::take(&mut fragment.branches), &route);
         let task_count = cells.iter().map(|cell| cell.tasks.len()).sum();
         let tally = self.run_cells(cells, &output).await?;
         if let Some(steps) = steps {
-            self.trace.add_stage(steps, task_count, fragment.rows, tally.rows, started_at.elapsed());
+            let (estimated_rows, took) = (fragment.rows, started_at.elapsed());
+            self.trace_stage(Stage { steps, tasks: task_count, estimated_rows, rows: tally.rows, took })?;
         }
 
         if tally.parts.is_empty() {
@@ -84,6 +88,7 @@ impl Coordinator<'_> {
             held: tally.held,
             held_id: output.held,
             returned,
+            dropped: self.ending.dropped.clone(),
             _grant: grant,
         }));
         let may_repeat = fragment.may_repeat || (was_combined && tally.senders > 1);

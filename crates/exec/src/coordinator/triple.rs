@@ -149,16 +149,15 @@ impl Coordinator<'_> {
             (Side::Object, [true, false, _]) => Order::Osp,
             (Side::Object, _) => Order::Ops,
         };
-        let named = |id: Id| {
-            Graphs::Among(Some(id).filter(|id| self.named_graphs.contains(*id)).into_iter().collect())
-        };
+        let named_graphs = self.named_graphs.within(&self.context.header.dataset);
+        let named = |id: Id| Graphs::Only(named_graphs.contains(id).then_some(id));
         let (graphs, graph) = match triple.graph {
-            Graph::Default => (self.default_graphs.clone(), None),
+            Graph::Default => (self.default_graphs, None),
             Graph::Current => (named(self.current_graph), None),
             Graph::Named(Slot::Const(constant)) => (named(self.constants[constant]), None),
-            Graph::Named(slot) => (self.named_graphs.clone(), Some(self.place_of(slot, bound))),
+            Graph::Named(slot) => (self.named_graphs, Some(self.place_of(slot, bound))),
         };
-        let merged = graph.is_none() && !matches!(&graphs, Graphs::Among(graphs) if graphs.len() <= 1);
+        let merged = graph.is_none() && !matches!(graphs, Graphs::Only(_));
         // A subject has few triples, and so has an object that is not a hub.
         let is_open = |place: Place| matches!(place, Place::Free(_));
         let may_be_long = is_open(places[0])

@@ -13,8 +13,8 @@ use hexad_plan::Var;
 use hexad_store::{Estimate, Matches, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use super::Rows;
 use super::sift::Semijoin;
+use super::{GraphSet, Graphs, Rows};
 use crate::rows::{Batch, add, multiply, sorted_rows};
 use crate::worker::Context;
 
@@ -45,30 +45,6 @@ pub(crate) enum Place {
     Const(Id),
     Bound(Var),
     Free(Var),
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Graphs {
-    All,
-    Named,
-    /// Sorted.
-    Among(Vec<Id>),
-}
-
-impl Graphs {
-    #[inline]
-    pub fn contains(&self, graph: Id) -> bool {
-        match self {
-            Self::All => true,
-            Self::Named => graph != Id::DEFAULT_GRAPH,
-            Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
-        }
-    }
-
-    pub(super) fn contains_all(&self, graphs: &[Id]) -> bool {
-        let Some(&first) = graphs.first() else { return true };
-        self.contains(first) && graphs.iter().fold(true, |same, graph| same & (*graph == first))
-    }
 }
 
 impl Match {
@@ -176,7 +152,7 @@ pub(super) fn join_index<'a>(
                 if let Some(range) = range.as_mut().filter(|_| was_full) {
                     range.note_read(context, pattern, quads)?;
                 }
-                discard_misfits(&mut matches, pattern, &mut previous);
+                discard_misfits(&mut matches, pattern, pattern.graphs.within(&context.header.dataset), &mut previous);
                 if matches.len() < quads {
                     context.note_uneven();
                 }
@@ -404,9 +380,14 @@ fn merge_runs(matches: &mut Matches, pattern: &Match) {
 
 /// Removes entries of other graphs, repeats of a triple in a merged graph, and entries in which a variable
 /// that occurs twice has two values. `previous` carries the last triple from one call to the next.
-fn discard_misfits(matches: &mut Matches, pattern: &Match, previous: &mut Option<(u32, [Id; 3])>) {
+fn discard_misfits(
+    matches: &mut Matches,
+    pattern: &Match,
+    graphs: GraphSet<'_>,
+    previous: &mut Option<(u32, [Id; 3])>,
+) {
     let repeats = pattern.repeats();
-    if repeats.is_empty() && !pattern.merged && pattern.graphs.contains_all(&matches.columns[3]) {
+    if repeats.is_empty() && !pattern.merged && graphs.contains_all(&matches.columns[3]) {
         return;
     }
     let (filled, mut kept) = (pattern.prefix_len()..4, 0);
@@ -414,7 +395,7 @@ fn discard_misfits(matches: &mut Matches, pattern: &Match, previous: &mut Option
         let id = |column: usize| {
             if filled.contains(&column) { matches.columns[column][entry] } else { Id::UNBOUND }
         };
-        if !pattern.graphs.contains(id(3)) || repeats.iter().any(|&(a, b)| id(a) != id(b)) {
+        if !graphs.contains(id(3)) || repeats.iter().any(|&(a, b)| id(a) != id(b)) {
             continue;
         }
         let triple = Some((matches.key[entry], [id(0), id(1), id(2)]));

@@ -1,5 +1,6 @@
 //! The steps of a task. Each turns a stream of batches into another, and holds a bounded number of rows.
 
+mod dataset;
 mod formula;
 mod graph;
 mod join;
@@ -23,12 +24,13 @@ use hexad_runtime::stack;
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::dataset::{Dataset, GraphSet, Graphs};
 pub(crate) use self::graph::{
     CHOICES_MAX, Choice, Degree, End, GraphOp, GraphState, Intersect, Load, Loaded, Purpose, Reach, id_of,
     number_of, read_visited,
 };
 pub(crate) use self::join::{Join, JoinKind};
-pub(crate) use self::matching::{Graphs, Match, Place, estimate};
+pub(crate) use self::matching::{Match, Place, estimate};
 pub(crate) use self::rank::Ranking;
 pub(crate) use self::reduce::{Fold, Function, Reduce};
 pub(crate) use self::service::Call;

@@ -6,7 +6,8 @@
 use hexad_model::{Id, Result};
 use hexad_store::Matches;
 
-use super::matching::{Graphs, Match, Place};
+use super::GraphSet;
+use super::matching::{Match, Place};
 use crate::budget::Grant;
 use crate::rows::{Batch, Bitmap, Extent};
 use crate::worker::Context;
@@ -34,7 +35,8 @@ impl Semijoin {
         else {
             return Ok(None);
         };
-        let is_one_graph = matches!(&pattern.graphs, Graphs::Among(graphs) if graphs.len() == 1);
+        let wanted = pattern.graphs.within(&context.header.dataset);
+        let is_one_graph = matches!(wanted, GraphSet::Among([_]));
         let is_large = batch.len as f64 >= context.engine.tuned(ROWS_MIN);
         if !(is_large || self.0.is_some()) || !(is_one_graph || pattern.merged) {
             return Ok(None);
@@ -62,14 +64,14 @@ impl Semijoin {
             let mut scan = context.snapshot().scan_range(pattern.order, &prefix, range);
             while scan.next(&mut matches, READ_ROWS)? {
                 let [_, _, found, graphs] = &matches.columns;
-                if pattern.graphs.contains_all(graphs) {
+                if wanted.contains_all(graphs) {
                     bitmap.extend(found.iter().copied());
                 } else {
                     bitmap.extend(
                         found
                             .iter()
                             .zip(graphs)
-                            .filter(|(_, graph)| pattern.graphs.contains(**graph))
+                            .filter(|(_, graph)| wanted.contains(**graph))
                             .map(|(id, _)| *id),
                     );
                 }

@@ -153,6 +153,33 @@ impl Batch {
         })
     }
 
+    /// Ranges of its rows that take up to `bytes_max` each, or are a single row.
+    pub fn ranges_within(&self, bytes_max: usize) -> Vec<Range<usize>> {
+        if self.size_bytes() <= bytes_max {
+            return std::iter::once(0..self.len).collect();
+        }
+        let ids_bytes = (self.columns.len() + 1) * size_of::<Id>();
+        let (mut ranges, mut start, mut bytes) = (Vec::new(), 0, 0);
+        for row in 0..self.len {
+            let row_bytes = ids_bytes + self.note(row).len();
+            if row > start && bytes + row_bytes > bytes_max {
+                ranges.push(start..row);
+                (start, bytes) = (row, 0);
+            }
+            bytes += row_bytes;
+        }
+        ranges.push(start..self.len);
+        ranges
+    }
+
+    /// Pieces of up to `bytes_max` each, or of a single row.
+    pub fn pieces_within(mut self, bytes_max: usize) -> impl Iterator<Item = Self> {
+        let (ranges, len) = (self.ranges_within(bytes_max), self.len);
+        ranges
+            .into_iter()
+            .map(move |rows| if rows.len() == len { std::mem::take(&mut self) } else { self.slice(rows) })
+    }
+
     /// Each row as often as it occurs, in pieces of at most `rows` rows.
     pub fn expand(mut self, rows: usize) -> Box<dyn Iterator<Item = Self> + Send> {
         let Some(mut weights) = self.weights.take() else { return Box::new(self.chunks(rows)) };

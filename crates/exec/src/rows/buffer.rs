@@ -51,7 +51,13 @@ impl Buffer {
             Some(spill) => spill,
             None => self.spill.insert(SpillFile::create(&self.share)?),
         };
-        spill.write(batch)?;
+        for rows in batch.ranges_within(Batch::ENCODED_BYTES_MAX) {
+            if rows.len() == batch.len {
+                spill.write(batch)?
+            } else {
+                spill.write(&batch.slice(rows))?
+            };
+        }
         (self.rows, self.bytes) = (self.rows + batch.len, self.bytes + batch.size_bytes());
         Ok(())
     }

@@ -11,8 +11,19 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Batch, Notes};
 
-/// No batch is anywhere near this, and a decoder must not allocate on a stranger's word.
+/// A decoder must not allocate on a stranger's word.
 const CELLS_MAX: usize = 1 << 24;
+
+impl Batch {
+    /// A larger batch is cut before it is sent or spilled. Its size follows the memory of the node that made it, and
+    /// may be too much for a message, for the decoder, or for the node that gets it.
+    pub const ENCODED_BYTES_MAX: usize = 4 << 20;
+
+    /// Whether the decoder would take it whole.
+    pub fn is_decodable(&self) -> bool {
+        self.len * (self.columns.len() + 1) <= CELLS_MAX
+    }
+}
 
 /// A wider value might not lie within the eight bytes from its first, so it takes all 64 bits.
 const SHIFTED_BITS_MAX: u32 = 56;

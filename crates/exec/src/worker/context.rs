@@ -71,6 +71,7 @@ pub(crate) struct Context {
     pub top_threshold: Arc<Mutex<Option<i128>>>,
     inputs: Mutex<FxHashMap<RelationId, Arc<Buffer>>>,
     working: Mutex<Working>,
+    _header: Grant,
 }
 
 struct Working {
@@ -103,7 +104,13 @@ impl Context {
         }
         let mut grant = state.share.grant();
         grant.reserve_required(row_bytes * batch_rows, "a task")?;
+        // A header that came over the network is this task's own copy.
+        let mut header_grant = state.share.grant();
+        if Arc::strong_count(&header) == 1 {
+            header_grant.reserve_required(header.dataset.size_bytes(), "the list of its graphs")?;
+        }
         Ok(Self {
+            _header: header_grant,
             usage: Mutex::default(),
             router: Router::new(&header.routes),
             snapshot: None,
@@ -291,7 +298,7 @@ impl Context {
     pub(super) fn measure(&self, to: NodeId, message: &impl Serialize) {
         if self.header.analyze {
             let bytes = postcard::experimental::serialized_size(message).unwrap_or(0) as u64;
-            self.usage.lock().traffic.push(Transfer { to, bytes });
+            self.usage.lock().add_transfer(Transfer { to, messages: 1, bytes });
         }
     }
 

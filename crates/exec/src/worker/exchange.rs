@@ -52,8 +52,12 @@ impl<'a> Exchange<'a> {
             self.pending.append(batch);
         }
         if self.is_full(self.pending.len, self.pending.size_bytes()) {
-            self.send_directly().await?;
-            self.flush().await?;
+            // One after another, so that they arrive in their order.
+            for piece in std::mem::take(&mut self.pending).pieces_within(Batch::ENCODED_BYTES_MAX) {
+                self.pending = piece;
+                self.send_directly().await?;
+                self.flush().await?;
+            }
         }
         Ok(())
     }

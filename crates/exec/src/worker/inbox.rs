@@ -17,13 +17,14 @@ use tokio::time::{Instant, timeout};
 
 use super::Engine;
 use super::temporary::TemporaryTerms;
-use crate::budget::{Forecast, Growth, Share};
+use crate::budget::{Forecast, Grant, Growth, Share};
 use crate::operator::GraphState;
-use crate::protocol::{Due, Header, Input, Push, RelationId, ShardIndex, SliceId};
+use crate::protocol::{Due, Header, Input, Part, Push, RelationId, ShardIndex, SliceId};
 use crate::rows::Buffer;
 
-/// One shard's part of a relation.
-type Part = (RelationId, ShardIndex);
+/// What an inbox takes besides its rows, and what each batch adds to that.
+const INBOX_BYTES: usize = 1 << 10;
+const RECEIPT_BYTES: usize = 16;
 
 pub(crate) struct AttemptState {
     pub epoch: u64,
@@ -49,6 +50,7 @@ struct Inbox {
     /// The least [`Push::growth`] so far, which is that of the sender that is furthest on.
     growth: Growth,
     forecast: Forecast,
+    grant: Grant,
     /// Why a batch could not be kept. Its sender may not have waited to hear.
     failure: Option<Error>,
 }
@@ -105,9 +107,16 @@ impl AttemptState {
             buffer: Arc::new(Buffer::new(&self.share)),
             growth: Growth { times: u32::MAX, is_even: true },
             forecast: self.share.forecast(),
+            grant: self.share.grant(),
             failure: None,
         };
         self.inboxes.lock().entry((relation, shard)).or_insert_with(|| Arc::new(Mutex::new(new()))).clone()
+    }
+
+    pub fn free(&self, part: Part) {
+        // Dropped outside the lock, since that may remove a file.
+        let _inbox = self.inboxes.lock().remove(&part);
+        self.graphs.forget_visited(part);
     }
 
     pub fn accept(&self, push: Push) -> Result<()> {
@@ -119,8 +128,13 @@ impl AttemptState {
             let held_rows = (inbox.buffer.rows + push.batch.len) as u64;
             self.share.count_rows(0, held_rows.saturating_mul(inbox.growth.times.into()));
             inbox.failure = match Arc::get_mut(&mut inbox.buffer) {
-                Some(buffer) => buffer
-                    .push(push.batch)
+                Some(buffer) => inbox
+                    .grant
+                    .reserve_required(
+                        INBOX_BYTES + inbox.received.len() * RECEIPT_BYTES,
+                        "keeping rows between stages",
+                    )
+                    .and_then(|()| buffer.push(push.batch))
                     .and_then(|()| inbox.forecast.revise(buffer.spilled_bytes(), inbox.growth))
                     .err(),
                 None => Some(Error::Internal("a batch that nobody reported came after reading began".into())),

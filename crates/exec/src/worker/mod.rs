@@ -40,7 +40,7 @@ use crate::budget::{Budget, Limits, Share};
 use crate::coordinator::Caches;
 use crate::operator::Federation;
 use crate::protocol::{
-    AttemptId, Estimate, FetchSlice, FindTerms, Finish, Intern, IsRunning, Push, Report, ReportStall,
+    AttemptId, Estimate, FetchSlice, FindTerms, Finish, Free, Intern, IsRunning, Push, Report, ReportStall,
     RunCell, RunTask, Target, TermsOf,
 };
 
@@ -156,6 +156,10 @@ impl Engine {
             }
             Ok(())
         });
+        engine.serve(|engine, message: Free| async move {
+            engine.free(&message);
+            Ok(())
+        });
         env.tasks.spawn(engine.clone().sweep()).detach();
         Ok(engine)
     }
@@ -223,6 +227,14 @@ impl Engine {
         let state = Arc::new(AttemptState::new(self.env.random.u64(), attempts.share(id, &self.budget)));
         attempts.states.insert(id, state.clone());
         Ok(state)
+    }
+
+    pub(crate) fn free(self: &Arc<Self>, Free { attempt, parts }: &Free) {
+        let _tidy = Tidy { engine: self.clone(), attempt: *attempt };
+        let state = self.attempts.lock().states.get(attempt).cloned();
+        if let Some(state) = state {
+            parts.iter().for_each(|&part| state.free(part));
+        }
     }
 
     /// A failure that another replica would not have.

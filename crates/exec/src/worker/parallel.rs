@@ -151,7 +151,7 @@ fn run_in_order<'a>(
             // The task itself mostly waits, so its own core counts as well.
             while has_more && running.len() <= idle_cores(context) {
                 let mut queue = context.grant();
-                let has_room = queue.try_reserve_spillable(QUEUED_BATCHES * QUEUED_BATCH_ROWS * (width + 1) * size_of::<Id>());
+                let has_room = queue.try_reserve_spillable(QUEUED_BATCHES * queued_batch_bytes(width));
                 if !has_room && !running.is_empty() {
                     break;
                 }
@@ -170,6 +170,11 @@ fn run_in_order<'a>(
     })
 }
 
+/// The most that a batch in a slice's queue may take. Sort keys count towards it, as its ids do.
+fn queued_batch_bytes(width: usize) -> usize {
+    QUEUED_BATCH_ROWS * (width + 1) * size_of::<Id>()
+}
+
 /// Without room for a `queue`, the slice hands over one batch at a time.
 fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: bool) -> Result<Running> {
     let job = Arc::new(Job::for_call(task.job.priority()));
@@ -179,7 +184,9 @@ fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: boo
         let rows = operator::once(&context, slice.rows);
         let mut batches = operator::pipeline(&context, &slice.ops, rows, QUEUED_BATCH_ROWS);
         while let Some(batch) = batches.try_next().await? {
-            for piece in batch.chunks(QUEUED_BATCH_ROWS) {
+            for piece in
+                batch.chunks(QUEUED_BATCH_ROWS).flat_map(|rows| rows.pieces_within(queued_batch_bytes(width)))
+            {
                 if sender.send(piece).await.is_err() {
                     return Err(context.engine.cannot("the task was abandoned"));
                 }

@@ -15,6 +15,9 @@ use crate::rows::{Batch, sorted_rows};
 /// The least room that a term is given before the rows are fetched in smaller groups.
 const TERM_BYTES_EXPECTED: usize = 96;
 const FETCH_BYTES_MIN: usize = 32 << 10;
+/// The most text that is fetched, or sent to be numbered, at once. However much memory this node has, the text must fit
+/// in a message, and in a node that has less.
+const TEXT_BYTES_MAX: usize = 16 << 20;
 /// A shard is asked for about this many terms in one request. Its threads then share a large batch, and the
 /// text that each sorts stays in the processor's cache.
 const REQUEST_TERMS: f64 = 8_192.0;
@@ -60,7 +63,9 @@ impl Context {
         let term_bytes = TERM_BYTES_EXPECTED.max(*self.last_term_bytes.lock() * 3 / 2);
         let expected_bytes = (rows * vars.len() * term_bytes).max(FETCH_BYTES_MIN);
         let mut max_bytes = self.engine.tuned(expected_bytes as f64).ceil() as usize;
-        while max_bytes > FETCH_BYTES_MIN && !grant.try_reserve_spillable(2 * max_bytes) {
+        while max_bytes > FETCH_BYTES_MIN
+            && (max_bytes > TEXT_BYTES_MAX || !grant.try_reserve_spillable(2 * max_bytes))
+        {
             (rows, max_bytes) = (rows.div_ceil(2), max_bytes / 2);
         }
         loop {
@@ -72,7 +77,7 @@ impl Context {
             }
             if rows == 1 {
                 return self.terms_one_by_one(batch, &vars, start, grant).await;
-            } else if grant.try_reserve_spillable(8 * max_bytes) {
+            } else if 4 * max_bytes <= TEXT_BYTES_MAX && grant.try_reserve_spillable(8 * max_bytes) {
                 max_bytes *= 4;
             } else {
                 rows = rows.div_ceil(4);
@@ -163,6 +168,21 @@ impl Context {
 
     /// An id for each term, with a commit by which every replica knows it if it is a stored one.
     pub async fn intern(&self, terms: &[TermRef<'_>]) -> Result<Vec<(Id, Commit)>> {
+        let (mut found, mut rest) = (Vec::with_capacity(terms.len()), terms);
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fits = |term: &&TermRef<'_>| {
+                bytes += term.encoded().len();
+                bytes <= TEXT_BYTES_MAX
+            };
+            let now;
+            (now, rest) = rest.split_at(rest.iter().take_while(fits).count().max(1));
+            found.extend(self.intern_at_once(now).await?);
+        }
+        Ok(found)
+    }
+
+    async fn intern_at_once(&self, terms: &[TermRef<'_>]) -> Result<Vec<(Id, Commit)>> {
         let mut requests: BTreeMap<ShardIndex, (TermList, Vec<usize>)> = BTreeMap::new();
         let mut found = Vec::new();
         for &term in terms {

@@ -68,6 +68,9 @@ struct Input<'a> {
     contexts: Contexts<'a>,
     /// One for each source.
     counts: Vec<Counts>,
+    /// What is wrong with one of the statements that have too long a term, and how many there are. The load fails only
+    /// at the end of the input, so that it can say so.
+    too_long: Mutex<Option<(Error, u64)>>,
 }
 
 /// How many statements a source has given, and how many of its statements `--lenient` has left out.
@@ -119,7 +122,7 @@ pub(crate) fn parse(
         Document::new(source.format, source.base_iri.as_deref(), blank_nodes)
     };
     let documents = sources.iter().map(document).collect::<Result<_>>()?;
-    let (error, spare_buffers, large_allowance) = Default::default();
+    let (error, spare_buffers, large_allowance, too_long) = Default::default();
     let input = Input {
         sources,
         documents,
@@ -130,6 +133,7 @@ pub(crate) fn parse(
         spare_buffers,
         large_allowance,
         contexts,
+        too_long,
         counts: sources.iter().map(|_| Counts::default()).collect(),
     };
     let parsed = Mutex::new(Parsed::new(partitions));
@@ -155,6 +159,9 @@ pub(crate) fn parse(
             None => error,
         }),
         None => {
+            if let Some((error, count)) = input.too_long.into_inner() {
+                return Err(Error::Invalid(format!("{error} (statements with such a term: {count})")));
+            }
             for (source, counts) in sources.iter().zip(&input.counts) {
                 counts.check(settings).map_err(|error| naming(source, error))?;
             }
@@ -209,8 +216,12 @@ impl Sink for ChunkSink<'_, '_, '_> {
             )));
         }
         // An older version took longer terms. Its backups are limited only by the nodes' memory.
-        if self.input.settings.origin != Origin::Backup {
-            triple.into_iter().chain(graph.or(given)).try_for_each(TermParts::check_length)?;
+        if self.input.settings.origin != Origin::Backup
+            && let Err(error) =
+                triple.into_iter().chain(graph.or(given)).try_for_each(TermParts::check_length)
+        {
+            self.input.too_long.lock().get_or_insert_with(|| (naming(self.source, error), 0)).1 += 1;
+            return Ok(());
         }
         self.quad_count += 1;
         self.chunk.push(triple, graph.or(given))

@@ -46,6 +46,8 @@ struct Fetch {
     group: Option<ShardId>,
     /// The newest layout that the caller has.
     layout_version: Commit,
+    /// The largest slice that the caller can hold.
+    slice_bytes_max: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +55,8 @@ enum FetchReply {
     Batch(Batch),
     /// This source's entries begin later.
     Gone,
+    /// This commit was made while the caller had more memory.
+    TooLarge(Commit),
 }
 
 impl Message for Fetch {

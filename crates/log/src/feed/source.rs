@@ -21,10 +21,17 @@ pub(crate) fn serve(shared: &Arc<Shared>) {
     shared.env.net.handle(move |_, fetch: Fetch| {
         let (node, readers) = (node.clone(), readers.clone());
         async move {
-            match fetch.group {
-                Some(group) => relay::answer(&node, group, fetch).await,
-                None => answer(&node, &readers, fetch).await,
+            let bytes_max = fetch.slice_bytes_max;
+            let reply = match fetch.group {
+                Some(group) => relay::answer(&node, group, fetch).await?,
+                None => answer(&node, &readers, fetch).await?,
+            };
+            if let FetchReply::Batch(batch) = &reply
+                && let Some(slice) = batch.slices.iter().find(|slice| slice.event.len() > bytes_max)
+            {
+                return Ok(FetchReply::TooLarge(slice.commit));
             }
+            Ok(reply)
         }
     });
 }

@@ -84,10 +84,10 @@ impl Upstream {
     /// Asks each source at most once. `None` if none of them had anything to say.
     async fn race(&mut self, shared: &Arc<Shared>, after: Commit) -> Result<Option<Batch>, Trimmed> {
         let sources = self.sources(shared);
-        let (range, wait) = (self.range, self.is_current);
+        let (range, wait, slice_bytes_max) = (self.range, self.is_current, shared.limits.slice_bytes());
         let ask = |(rank, source): (usize, Source)| async move {
             let layout_version = shared.layouts.current().version;
-            let fetch = Fetch { range, after, wait, group: source.group, layout_version };
+            let fetch = Fetch { range, after, wait, group: source.group, layout_version, slice_bytes_max };
             (rank, shared.env.net.call(source.node, fetch).await)
         };
         let mut untried = sources.iter().copied().enumerate();
@@ -116,6 +116,15 @@ impl Upstream {
                     }
                 }
                 Some((rank, Ok(FetchReply::Gone))) => is_gone |= sources[rank].group.is_none(),
+                // Its replicas then ask a voter themselves.
+                Some((_, Ok(FetchReply::TooLarge(_)))) if self.is_relay => return Err(Trimmed),
+                Some((_, Ok(FetchReply::TooLarge(commit)))) => {
+                    shared.env.halt(hexad_model::Error::OverBudget(format!(
+                        "this node has yet to apply commit {commit}, which is too large for its memory. Start it with \
+                         the memory that it had before, and lower that once it has been ready for `flush_interval`"
+                    )));
+                    return std::future::pending().await;
+                }
                 Some((_, Err(_))) => {}
                 None => self.late = Some((Instant::now(), doublings + 1)),
             }
@@ -183,12 +192,12 @@ async fn lateness(shared: &Shared, after: Commit, may_wait: bool, patience: Dura
 
 /// Completes when `source` promptly says that it has every commit that this node knew of when it asked.
 async fn catches_up(shared: Arc<Shared>, source: Source, range: ShardId, patience: Duration) {
-    let mut gap = RECHECK_GAP_MIN;
+    let (mut gap, slice_bytes_max) = (RECHECK_GAP_MIN, shared.limits.slice_bytes());
     loop {
         sleep(shared.env.random.duration(gap / 2, gap)).await;
         let (after, asked_at) = (*shared.known_commit.borrow(), Instant::now());
         let layout_version = shared.layouts.current().version;
-        let fetch = Fetch { range, after, wait: false, group: source.group, layout_version };
+        let fetch = Fetch { range, after, wait: false, group: source.group, layout_version, slice_bytes_max };
         let reply = shared.env.net.call(source.node, fetch);
         if let Ok(FetchReply::Batch(batch)) = reply.await
             && batch.is_fresh

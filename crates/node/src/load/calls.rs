@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, Outcome, Record};
 use hexad_model::{Commit, Epoch, Error, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
+use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::Node;
 
 /// An answer with terms ends early once it has this much.
 const TERMS_REPLY_BYTES: usize = 512 << 10;
+/// A long term is held in its block, twice while it is read from there, and once more as the answer is encoded.
+const LONG_TERM_COPIES: usize = 4;
 const TERMS_STEP: usize = 64;
 const PAGE_QUADS: usize = 32 << 10;
 
@@ -225,19 +228,36 @@ impl Call for TermsOf {
     type Reply = TermList;
 
     async fn answer(self, node: &Node) -> Result<TermList> {
-        read(node, self.shard, self.at, move |snapshot| first_terms(&snapshot, &self.ids)).await
+        self.answer_holding(node, &mut None).await
     }
 }
 
-/// The terms of as many of the first `ids` as fit in a reply, and of one at least.
-pub(super) fn first_terms(snapshot: &Snapshot, ids: &[Id]) -> Result<TermList> {
+impl TermsOf {
+    /// As [`Call::answer`]. A long term is answered alone, and its `memory` is left for the caller to hold until the
+    /// answer is out of its hands.
+    pub async fn answer_holding(self, node: &Node, memory: &mut Option<Reservation>) -> Result<TermList> {
+        let Self { shard, at, ids } = self;
+        let first = ids.first().copied();
+        let short =
+            read(node, shard, at, move |snapshot| first_terms(&snapshot, &ids, TERMS_REPLY_BYTES)).await?;
+        let Some(long) = first.filter(|_| short.is_empty()) else { return Ok(short) };
+        let bytes = LONG_TERM_COPIES * staging::term_bytes_max(node.env());
+        *memory = Some(node.env().memory.reserve(Pool::Query, bytes).await?);
+        read(node, shard, at, move |snapshot| first_terms(&snapshot, &[long], usize::MAX)).await
+    }
+}
+
+/// The terms of as many of the first `ids` as fit in a reply. They end before one that has more than `term_bytes_max`.
+pub(super) fn first_terms(snapshot: &Snapshot, ids: &[Id], term_bytes_max: usize) -> Result<TermList> {
     let (mut terms, mut step) = (TermList::default(), TERMS_STEP);
     while terms.size_bytes() < TERMS_REPLY_BYTES
         && let Some(ids) = ids[terms.len()..].chunks(step).next()
     {
-        let max_bytes = if step == 1 { usize::MAX } else { TERMS_REPLY_BYTES };
-        if !snapshot.terms_within(ids, max_bytes, &mut terms)? {
-            step = step.div_ceil(8);
+        let max_bytes = if step == 1 { term_bytes_max } else { TERMS_REPLY_BYTES };
+        match (snapshot.terms_within(ids, max_bytes, &mut terms)?, step) {
+            (true, _) => {}
+            (false, 1) => break,
+            (false, _) => step = step.div_ceil(8),
         }
     }
     Ok(terms)

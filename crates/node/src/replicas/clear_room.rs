@@ -3,13 +3,12 @@
 use hexad_log::ClearRoom;
 use hexad_model::{Commit, Layout};
 use hexad_runtime::Pool;
+use hexad_store::CLEAR_BYTES_MAX;
 
 use crate::{Node, ReplicaState, ReplicaStatus};
 
 /// Clears may take one part in this many of the memory for memtables.
 const MEMORY_PARTS: usize = 2;
-/// The most that a shard holds for one clear, with its place in a hash table.
-const CLEAR_BYTES: usize = 32;
 
 impl Node {
     /// `replicas` must have been listed before this call, so that the clears of the commits they name are counted.
@@ -24,8 +23,8 @@ impl Node {
         let free_bytes = bytes_max.saturating_sub(memory.overhead_bytes(Pool::Memtable));
         let applied = following.filter(|it| it.state != ReplicaState::Copying).map(|it| it.applied);
         ClearRoom {
-            capacity: bytes_max / (shards * CLEAR_BYTES),
-            free: free_bytes / (shards * CLEAR_BYTES),
+            capacity: bytes_max / (shards * CLEAR_BYTES_MAX),
+            free: free_bytes / (shards * CLEAR_BYTES_MAX),
             counted_through: applied.min().unwrap_or(Commit::MAX),
         }
     }

@@ -127,8 +127,8 @@ async fn run_operation(
         }
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
             let templates = Templates::new(changes, delete, insert);
-            let reads = reads::reads_of(pattern, using.as_ref());
-            let view = View::open(node, request, using.as_ref(), &reads, changes).await?;
+            let reads = reads::reads_of(pattern, using.as_deref());
+            let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
             let view = view.with_base(base_iri.as_ref());
             let (solutions, patterns) = futures::try_join!(
                 view.select(pattern, &templates.variables, !templates.counts_duplicates(), None),

@@ -32,6 +32,8 @@ pub(super) struct Changes {
     blank_prefix: u128,
     blank_count: u64,
     read_count: usize,
+    /// How many times an overlay holds each clear.
+    clear_copies: usize,
     encoded: String,
 }
 
@@ -47,6 +49,7 @@ impl Changes {
             blank_prefix,
             blank_count: 0,
             read_count: 0,
+            clear_copies: 0,
             encoded: String::new(),
         }
     }
@@ -79,6 +82,12 @@ impl Changes {
     /// Reserves memory for read patterns, which travel with the changes.
     pub fn note_reads(&mut self, count: usize) -> Result<()> {
         self.read_count += count;
+        self.account()
+    }
+
+    /// Reserves memory for an overlay, whose slice for each of the `shards` lists all the clears.
+    pub fn note_overlay(&mut self, shards: usize) -> Result<()> {
+        self.clear_copies = shards;
         self.account()
     }
 
@@ -118,7 +127,9 @@ impl Changes {
 
     fn account(&mut self) -> Result<()> {
         let quads = self.clears.len() + self.deletes.len() + self.inserts.len() + self.read_count;
-        self.allowance.cover(quads * QUAD_BYTES + self.terms.terms().size_bytes() * TERM_COPIES)
+        let copied_bytes = self.clears.len() * self.clear_copies * size_of::<GraphTarget>();
+        self.allowance
+            .cover(quads * QUAD_BYTES + copied_bytes + self.terms.terms().size_bytes() * TERM_COPIES)
     }
 }
 

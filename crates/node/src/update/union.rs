@@ -20,7 +20,7 @@ pub(super) fn refuse_default_graph(update: &Update) -> Result<()> {
         Operation::Clear { graph: GraphTarget::DefaultGraph, .. }
         | Operation::Drop { graph: GraphTarget::DefaultGraph, .. } => Err(refusal("empties it")),
         Operation::DeleteInsert { delete, using, pattern, .. } => {
-            if reads_of(pattern, using.as_ref()).iter().any(|read| read.graphs == Graphs::Default) {
+            if reads_of(pattern, using.as_deref()).iter().any(|read| read.graphs == Graphs::Default) {
                 return Err(refusal("reads it"));
             }
             if delete.iter().any(|quad| quad.graph_name == GraphNamePattern::DefaultGraph) {

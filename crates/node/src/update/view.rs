@@ -210,6 +210,7 @@ async fn overlay(
         return Ok(None);
     }
 
+    changes.note_overlay(node.log().layout().placement.shards().len())?;
     let mut used = Placeholders::default();
     for id in placeholders_in(&mut overlay) {
         *id = used.id(changes.terms.terms().get(id.counter() as usize));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
 use axum::routing::{post, put};
 use axum::{Extension, Router};
 use futures::future::Either;
@@ -22,7 +23,7 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
-use crate::connections::BYTES_PER_SECOND_MIN;
+use crate::connections::{BYTES_PER_SECOND_MIN, Connection};
 use crate::{Problem, Server};
 
 const FILES_PATH: &str = "/load/files/{load}/{start}/{end}/{name}";
@@ -38,7 +39,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
-        .route(TermsOf::PATH, post(answer::<TermsOf>))
+        .route(TermsOf::PATH, post(answer_terms))
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
@@ -74,33 +75,39 @@ fn owner(client: &Client) -> &str {
 
 async fn answer_confined<C: Call>(
     State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
     Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Vec<u8>, Problem> {
-    answer_with(&server, Some(owner(&client)), &headers, body, |call: C| call.answer(&server.node)).await
+) -> Result<Response, Problem> {
+    answer_with(&server, &connection, Some(owner(&client)), &headers, body, |call: C| {
+        call.answer(&server.node)
+    })
+    .await
 }
 
 async fn append_confined(
     State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
     Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<Response, Problem> {
     let confined = confine(&client, &headers)?;
     let append = |record: LoadRecord| confined.append(&server.node, record);
-    answer_with(&server, Some(owner(&client)), &headers, body, append).await
+    answer_with(&server, &connection, Some(owner(&client)), &headers, body, append).await
 }
 
 async fn write_confined(
     State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
     Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<Response, Problem> {
     let confined = confine(&client, &headers)?;
     let write = |write: WriteQuads| confined.write(&server.node, write);
-    answer_with(&server, Some(owner(&client)), &headers, body, write).await
+    answer_with(&server, &connection, Some(owner(&client)), &headers, body, write).await
 }
 
 /// Refuses a call that was meant for another node or [`History`], or for a copy of the cluster, as if that node were down.
@@ -124,20 +131,35 @@ fn check_addressee(server: &Server, headers: &HeaderMap) -> Result<(), Error> {
 
 async fn answer<C: Call>(
     State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Vec<u8>, Problem> {
-    answer_with(&server, None, &headers, body, |call: C| call.answer(&server.node)).await
+) -> Result<Response, Problem> {
+    answer_with(&server, &connection, None, &headers, body, |call: C| call.answer(&server.node)).await
+}
+
+async fn answer_terms(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let (node, long_term) = (&server.node, &mut None);
+    answer_with(&server, &connection, None, &headers, body, |call: TermsOf| {
+        call.answer_holding(node, long_term)
+    })
+    .await
 }
 
 /// `confined_owner` is the client whose share the call's memory comes from, unless it is an administrator.
 async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
     server: &Server,
+    connection: &Connection,
     confined_owner: Option<&str>,
     headers: &HeaderMap,
     body: Body,
     reply_to: impl FnOnce(C) -> F,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<Response, Problem> {
     check_addressee(server, headers)?;
     let size_bytes = declared_bytes(&body)? as usize;
     let answer = async {
@@ -152,8 +174,10 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
         let strange = |_| Problem::bad_request("the call does not decode; is the client another version?");
         let call: C = postcard::from_bytes(&request).map_err(strange)?;
         drop(request);
-        let reply = reply_to(call).await?;
-        Ok(postcard::to_stdvec(&reply).map_err(|error| Error::Internal(error.to_string()))?)
+        let reply = postcard::to_stdvec(&reply_to(call).await?);
+        // The call's memory is given back when this returns, and its client may read the answer much later.
+        let reply = reply.map_err(|error| Error::Internal(error.to_string()))?;
+        Ok(server.spools.respond_with(connection, reply).await?)
     };
     timeout(C::TIMEOUT, answer).await.map_err(|_| Error::Timeout(C::PATH.into()))?
 }

@@ -5,11 +5,12 @@ use std::io::Write;
 use hexad_model::{Result, TermParts};
 
 use super::inexpressible;
+use super::out::{Out, verbatim};
 
 const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 
 /// <https://www.w3.org/TR/sparql11-results-json/#select-encode-terms>
-pub fn json(term: TermParts<'_>, out: &mut Vec<u8>) {
+pub fn json<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
     let (kind, value, qualifier) = match term {
         TermParts::Iri(iri) => (r#"{"type":"uri","value":""#, iri, None),
         TermParts::Blank(label) => (r#"{"type":"bnode","value":""#, label, None),
@@ -21,17 +22,17 @@ pub fn json(term: TermParts<'_>, out: &mut Vec<u8>) {
             (r#"{"type":"literal","value":""#, value, Some((r#"","datatype":""#, datatype)))
         }
     };
-    put(out, [kind]);
-    backslashed(value, out);
+    out.put([kind]);
+    out.escaped(value, backslashed);
     if let Some((key, text)) = qualifier {
-        put(out, [key]);
-        backslashed(text, out);
+        out.put([key]);
+        out.escaped(text, backslashed);
     }
-    put(out, ["\"}"]);
+    out.put(["\"}"]);
 }
 
 /// <https://www.w3.org/TR/rdf-sparql-XMLres/#vb-results>, and the end of the binding around it.
-pub fn xml(term: TermParts<'_>, out: &mut Vec<u8>) {
+pub fn xml<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
     let (element, value, attribute) = match term {
         TermParts::Iri(iri) => ("uri", iri, None),
         TermParts::Blank(label) => ("bnode", label, None),
@@ -39,51 +40,53 @@ pub fn xml(term: TermParts<'_>, out: &mut Vec<u8>) {
         TermParts::Tagged { value, language } => ("literal", value, Some((" xml:lang=\"", language))),
         TermParts::Typed { value, datatype } => ("literal", value, Some((" datatype=\"", datatype))),
     };
-    put(out, ["<", element]);
+    out.put(["<", element]);
     if let Some((name, text)) = attribute {
-        put(out, [name]);
-        xml_text(text, out);
-        put(out, ["\""]);
+        out.put([name]);
+        out.escaped(text, xml_text);
+        out.put(["\""]);
     }
-    put(out, [">"]);
-    xml_text(value, out);
-    put(out, ["</", element, "></binding>"]);
+    out.put([">"]);
+    out.escaped(value, xml_text);
+    out.put(["</", element, "></binding>"]);
 }
 
 /// <https://www.w3.org/TR/sparql11-results-csv-tsv/#csv-terms>
-pub fn csv(term: TermParts<'_>, out: &mut Vec<u8>) {
+pub fn csv<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
     let text = match term {
-        TermParts::Blank(label) => return put(out, ["_:", label]),
+        TermParts::Blank(label) => return out.put(["_:", label]),
         TermParts::Iri(text) | TermParts::Simple(text) => text,
         TermParts::Tagged { value, .. } | TermParts::Typed { value, .. } => value,
     };
     // An empty string is quoted, or a row of one column would be an empty line, which many readers skip.
     if !text.is_empty() && !has_any(text, |byte| matches!(byte, b'"' | b',' | b'\n' | b'\r')) {
-        return put(out, [text]);
+        return out.put([text]);
     }
-    put(out, ["\"", &text.replace('"', "\"\""), "\""]);
+    out.put(["\""]);
+    out.escaped(text, |text, out| verbatim(&text.replace('"', "\"\""), out));
+    out.put(["\""]);
 }
 
 /// <https://www.w3.org/TR/sparql11-results-csv-tsv/#tsv-terms>
-pub fn tsv(term: TermParts<'_>, out: &mut Vec<u8>) {
+pub fn tsv<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
     match term {
-        TermParts::Typed { value, datatype } if reads_back_bare(value, datatype) => put(out, [value]),
+        TermParts::Typed { value, datatype } if reads_back_bare(value, datatype) => out.put([value]),
         _ => n_triples(term, out),
     }
 }
 
 /// <https://www.w3.org/TR/n-triples/#n-triples-language>
-pub fn n_triples(term: TermParts<'_>, out: &mut Vec<u8>) {
+pub fn n_triples<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
     let (value, suffix) = match term {
-        TermParts::Iri(iri) => return put(out, ["<", iri, ">"]),
-        TermParts::Blank(label) => return put(out, ["_:", label]),
+        TermParts::Iri(iri) => return out.put(["<", iri, ">"]),
+        TermParts::Blank(label) => return out.put(["_:", label]),
         TermParts::Simple(value) => (value, ["\"", "", ""]),
         TermParts::Tagged { value, language } => (value, ["\"@", language, ""]),
         TermParts::Typed { value, datatype } => (value, ["\"^^<", datatype, ">"]),
     };
-    put(out, ["\""]);
-    backslashed(value, out);
-    put(out, suffix);
+    out.put(["\""]);
+    out.escaped(value, backslashed);
+    out.put(suffix);
 }
 
 /// Whether Turtle, given just `value`, would read this very literal.
@@ -106,14 +109,14 @@ fn reads_back_bare(value: &str, datatype: &str) -> bool {
 /// The inside of a string, in the escapes that JSON and N-Triples share.
 pub fn backslashed(text: &str, out: &mut Vec<u8>) {
     if !has_any(text, |byte| (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
-        return put(out, [text]);
+        return verbatim(text, out);
     }
     for byte in text.bytes() {
         match byte {
             b'"' | b'\\' => out.extend([b'\\', byte]),
-            b'\n' => put(out, ["\\n"]),
-            b'\r' => put(out, ["\\r"]),
-            b'\t' => put(out, ["\\t"]),
+            b'\n' => verbatim("\\n", out),
+            b'\r' => verbatim("\\r", out),
+            b'\t' => verbatim("\\t", out),
             ..b' ' => write!(out, "\\u{byte:04X}").expect("writing to memory"),
             _ => out.push(byte),
         }
@@ -146,7 +149,7 @@ pub fn check_xml_text(term: TermParts<'_>) -> Result<()> {
 pub fn xml_text(text: &str, out: &mut Vec<u8>) {
     let special = |byte| (byte < b' ') | (byte == b'<') | (byte == b'>') | (byte == b'&') | (byte == b'"');
     if !has_any(text, special) && !text.starts_with(' ') && !text.ends_with(' ') {
-        return put(out, [text]);
+        return verbatim(text, out);
     }
     for (at, byte) in text.bytes().enumerate() {
         if special(byte) || (byte == b' ' && (at == 0 || at == text.len() - 1)) {
@@ -161,11 +164,4 @@ pub fn xml_text(text: &str, out: &mut Vec<u8>) {
 #[inline]
 fn has_any(text: &str, special: impl Fn(u8) -> bool) -> bool {
     text.bytes().fold(false, |found, byte| found | special(byte))
-}
-
-#[inline]
-pub fn put<const N: usize>(out: &mut Vec<u8>, pieces: [&str; N]) {
-    for piece in pieces {
-        out.extend_from_slice(piece.as_bytes());
-    }
 }

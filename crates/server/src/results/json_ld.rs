@@ -3,36 +3,37 @@
 
 use hexad_model::TermParts;
 
-use super::escape::{backslashed, put};
+use super::escape::backslashed;
+use super::out::Out;
 
 pub const HEAD: &str = "[";
 pub const TAIL: &str = "\n]\n";
 
-pub fn write(
+pub fn write<'t>(
     is_first: bool,
-    subject: TermParts<'_>,
-    predicate: &str,
-    object: TermParts<'_>,
-    out: &mut Vec<u8>,
+    subject: TermParts<'t>,
+    predicate: &'t str,
+    object: TermParts<'t>,
+    out: &mut Out<'_, 't>,
 ) {
-    put(out, [if is_first { "\n{" } else { ",\n{" }]);
+    out.put([if is_first { "\n{" } else { ",\n{" }]);
     entries(subject, out);
-    put(out, [",\"", predicate, "\":[{"]);
+    out.put([",\"", predicate, "\":[{"]);
     entries(object, out);
-    put(out, ["}]}"]);
+    out.put(["}]}"]);
 }
 
 /// Only the text of a literal can hold a character that JSON must escape.
-fn entries(term: TermParts<'_>, out: &mut Vec<u8>) {
+fn entries<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
     let (value, qualifier) = match term {
-        TermParts::Iri(iri) => return put(out, ["\"@id\":\"", iri, "\""]),
-        TermParts::Blank(label) => return put(out, ["\"@id\":\"_:", label, "\""]),
+        TermParts::Iri(iri) => return out.put(["\"@id\":\"", iri, "\""]),
+        TermParts::Blank(label) => return out.put(["\"@id\":\"_:", label, "\""]),
         TermParts::Simple(value) => (value, ["", ""]),
         TermParts::Tagged { value, language } => (value, ["\",\"@language\":\"", language]),
         TermParts::Typed { value, datatype } => (value, ["\",\"@type\":\"", datatype]),
     };
-    put(out, ["\"@value\":\""]);
-    backslashed(value, out);
-    put(out, qualifier);
-    put(out, ["\""]);
+    out.put(["\"@value\":\""]);
+    out.escaped(value, backslashed);
+    out.put(qualifier);
+    out.put(["\""]);
 }

@@ -5,12 +5,16 @@
 //! one copy. Every line-like format is then the same loop with other [`Punctuation`]. RDF/XML and JSON-LD
 //! have more structure and are rarely asked for, so they are written a triple at a time.
 //!
+//! That takes memory for the escaped terms, and for a whole row. Where there is none, or rows may be long, the batch
+//! is instead written as [`Piece`]s, which take no more than the chunk that they go to.
+//!
 //! A format gives back exactly the terms of the answer, or the request fails. CSV is the exception that its
 //! specification makes: it leaves out datatypes and language tags.
 
 mod escape;
 mod format;
 mod json_ld;
+mod out;
 mod punctuation;
 mod rdf_xml;
 #[cfg(test)]
@@ -21,13 +25,17 @@ use hexad_runtime::prefetch;
 
 pub use format::Format;
 pub(crate) use format::weighted;
+pub use out::Piece;
+use out::{ESCAPED_BYTES_PER_BYTE_MAX, Out};
 use punctuation::Punctuation;
 
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
 const LOOK_AHEAD_CELLS: usize = 16;
 const PREFETCH_TERM_BYTES: usize = 96;
-/// What a format adds to a term, as a rule.
-const MARKUP_BYTES_EXPECTED: usize = 32;
+/// The most that a format adds to a term.
+const MARKUP_BYTES_MAX: usize = 96;
+/// A batch whose rows could be longer than this is written piece by piece.
+const WHOLE_ROW_BYTES_MAX: usize = 64 << 10;
 
 /// What kind of answer a query has.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -40,8 +48,8 @@ pub enum Shape {
     Triples,
 }
 
-/// Writes one answer: [`Self::begin`], then [`Self::prepare`] and [`Self::write`] for each batch, then
-/// [`Self::end`].
+/// Writes one answer: [`Self::begin`], then for each batch [`Self::prepare`] and either [`Self::write`] or
+/// [`Self::pieces`], then [`Self::end`].
 pub struct ResultWriter {
     syntax: Syntax,
     escaped: EscapedTerms,
@@ -58,7 +66,7 @@ enum Syntax {
 /// The distinct terms of the current batch, as they appear in the output.
 #[derive(Default)]
 struct EscapedTerms {
-    text: Vec<u8>,
+    text: String,
     /// Term `i` is `text[starts[i]..starts[i + 1]]`.
     starts: Vec<usize>,
 }
@@ -86,23 +94,46 @@ impl ResultWriter {
         }
     }
 
-    /// Escapes the terms of a new batch. Fails if the format cannot hold one of them.
-    pub fn prepare(&mut self, batch: &AnswerRows) -> Result<()> {
-        let Syntax::Punctuated(punctuation) = &self.syntax else { return Ok(()) };
+    /// Escapes the terms of a new batch, if `reserve` grants the memory for that. Returns whether [`Self::write`] may be
+    /// used for it. Fails if the format cannot hold one of the terms.
+    pub fn prepare(&mut self, batch: &AnswerRows, reserve: impl FnOnce(usize) -> bool) -> Result<bool> {
+        let longest_bytes = batch.terms.iter().map(|term| term.encoded().len()).max().unwrap_or(0);
+        let term_bytes_max = ESCAPED_BYTES_PER_BYTE_MAX * longest_bytes + MARKUP_BYTES_MAX;
+        let Syntax::Punctuated(punctuation) = &self.syntax else {
+            // RDF/XML has a predicate's name twice.
+            return Ok(4 * term_bytes_max <= WHOLE_ROW_BYTES_MAX);
+        };
         if punctuation.is_xml {
             check_xml_text(batch)?;
         }
-        let EscapedTerms { text, starts } = &mut self.escaped;
-        text.clear();
-        starts.clear();
-        text.reserve(batch.terms.size_bytes() + batch.terms.len() * MARKUP_BYTES_EXPECTED);
-        starts.reserve(batch.terms.len() + 1);
+        // Enough unless much of the text needs escapes.
+        let text_bytes = batch.terms.size_bytes() + batch.terms.len() * MARKUP_BYTES_MAX / 2 + term_bytes_max;
+        if punctuation.row_bytes() + batch.width * term_bytes_max > WHOLE_ROW_BYTES_MAX
+            || !reserve(text_bytes + (batch.terms.len() + 1) * size_of::<usize>())
+        {
+            return Ok(false);
+        }
+        let (mut text, mut starts) =
+            (Vec::with_capacity(text_bytes), Vec::with_capacity(batch.terms.len() + 1));
         starts.push(0);
         for term in batch.terms.iter() {
-            (punctuation.escape)(term.parts(), text);
+            if text.len() + term_bytes_max > text_bytes {
+                return Ok(false);
+            }
+            (punctuation.escape)(term.parts(), &mut Out::Buffer(&mut text));
             starts.push(text.len());
         }
-        Ok(())
+        let text = String::from_utf8(text).map_err(|_| Error::Internal("an escape is not UTF-8".into()))?;
+        self.escaped = EscapedTerms { text, starts };
+        Ok(true)
+    }
+
+    /// The next row of the answer, which is the batch's `row`.
+    pub fn pieces<'t>(&'t mut self, batch: &'t AnswerRows, row: usize) -> Result<Vec<Piece<'t>>> {
+        let (is_first, mut pieces) = (self.rows_written == 0, Vec::new());
+        self.rows_written += 1;
+        self.syntax.write_row(is_first, batch, row, None, &mut Out::Pieces(&mut pieces))?;
+        Ok(pieces)
     }
 
     /// Writes the prepared batch from `first_row` on, until it ends or `out` holds `full_bytes`. Returns the
@@ -116,27 +147,22 @@ impl ResultWriter {
     ) -> Result<usize> {
         let mut row = first_row;
         while row < batch.rows && out.len() < full_bytes {
-            match &mut self.syntax {
-                Syntax::Boolean(_) => {}
-                Syntax::RdfXml => {
-                    let (subject, predicate, object) = triple(batch, row)?;
-                    rdf_xml::write(subject, predicate, object, out)?;
-                }
-                Syntax::JsonLd => {
-                    let (subject, predicate, object) = triple(batch, row)?;
-                    json_ld::write(self.rows_written == 0, subject, predicate, object, out);
-                }
-                Syntax::Punctuated(punctuation) => {
-                    let cells = &batch.cells[row * batch.width..][..batch.width];
-                    let escaped = &self.escaped;
-                    escaped.prefetch(&batch.cells[row * batch.width..], batch.width);
-                    punctuation.write_row(self.rows_written == 0, cells, |cell| escaped.get(cell), out);
-                }
-            }
+            self.syntax.write_row(
+                self.rows_written == 0,
+                batch,
+                row,
+                Some(&self.escaped),
+                &mut Out::Buffer(out),
+            )?;
             self.rows_written += 1;
             row += 1;
         }
         Ok(row)
+    }
+
+    /// Frees what [`Self::prepare`] has reserved memory for.
+    pub fn forget_batch(&mut self) {
+        self.escaped = EscapedTerms::default();
     }
 
     pub fn end(self, out: &mut Vec<u8>) -> Result<()> {
@@ -150,10 +176,50 @@ impl ResultWriter {
         }
         Ok(())
     }
+}
 
-    /// The memory that it holds between batches.
-    pub fn size_bytes(&self) -> usize {
-        self.escaped.text.capacity() + self.escaped.starts.capacity() * size_of::<usize>()
+impl Syntax {
+    /// Without the batch's `escaped` terms, each is escaped where it is used.
+    #[inline]
+    fn write_row<'t>(
+        &'t self,
+        is_first: bool,
+        batch: &'t AnswerRows,
+        row: usize,
+        escaped: Option<&'t EscapedTerms>,
+        out: &mut Out<'_, 't>,
+    ) -> Result<()> {
+        let cells = &batch.cells[row * batch.width..];
+        match (self, escaped) {
+            (Self::Boolean(_), _) => {}
+            (Self::RdfXml, _) => {
+                let (subject, predicate, object) = triple(batch, row)?;
+                rdf_xml::write(subject, predicate, object, out)?;
+            }
+            (Self::JsonLd, _) => {
+                let (subject, predicate, object) = triple(batch, row)?;
+                json_ld::write(is_first, subject, predicate, object, out);
+            }
+            (Self::Punctuated(punctuation), Some(escaped)) => {
+                escaped.prefetch(cells, batch.width);
+                punctuation.write_row(
+                    is_first,
+                    &cells[..batch.width],
+                    |cell, out| out.put([escaped.get(cell)]),
+                    out,
+                );
+            }
+            (Self::Punctuated(punctuation), None) => {
+                let parts = |cell: u32| batch.terms.get(cell as usize).parts();
+                punctuation.write_row(
+                    is_first,
+                    &cells[..batch.width],
+                    |cell, out| (punctuation.escape)(parts(cell), out),
+                    out,
+                );
+            }
+        }
+        Ok(())
     }
 }
 
@@ -169,7 +235,7 @@ impl EscapedTerms {
     }
 
     #[inline]
-    fn get(&self, index: u32) -> &[u8] {
+    fn get(&self, index: u32) -> &str {
         &self.text[self.starts[index as usize]..self.starts[index as usize + 1]]
     }
 }

@@ -2,21 +2,25 @@
 
 use hexad_model::{AnswerRows, TermParts};
 
+use super::out::Out;
 use super::{Format, escape};
+
+/// Writes one term.
+type WriteTerm = for<'t> fn(TermParts<'t>, &mut Out<'_, 't>);
 
 const XML_START: &str = "<?xml version=\"1.0\"?>\n<sparql xmlns=\"http://www.w3.org/2005/sparql-results#\">";
 
 pub struct Punctuation {
     pub head: Vec<u8>,
     pub tail: &'static [u8],
-    pub escape: fn(TermParts<'_>, &mut Vec<u8>),
+    pub escape: WriteTerm,
     /// XML is the one such format that cannot hold every term.
     pub is_xml: bool,
-    first_row_start: &'static [u8],
-    row_start: &'static [u8],
-    row_end: &'static [u8],
+    first_row_start: &'static str,
+    row_start: &'static str,
+    row_end: &'static str,
     /// For each column: what separates it from an earlier cell, then its label, if the format has labels.
-    cell_starts: Vec<Vec<u8>>,
+    cell_starts: Vec<String>,
     separator_bytes: usize,
     /// Whether an unbound cell is left out, rather than left empty.
     labelled: bool,
@@ -26,7 +30,6 @@ impl Punctuation {
     /// Variable names need no escaping in any format: the grammar allows only letters, digits and `_`.
     pub fn solutions(format: Format, variables: &[String]) -> Self {
         let each = |write: fn(&String) -> String| variables.iter().map(write).collect::<Vec<_>>();
-        let labels = |write| each(write).into_iter().map(String::into_bytes).collect();
         match format {
             Format::Json => Self {
                 head: format!(
@@ -37,10 +40,10 @@ impl Punctuation {
                 tail: b"\n]}}\n",
                 escape: escape::json,
                 is_xml: false,
-                first_row_start: b"\n{",
-                row_start: b",\n{",
-                row_end: b"}",
-                cell_starts: labels(|name| format!(",\"{name}\":")),
+                first_row_start: "\n{",
+                row_start: ",\n{",
+                row_end: "}",
+                cell_starts: each(|name| format!(",\"{name}\":")),
                 separator_bytes: 1,
                 labelled: true,
             },
@@ -53,69 +56,70 @@ impl Punctuation {
                 tail: b"</results></sparql>\n",
                 escape: escape::xml,
                 is_xml: true,
-                first_row_start: b"<result>",
-                row_start: b"<result>",
-                row_end: b"</result>\n",
-                cell_starts: labels(|name| format!("<binding name=\"{name}\">")),
+                first_row_start: "<result>",
+                row_start: "<result>",
+                row_end: "</result>\n",
+                cell_starts: each(|name| format!("<binding name=\"{name}\">")),
                 separator_bytes: 0,
                 labelled: true,
             },
             Format::Csv => Self {
                 head: (variables.join(",") + "\r\n").into(),
-                ..Self::lines(variables.len(), b',', b"\r\n", escape::csv)
+                ..Self::lines(variables.len(), ",", "\r\n", escape::csv)
             },
             Format::Tsv => Self {
                 head: (each(|name| format!("?{name}")).join("\t") + "\n").into(),
-                ..Self::lines(variables.len(), b'\t', b"\n", escape::tsv)
+                ..Self::lines(variables.len(), "\t", "\n", escape::tsv)
             },
             _ => unreachable!("{format:?} is not offered for solutions"),
         }
     }
 
     pub fn triples() -> Self {
-        Self::lines(3, b' ', b" .\n", escape::n_triples)
+        Self::lines(3, " ", " .\n", escape::n_triples)
     }
 
-    fn lines(
-        width: usize,
-        separator: u8,
-        end: &'static [u8],
-        escape: fn(TermParts<'_>, &mut Vec<u8>),
-    ) -> Self {
+    fn lines(width: usize, separator: &str, end: &'static str, escape: WriteTerm) -> Self {
         Self {
             head: Vec::new(),
             tail: b"",
             escape,
             is_xml: false,
-            first_row_start: b"",
-            row_start: b"",
+            first_row_start: "",
+            row_start: "",
             row_end: end,
-            cell_starts: vec![vec![separator]; width],
+            cell_starts: vec![separator.into(); width],
             separator_bytes: 1,
             labelled: false,
         }
     }
 
+    /// The length of a row without its terms.
+    pub fn row_bytes(&self) -> usize {
+        self.row_start.len() + self.cell_starts.iter().map(String::len).sum::<usize>() + self.row_end.len()
+    }
+
+    /// `write_term` is called for each cell that is bound.
     #[inline]
-    pub fn write_row<'a>(
-        &self,
+    pub fn write_row<'o, 't>(
+        &'t self,
         first: bool,
         cells: &[u32],
-        escaped: impl Fn(u32) -> &'a [u8],
-        out: &mut Vec<u8>,
+        write_term: impl Fn(u32, &mut Out<'o, 't>),
+        out: &mut Out<'o, 't>,
     ) {
-        out.extend_from_slice(if first { self.first_row_start } else { self.row_start });
+        out.put([if first { self.first_row_start } else { self.row_start }]);
         let mut skip = self.separator_bytes;
         for (&cell, start) in cells.iter().zip(&self.cell_starts) {
             let bound = cell != AnswerRows::UNBOUND;
             if bound || !self.labelled {
-                out.extend_from_slice(&start[std::mem::take(&mut skip)..]);
+                out.put([&start[std::mem::take(&mut skip)..]]);
             }
             if bound {
-                out.extend_from_slice(escaped(cell));
+                write_term(cell, out);
             }
         }
-        out.extend_from_slice(self.row_end);
+        out.put([self.row_end]);
     }
 }
 

@@ -8,8 +8,9 @@ use hexad_model::{
     is_xml_name_start,
 };
 
-use super::escape::{check_xml_text, put, xml_text};
+use super::escape::{check_xml_text, xml_text};
 use super::inexpressible;
+use super::out::Out;
 
 pub const HEAD: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<rdf:RDF xmlns:rdf=\"http://www.w3.org/1999/02/22-rdf-syntax-ns#\">\n";
 pub const TAIL: &str = "</rdf:RDF>\n";
@@ -18,19 +19,19 @@ pub const TAIL: &str = "</rdf:RDF>\n";
 const RESERVED_NAMESPACES: [&str; 2] =
     ["http://www.w3.org/2000/xmlns/", "http://www.w3.org/XML/1998/namespace"];
 
-pub fn write(
-    subject: TermParts<'_>,
-    predicate: &str,
-    object: TermParts<'_>,
-    out: &mut Vec<u8>,
+pub fn write<'t>(
+    subject: TermParts<'t>,
+    predicate: &'t str,
+    object: TermParts<'t>,
+    out: &mut Out<'_, 't>,
 ) -> Result<()> {
     let (namespace, local) = split(predicate)
         .ok_or_else(|| inexpressible(format!("RDF/XML cannot spell the predicate <{predicate:.200}>")))?;
     check_xml_text(object)?;
-    put(out, ["<rdf:Description"]);
+    out.put(["<rdf:Description"]);
     node("rdf:about", subject, out);
     let prefix = if namespace == RDF_NAMESPACE { "rdf:" } else { "p:" };
-    put(out, ["><", prefix, local]);
+    out.put(["><", prefix, local]);
     if namespace != RDF_NAMESPACE {
         attribute("xmlns:p", namespace, out);
     }
@@ -40,13 +41,13 @@ pub fn write(
         TermParts::Typed { datatype, .. } => attribute("rdf:datatype", datatype, out),
         TermParts::Simple(_) => {}
     }
-    put(out, [">"]);
+    out.put([">"]);
     if let TermParts::Simple(value) | TermParts::Tagged { value, .. } | TermParts::Typed { value, .. } =
         object
     {
-        xml_text(value, out);
+        out.escaped(value, xml_text);
     }
-    put(out, ["</", prefix, local, "></rdf:Description>\n"]);
+    out.put(["</", prefix, local, "></rdf:Description>\n"]);
     Ok(())
 }
 
@@ -66,7 +67,7 @@ fn split(predicate: &str) -> Option<(&str, &str)> {
     })
 }
 
-fn node(iri_attribute: &str, node: TermParts<'_>, out: &mut Vec<u8>) {
+fn node<'t>(iri_attribute: &'t str, node: TermParts<'t>, out: &mut Out<'_, 't>) {
     match node {
         TermParts::Iri(iri) => attribute(iri_attribute, iri, out),
         TermParts::Blank(label) => {
@@ -77,14 +78,14 @@ fn node(iri_attribute: &str, node: TermParts<'_>, out: &mut Vec<u8>) {
             } else {
                 ""
             };
-            put(out, [" rdf:nodeID=\"", start, label, "\""]);
+            out.put([" rdf:nodeID=\"", start, label, "\""]);
         }
         _ => unreachable!("a literal is not a node"),
     }
 }
 
-fn attribute(name: &str, value: &str, out: &mut Vec<u8>) {
-    put(out, [" ", name, "=\""]);
-    xml_text(value, out);
-    put(out, ["\""]);
+fn attribute<'t>(name: &'t str, value: &'t str, out: &mut Out<'_, 't>) {
+    out.put([" ", name, "=\""]);
+    out.escaped(value, xml_text);
+    out.put(["\""]);
 }

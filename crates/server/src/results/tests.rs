@@ -31,14 +31,21 @@ fn batch(rows: &[Row]) -> AnswerRows {
     batch
 }
 
-/// In batches of two rows, and stopping after every row.
+/// In batches of two rows, and stopping after every row. Every other batch gets no memory, and is written in pieces.
 fn written(format: Format, shape: &Shape, rows: &[Row]) -> Vec<u8> {
     let mut writer = ResultWriter::new(format, shape);
     let mut out = Vec::new();
     writer.begin(&mut out);
-    for batch in rows.chunks(2).map(batch) {
-        writer.prepare(&batch).unwrap();
+    for (batch, has_memory) in rows.chunks(2).map(batch).zip([true, false].into_iter().cycle()) {
         let mut row = 0;
+        if !(writer.prepare(&batch, |_| has_memory).unwrap() && has_memory) {
+            for row in 0..batch.rows {
+                for mut piece in writer.pieces(&batch, row).unwrap() {
+                    while piece.write_some(&mut out) {}
+                }
+            }
+            continue;
+        }
         while row < batch.rows {
             let full_bytes = out.len() + 1;
             row = writer.write(&batch, row, &mut out, full_bytes).unwrap();

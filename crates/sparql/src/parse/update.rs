@@ -1,6 +1,7 @@
 //! The [operations of an update](https://www.w3.org/TR/sparql11-query/#rUpdate).
 
 use std::mem::take;
+use std::sync::Arc;
 
 use hexad_model::Result;
 use oxrdf::NamedNode;
@@ -118,7 +119,8 @@ impl Parser<'_, '_> {
             insert = self.quads(Usage::Template, with.as_ref(), Some)?;
         }
         let using = self.dataset("USING")?;
-        let using = using.or(with.map(|graph| QueryDataset { default: vec![graph], named: None }));
+        let using =
+            using.or(with.map(|graph| QueryDataset { default: vec![graph], named: None })).map(Arc::new);
         self.tokens.require("WHERE")?;
         // The pattern's blank node labels have nothing to do with those of other operations.
         let data_labels = take(&mut self.blank_node_blocks);

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::Path;
 use crate::coordinator::{Coordinator, Fragment};
 use crate::graph::{Adjacency, EdgeLists, Meter, Node, Numbering};
-use crate::operator::Graphs;
+use crate::operator::GraphSet;
 
 /// The copies may take one part in so many of the memory for caches.
 const HINTS_SHARE: usize = 16;
@@ -185,8 +185,8 @@ impl Coordinator<'_> {
                 _ => {}
             }
         }
-        match (path.closure.graph, &self.default_graphs) {
-            (Graph::Default, Graphs::Among(graphs)) => graphs.hash(&mut hasher),
+        match (path.closure.graph, self.default_graphs.within(&self.context.header.dataset)) {
+            (Graph::Default, GraphSet::Among(graphs)) => graphs.hash(&mut hasher),
             (Graph::Default, _) => {}
             (Graph::Current, _) => self.current_graph.hash(&mut hasher),
             (Graph::Named(slot), _) => role(slot).hash(&mut hasher),

@@ -43,6 +43,7 @@ impl Coordinator<'_> {
             }
             rows += frontier.rows;
             if rows + f64::from(round) * ROUND_ROWS > rows_max {
+                self.ending.unneeded.extend(shards.into_iter().map(|shard| (set, shard)));
                 return Ok(None);
             }
             shards.extend(frontier.shards(self.near_shard));

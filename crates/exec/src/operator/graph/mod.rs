@@ -28,7 +28,7 @@ pub(crate) use self::visited::read_visited;
 use super::Rows;
 use crate::budget::Grant;
 use crate::graph::{Condensation, Tries};
-use crate::protocol::{RelationId, ShardIndex};
+use crate::protocol::{Part, RelationId};
 use crate::worker::Context;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -95,7 +95,14 @@ pub(crate) struct GraphState {
     tries: Entries<(Arc<(Tries, Grant)>, usize)>,
 }
 
-type Entries<T> = Mutex<FxHashMap<(RelationId, ShardIndex), T>>;
+impl GraphState {
+    /// For a search that has given up.
+    pub fn forget_visited(&self, part: Part) {
+        self.visited.lock().remove(&part);
+    }
+}
+
+type Entries<T> = Mutex<FxHashMap<Part, T>>;
 
 /// Takes an entry of the [`GraphState`].
 fn take<T>(context: &Context, entries: &Entries<T>, number: RelationId) -> Result<T> {

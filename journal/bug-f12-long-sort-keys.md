@@ -1,0 +1,15 @@
+# F12: ORDER BY on long keys fails on large nodes
+
+Status: fixed
+
+**How it showed.** Keys of 80 KB gave a 422 on nodes of 16 GiB, where nodes of 1 GiB answered.
+
+**Cause.** A batch's keys could take 512 MiB, and went in one message.
+
+**Fix.** The cut of F11 counts keys too, and so do the queues of a task's slices. The text that a task fetches or has numbered
+also followed the node's memory, and now goes 16 MiB at a time.
+
+**Cost.** As F11.
+
+**Test.** memory: `long_sort_keys_are_cut_into_batches_that_fit_in_a_message`, which fails on 3cbfda1. `F12-long-sort-keys.py`
+exited with 1 before, and with 0 now.
