@@ -55,6 +55,18 @@ async function main(url, screenshots) {
   await shown(".errorMessage", "line 2");
   await run("SELECT ('<img src=x> {{braces}}' AS ?literal) {}");
   await shown("td", "<img src=x> {{braces}}");
+
+  // No term becomes markup: not an IRI with a quote, as a value or as a datatype, nor a literal that the search box reads.
+  const iri = "http://example.org/a'style='position:fixed;inset:0'x='";
+  const literal = "& <img src=http://example.org/seen>";
+  await run(`SELECT (<${iri}> AS ?iri) ("1"^^<${iri}> AS ?typed) ("${literal}" AS ?text) (<javascript:0> AS ?script) {}`);
+  await shown("td", literal);
+  await page.locator(".tabPanel.active .tableFilter").pressSequentially("<img");
+  await shown("td", literal);
+  const links = page.locator(".tabPanel.active td a");
+  const attributes = await links.evaluateAll((all) => all.map((it) => [it.getAttribute("href"), it.getAttribute("style")]));
+  assert.deepEqual(attributes, [[iri, null], [iri, null], [null, null]]);
+
   await run("ASK { ?s ?p ?o }");
   await shown(".booleanResult", "True");
   await run("CONSTRUCT WHERE { ?s ?p ?o } LIMIT 3");

@@ -1,6 +1,7 @@
 // YASGUI: its tabs, its editor (Yasqe) and its views of an answer (Yasr). We send the requests ourselves,
 // because its own client shows a problem as "[object Object]" and keeps whole answers in the browser's storage.
 
+import { drawCellsAsText } from "./cells.js";
 import { completeFromTheStore } from "./completion.js";
 import { byId, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
@@ -9,6 +10,7 @@ import { examples, prefixes } from "./vocabulary.js";
 const { Yasqe, Yasr } = Yasgui;
 
 completeFromTheStore(Yasqe);
+drawCellsAsText(Yasr.plugins.table);
 Yasr.registerPlugin("plan", PlanView);
 Yasqe.prototype.query = () => run("");
 

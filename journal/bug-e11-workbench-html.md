@@ -1,0 +1,10 @@
+# E11: The workbench puts data from the store into the page as HTML
+
+Status: fixed
+
+YASGUI's table pastes an IRI between the single quotes of `href='…'`, so a writer could add a `style` that covers the page with a link. Its search box also parsed literals as HTML. Its sanitiser keeps styles and images.
+
+`crates/server/workbench/cells.js` now draws every cell, datatypes included, from text nodes, and gives the search box and the sorting escaped text. Only `http`, `https`, `ftp` and `mailto` IRIs become links. It costs nothing.
+
+Test: `tests/clients/workbench.cjs` shows such an IRI, datatype and literal in a real browser, checks the links' attributes, and fails on any violation of the page's policy. It fails on the old build and passes now. It is not part of `cargo test`,
+since it needs a browser. The bug has no reproduction script.
