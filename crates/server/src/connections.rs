@@ -358,6 +358,12 @@ impl Hold {
     }
 }
 
+impl hexad_runtime::Meter for Hold {
+    fn report(&mut self, held_bytes: usize) {
+        self.resize(held_bytes as u64);
+    }
+}
+
 impl Drop for Hold {
     fn drop(&mut self) {
         self.resize(0);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use hexad_runtime::{Memory, Pool};
+use hexad_runtime::{Memory, Metered, Pool, TLS_SEND_BYTES_MAX};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -19,8 +19,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::server::TlsStream;
 
-use crate::connections::{Capacity, Connection, Resource};
+use crate::connections::{Capacity, Connection, Hold, Resource};
 use crate::patience::{BUFFER_BYTES_MAX, HangUp, Patient, WatchedBody};
 use crate::{Server, Settings, guard};
 
@@ -136,6 +137,19 @@ impl Listener {
     }
 }
 
+/// Makes the handshake. From then on, what TLS buffers counts against the limit on all connections' buffers.
+pub(crate) async fn accept_tls(
+    tls: &TlsAcceptor,
+    socket: TcpStream,
+    connection: &Connection,
+) -> io::Result<TlsStream<Metered<TcpStream, Hold>>> {
+    let mut stream = tls.accept(Metered::tls(socket)).await?;
+    let (socket, session) = stream.get_mut();
+    socket.start(connection.hold(Resource::BufferBytes, 0));
+    session.set_buffer_limit(Some(TLS_SEND_BYTES_MAX));
+    Ok(stream)
+}
+
 /// Serves the requests of one connection.
 struct Session {
     server: Arc<Server>,
@@ -149,7 +163,9 @@ impl Session {
         socket.set_nodelay(true)?;
         match tls {
             Some(tls) => {
-                let stream = timeout(self.server.settings.patience, tls.accept(socket)).await??;
+                let stream =
+                    timeout(self.server.settings.patience, accept_tls(&tls, socket, &self.connection))
+                        .await??;
                 self.serve(Box::new(stream)).await
             }
             None => self.serve(Box::new(socket)).await,

@@ -21,10 +21,10 @@ use tower_service::Service;
 
 use crate::connections::{Capacity, Connection, Connections};
 use crate::hosts::{self, Hosts};
-use crate::{Listener, Problem, Readiness, Settings, access, probes};
+use crate::{Listener, Problem, Readiness, Settings, access, listen, probes};
 
 /// Few enough that their buffers need not be counted. Such a node has no streams and no spools.
-const CAPACITY: Capacity = Capacity { sockets: 128, buffer_bytes: 0, streams: 0, spool_bytes: 0 };
+const CAPACITY: Capacity = Capacity { sockets: 128, buffer_bytes: u64::MAX, streams: 0, spool_bytes: 0 };
 /// A connection carries one request, and none takes longer than a founding.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(40);
 const CONNECTION_BUFFER_BYTES_MAX: usize = 72 << 10;
@@ -71,7 +71,7 @@ async fn serve<Never>(bootstrap: &Bootstrap, settings: &Settings, listener: &Lis
             match tls {
                 None => answer(socket, router, connection).await,
                 Some(tls) => {
-                    if let Ok(stream) = tls.accept(socket).await {
+                    if let Ok(stream) = listen::accept_tls(&tls, socket, &connection).await {
                         answer(stream, router, connection).await;
                     }
                 }

@@ -322,6 +322,11 @@ fn guessed_tokens_do_not_keep_the_operator_out_during_an_outage() {
     [2, 3].into_iter().for_each(|id| cluster.resume(id));
 }
 
+/// Three TLS records with the start of a greeting that is announced as 65,280 bytes.
+fn unfinished_handshake() -> Vec<u8> {
+    [&[0x16, 3, 1, 0x40, 0][..], &[1, 0, 0xff, 0], &[0; 0x4000 - 4]].concat().repeat(3)
+}
+
 #[test]
 fn strangers_on_the_peer_port_do_not_fill_a_nodes_memory() {
     let folder = tempfile::tempdir().unwrap();
@@ -329,11 +334,9 @@ fn strangers_on_the_peer_port_do_not_fill_a_nodes_memory() {
     let cluster = Cluster::builder().memory("128MiB").flag(&certificates).start();
     let port = cluster.url(1).rsplit(':').next().unwrap();
     let peer_address = format!("{}:{port}", cluster.status()[0].address);
-    // Three TLS records with the start of a greeting that is announced as 65,280 bytes.
-    let record = [&[0x16, 3, 1, 0x40, 0][..], &[1, 0, 0xff, 0], &[0; 0x4000 - 4]].concat();
     let stall = |_| {
         let mut socket = TcpStream::connect(&peer_address).unwrap();
-        let _ = socket.write_all(&record.repeat(3));
+        let _ = socket.write_all(&unfinished_handshake());
         socket
     };
     let before_mib = cluster.peak_mib(1);
@@ -344,6 +347,17 @@ fn strangers_on_the_peer_port_do_not_fill_a_nodes_memory() {
     let ca = folder.path().join("ca.pem");
     assert!(cluster.hexad(&["update", INSERT, "--ca", ca.to_str().unwrap()]).status.success());
     assert!(cluster.peak_mib(1) < before_mib + 32, "from {before_mib} to {} MiB", cluster.peak_mib(1));
+}
+
+#[test]
+fn an_overlong_tls_handshake_is_ended_and_not_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let builder = Cluster::builder().nodes(1).set("http.patience", "10min");
+    let cluster = builder.flag(&format!("--certificates={}", folder.path().display())).start();
+    let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("https://")).unwrap();
+    let _ = socket.write_all(&unfinished_handshake());
+    socket.set_nonblocking(true).unwrap();
+    wait_until("the node hangs up", || stalled_loads::has_ended(&socket));
 }
 
 #[test]

@@ -33,7 +33,8 @@ fn begin_upload(cluster: &Cluster, token: &str, load: LoadId) -> TcpStream {
     begin(cluster, token, &format!("PUT /confined/load/files/{load}/0/4096/spo{:048}", 0), 1 << 20)
 }
 
-fn has_ended(mut socket: &TcpStream) -> bool {
+/// Whether the node has answered or hung up. The socket must not block.
+pub fn has_ended(mut socket: &TcpStream) -> bool {
     !socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
 }
 

@@ -21,7 +21,7 @@ use super::backlog::{Backlog, TICK};
 use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
-const HEADER_BYTES: usize = 21;
+pub(super) const HEADER_BYTES: usize = 21;
 /// A payload's buffer grows by this much at a time, so a false length claims no memory.
 const READ_STEP_BYTES: usize = 256 << 10;
 
@@ -86,6 +86,11 @@ pub(super) fn decode<T: DeserializeOwned>(frame: &Frame) -> Result<T> {
         .map_err(|error| Error::Internal(format!("cannot decode a peer's message: {error}")))
 }
 
+/// The length of the payload that follows this header.
+pub(super) fn payload_bytes(header: &[u8; HEADER_BYTES]) -> usize {
+    u32::from_le_bytes([header[4], header[5], header[6], header[7]]) as usize
+}
+
 fn checksum(frame: &[u8]) -> u32 {
     xxh3_64(&frame[4..]) as u32
 }
@@ -114,7 +119,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.reader.read_exact(&mut header).await?;
         let word = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
         let kind = *KINDS.get(usize::from(header[20])).ok_or_else(|| malformed("unknown kind of frame"))?;
-        let payload_bytes = word(4) as usize;
+        let payload_bytes = payload_bytes(&header);
         if payload_bytes > max_payload_bytes {
             return Err(malformed("a frame is too long"));
         }

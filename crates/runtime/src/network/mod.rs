@@ -4,7 +4,7 @@
 //! waits behind a megabyte of rows. Requests go out on the connection that their sender dialled
 //! (`outbound`), and replies come back on it (`inbound`). Whatever is queued while a write is under way goes
 //! out in the next one (`outbox`), so a busy connection needs far fewer system calls than it has messages.
-//! What all connections hold together is bounded too (`backlog`).
+//! What all connections hold together is bounded too: their queues by `backlog`, and they themselves by `sockets`.
 //!
 //! Left out on purpose: retries and deadlines. A call fails when its connection does, and then the request may
 //! or may not have been handled.
@@ -16,10 +16,12 @@ mod frame;
 mod handlers;
 mod handshake;
 mod inbound;
+mod metered;
 mod names;
 mod outbound;
 mod outbox;
 mod read_ahead;
+mod sockets;
 mod strangers;
 mod tcp;
 
@@ -43,6 +45,7 @@ use self::backlog::Backlog;
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
+pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
 pub use self::names::Names;
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;

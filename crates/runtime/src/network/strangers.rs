@@ -1,6 +1,6 @@
 //! The connections to the peer port that have yet to show a certificate.
 //!
-//! Anybody who can reach the port can open these, and each holds a file descriptor and up to 64 KiB of TLS
+//! Anybody who can reach the port can open these, and each holds a file descriptor and up to 16 KiB of TLS
 //! handshake. Refusing new ones at a limit would let a stranger shut out real peers, so an old one makes way instead.
 
 use std::net::IpAddr;

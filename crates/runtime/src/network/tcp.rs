@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Error, NodeId, Result};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -19,6 +19,8 @@ use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::inbound::GREETING_TIMEOUT;
+use super::metered::{Metered, TLS_SEND_BYTES_MAX};
+use super::sockets::{PLAIN_BYTES, SocketMeter, Sockets, TLS_BYTES};
 use super::strangers::Strangers;
 use super::{Dialer, Names, Network, Stream, TrafficClass};
 use crate::{EnvConfig, Tasks, ThreadPool};
@@ -47,29 +49,29 @@ impl Network {
         let control = tasks.in_pool(ThreadPool::Control);
         let listener = control.spawn(bind(config.listen.clone())).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
-        let network = Self::new(
-            config.node,
-            &config.cluster,
-            config.memory_bytes,
-            tasks,
-            Tcp { own_address: address.ip(), tls: config.tls.clone(), names: Names::default() },
-        );
+        let tcp = Tcp {
+            own_address: address.ip(),
+            tls: config.tls.clone(),
+            names: Names::default(),
+            sockets: Sockets::new(config.memory_bytes),
+        };
+        let network = Self::new(config.node, &config.cluster, config.memory_bytes, tasks, tcp.clone());
         network.set_address(config.node, &address.to_string());
         let strangers = Strangers::new(config.memory_bytes);
-        control.spawn(network.clone().accept_from(listener, config.tls.clone(), strangers)).detach();
+        control.spawn(network.clone().accept_from(listener, tcp, strangers)).detach();
         Ok(network)
     }
 
-    async fn accept_from(self, listener: TcpListener, tls: Option<PeerTls>, mut strangers: Strangers) {
+    async fn accept_from(self, listener: TcpListener, tcp: Tcp, mut strangers: Strangers) {
         let control = self.0.tasks.in_pool(ThreadPool::Control);
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
                     let handshake =
-                        timeout(GREETING_TIMEOUT, self.clone().hand_to_traffic_class(socket, tls.clone()));
+                        timeout(GREETING_TIMEOUT, self.clone().hand_to_traffic_class(socket, tcp.clone()));
                     let handshake = control.spawn(async { _ = handshake.await });
                     // Without TLS there are no strangers: whoever reaches the port is trusted.
-                    if tls.is_none() {
+                    if tcp.tls.is_none() {
                         handshake.detach();
                         continue;
                     }
@@ -85,19 +87,21 @@ impl Network {
         }
     }
 
-    async fn hand_to_traffic_class(self, mut socket: TcpStream, tls: Option<PeerTls>) -> io::Result<()> {
+    async fn hand_to_traffic_class(self, mut socket: TcpStream, tcp: Tcp) -> io::Result<()> {
         let number = socket.read_u8().await?;
         let traffic_class = *TrafficClass::ALL.get(usize::from(number)).ok_or(io::ErrorKind::InvalidData)?;
         let stream =
-            self.0.tasks.in_pool(traffic_class.pool()).spawn(accepted(socket.into_std()?, tls)).await;
+            self.0.tasks.in_pool(traffic_class.pool()).spawn(accepted(socket.into_std()?, tcp)).await;
         self.accept(traffic_class, ready(stream));
         Ok(())
     }
 }
 
+#[derive(Clone)]
 struct Tcp {
     own_address: IpAddr,
     tls: Option<PeerTls>,
+    sockets: Arc<Sockets>,
     names: Names,
 }
 
@@ -149,9 +153,10 @@ impl Dialer for Tcp {
             let mut socket = socket.connect(peer).await?;
             socket.set_nodelay(true)?;
             socket.write_u8(traffic_class as u8).await?;
-            let Some(tls) = &self.tls else { return Ok(plain(socket)) };
+            let Some(tls) = &self.tls else { return Ok(plain(socket, &self.sockets)) };
             let name = tls.name.clone().map_or_else(|| host_name(&address), Ok)?;
-            Ok(encrypted(TlsConnector::from(tls.client.clone()).connect(name, socket).await?.into()))
+            let stream = TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await?;
+            Ok(encrypted(stream.into(), &self.sockets))
         })
     }
 }
@@ -178,21 +183,36 @@ fn host_name(address: &str) -> io::Result<ServerName<'static>> {
     ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 
-async fn accepted(socket: std::net::TcpStream, tls: Option<PeerTls>) -> io::Result<Stream> {
+async fn accepted(socket: std::net::TcpStream, tcp: Tcp) -> io::Result<Stream> {
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
-    match tls {
-        Some(tls) => Ok(encrypted(Box::pin(TlsAcceptor::from(tls.server).accept(socket)).await?.into())),
-        None => Ok(plain(socket)),
-    }
+    let Some(tls) = tcp.tls else { return Ok(plain(socket, &tcp.sockets)) };
+    let stream = Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket))).await?;
+    Ok(encrypted(stream.into(), &tcp.sockets))
 }
 
-fn plain(socket: TcpStream) -> Stream {
+fn plain(socket: TcpStream, sockets: &Arc<Sockets>) -> Stream {
     let (reader, writer) = socket.into_split();
-    Stream { reader: Box::new(reader), writer: Box::new(writer) }
+    metered(reader, writer, sockets.add(PLAIN_BYTES))
 }
 
-fn encrypted(socket: TlsStream<TcpStream>) -> Stream {
-    let (reader, writer) = tokio::io::split(socket);
-    Stream { reader: Box::new(reader), writer: Box::new(writer) }
+/// A connection is counted only after its handshake, so that strangers cannot have peers' connections closed.
+fn encrypted(mut stream: TlsStream<Metered<TcpStream, SocketMeter>>, sockets: &Arc<Sockets>) -> Stream {
+    let meter = sockets.add(TLS_BYTES);
+    stream.get_mut().0.start(meter.another());
+    match &mut stream {
+        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_SEND_BYTES_MAX)),
+        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_SEND_BYTES_MAX)),
+    }
+    let (reader, writer) = tokio::io::split(stream);
+    metered(reader, writer, meter)
+}
+
+fn metered(
+    reader: impl AsyncRead + Send + Unpin + 'static,
+    writer: impl AsyncWrite + Send + Unpin + 'static,
+    meter: SocketMeter,
+) -> Stream {
+    let writer = Box::new(Metered::frames(writer, meter.another()));
+    Stream { reader: Box::new(Metered::frames(reader, meter)), writer }
 }

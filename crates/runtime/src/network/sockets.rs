@@ -1,0 +1,192 @@
+//! The memory that all connections between this node and its peers take, whichever side dialled.
+//!
+//! Each is charged for being open, and for the record and the frame that it is in the middle of. When they pass their
+//! part of the budget, those on which nothing has moved for longest are closed: the idle and the stalled. The next
+//! message dials again. Connections between voters carry heartbeats, and so are the last to go.
+
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Waker};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::metered::Meter;
+
+/// The limit is this part of the node's memory budget, and comes out of what no pool gets.
+const BUDGET_PARTS: usize = 8;
+/// An idle connection's task, queues and socket, and with TLS its keys and its smallest buffer.
+pub(super) const PLAIN_BYTES: usize = 4 << 10;
+pub(super) const TLS_BYTES: usize = 12 << 10;
+
+pub(super) struct Sockets {
+    limit_bytes: usize,
+    /// Of those that have not been told to close.
+    bytes: AtomicUsize,
+    open: Mutex<Vec<Weak<Socket>>>,
+}
+
+struct Socket {
+    all: Arc<Sockets>,
+    state: Mutex<State>,
+}
+
+struct State {
+    bytes: usize,
+    moved_at: Instant,
+    is_closed: bool,
+    /// Of the task that reads from it.
+    reader: Option<Waker>,
+}
+
+/// Charges one layer of one connection.
+pub(super) struct SocketMeter {
+    socket: Arc<Socket>,
+    bytes: usize,
+}
+
+impl Sockets {
+    pub fn new(budget_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            limit_bytes: budget_bytes / BUDGET_PARTS,
+            bytes: AtomicUsize::new(0),
+            open: Mutex::default(),
+        })
+    }
+
+    /// Adds a connection that takes `idle_bytes` for as long as any of its meters lasts. That may close others.
+    pub fn add(self: &Arc<Self>, idle_bytes: usize) -> SocketMeter {
+        let state = State { bytes: 0, moved_at: Instant::now(), is_closed: false, reader: None };
+        let socket = Arc::new(Socket { all: self.clone(), state: Mutex::new(state) });
+        let mut open = self.open.lock();
+        // Those that have gone are forgotten before the list grows.
+        if open.len() == open.capacity() {
+            open.retain(|socket| socket.strong_count() > 0);
+        }
+        open.push(Arc::downgrade(&socket));
+        drop(open);
+        socket.charge(0, idle_bytes);
+        SocketMeter { socket, bytes: 0 }
+    }
+
+    /// Goes some way below the limit, so that the list is not sorted for every new connection.
+    fn close_quietest(&self) {
+        let open = self.open.lock();
+        if self.bytes.load(Relaxed) <= self.limit_bytes {
+            return;
+        }
+        let mut sockets: Vec<Arc<Socket>> = open.iter().filter_map(Weak::upgrade).collect();
+        sockets.sort_by_cached_key(|socket| socket.state.lock().moved_at);
+        let is_over = |_: &&Arc<Socket>| self.bytes.load(Relaxed) > self.limit_bytes / 16 * 15;
+        sockets.iter().take_while(is_over).for_each(|socket| socket.close());
+        tracing::warn!(open = sockets.len(), "closing the quietest connections of peers, for want of memory");
+    }
+}
+
+impl Socket {
+    fn charge(&self, old_bytes: usize, new_bytes: usize) {
+        let mut state = self.state.lock();
+        state.moved_at = Instant::now();
+        if state.is_closed || old_bytes == new_bytes {
+            return;
+        }
+        state.bytes = state.bytes + new_bytes - old_bytes;
+        // The addition wraps around, which makes it a subtraction if the charge has shrunk.
+        self.all.bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        drop(state);
+        if self.all.bytes.load(Relaxed) > self.all.limit_bytes {
+            self.all.close_quietest();
+        }
+    }
+
+    /// What it holds stops counting at once, or others would be closed too while it winds down.
+    fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        self.all.bytes.fetch_sub(std::mem::take(&mut state.bytes), Relaxed);
+        if let Some(reader) = state.reader.take() {
+            reader.wake();
+        }
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.all.bytes.fetch_sub(self.state.get_mut().bytes, Relaxed);
+    }
+}
+
+impl SocketMeter {
+    /// A meter for another layer of the same connection.
+    pub fn another(&self) -> Self {
+        Self { socket: self.socket.clone(), bytes: 0 }
+    }
+}
+
+impl Meter for SocketMeter {
+    fn report(&mut self, held_bytes: usize) {
+        self.socket.charge(std::mem::replace(&mut self.bytes, held_bytes), held_bytes);
+    }
+
+    fn check_open(&self, context: &Context<'_>) -> io::Result<()> {
+        let mut state = self.socket.state.lock();
+        if state.is_closed {
+            return Err(io::Error::other("this node has no memory for so many connections"));
+        }
+        if !state.reader.as_ref().is_some_and(|reader| reader.will_wake(context.waker())) {
+            state.reader = Some(context.waker().clone());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+
+    use super::super::frame::{Kind, encode, seal};
+    use super::super::metered::Metered;
+    use super::*;
+
+    type Connection = (Metered<DuplexStream, SocketMeter>, DuplexStream);
+
+    /// Fails if the connection has been closed.
+    async fn pass((ours, theirs): &mut Connection, bytes: &[u8]) -> io::Result<()> {
+        tokio::time::advance(Duration::from_millis(1)).await;
+        theirs.write_all(bytes).await?;
+        ours.read_exact(&mut vec![0; bytes.len()]).await.map(drop)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_and_stalled_connections_make_way_for_one_that_is_in_use() {
+        let frame = seal(encode(&vec![0u8; 16_000]).unwrap(), Kind::Send, 0, 0);
+        for (sent_bytes, cost_bytes) in [(frame.len(), TLS_BYTES), (frame.len() - 1, TLS_BYTES + 16_000)] {
+            let sockets = Sockets::new(8 << 20);
+            let connect = || {
+                let (ours, theirs) = duplex(64 << 10);
+                (Metered::frames(ours, sockets.add(TLS_BYTES)), theirs)
+            };
+            let (mut busy, mut crowd) = (connect(), Vec::new());
+            for _ in 0..400 {
+                crowd.push(connect());
+                pass(crowd.last_mut().unwrap(), &frame[..sent_bytes]).await.unwrap();
+                for piece in [&frame[..7], &frame[7..100], &frame[100..]] {
+                    pass(&mut busy, piece).await.unwrap();
+                }
+            }
+            crowd.retain_mut(|(ours, _)| tokio::task::unconstrained(ours.read_u8()).now_or_never().is_none());
+            let held_bytes = crowd.len() * cost_bytes;
+            assert!(
+                (sockets.limit_bytes * 3 / 4..=sockets.limit_bytes).contains(&held_bytes),
+                "{held_bytes}"
+            );
+            drop((busy, crowd));
+            assert_eq!(sockets.bytes.load(Relaxed), 0);
+        }
+    }
+}
