@@ -214,6 +214,8 @@ struct OpenLoad {
     token: u64,
     last_step: Commit,
     confinement: Option<Confinement>,
+    /// Whether it opened while a shard was waiting to split.
+    has_overtaken_split: bool,
     hubs_pinned_at: Option<Commit>,
     cleared_graph: Option<Id>,
     requires_no_insert_after: Option<Commit>,
@@ -299,12 +301,23 @@ impl Loads {
         if let Some(reason) = self.obstacle_to_opening(confinement.as_ref()) {
             return LoadOutcome::Wait(reason);
         }
-        if let Some(shard) = context.layout.placement.splitting.first() {
+        // A split cannot begin while a load is open. If a confined one holds it up, others need not wait for that client
+        // too. Those that are let in meanwhile do not count, or the split's turn might never come.
+        let splitting = context.layout.placement.splitting.first();
+        if let Some(shard) = splitting
+            && !self.open.values().any(|load| load.confinement.is_some() && !load.has_overtaken_split)
+        {
             return LoadOutcome::Wait(format!("shard {shard} is splitting"));
         }
         self.open.insert(
             context.commit,
-            OpenLoad { token, last_step: context.commit, confinement, ..OpenLoad::default() },
+            OpenLoad {
+                token,
+                last_step: context.commit,
+                confinement,
+                has_overtaken_split: splitting.is_some(),
+                ..OpenLoad::default()
+            },
         );
         LoadOutcome::Done(context.commit)
     }

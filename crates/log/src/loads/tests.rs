@@ -219,3 +219,15 @@ fn a_client_leaves_room_for_others_and_all_clients_for_administrators() {
     machine.apply(LoadRecord::ExpireConfined { opened_by: machine.commit });
     assert_eq!(machine.loads.open(), admins);
 }
+
+#[test]
+fn a_confined_load_that_holds_up_a_split_holds_up_no_other_load() {
+    let mut machine = Machine::new();
+    let stubborn = machine.try_open("stubborn").unwrap();
+    Arc::make_mut(&mut machine.layout.placement).splitting.insert(SHARD);
+    let (backup, other) = (machine.open(), machine.try_open("other").unwrap());
+    assert_eq!(machine.loads.open(), [stubborn, backup, other]);
+
+    machine.step(stubborn, LoadStep::Abort);
+    assert_eq!(machine.try_open("stubborn"), None, "the split's turn has come");
+}
