@@ -96,7 +96,7 @@ pub(crate) fn load(cluster: &Cluster, inputs: &Inputs, settings: &Settings) -> R
             Failure::NothingChanged(error)
         };
 
-        let placement = cluster.fetch_layout(session.load).map_err(abort)?.placement.clone();
+        let placement = session.fetch_layout(session.load).map_err(abort)?.placement.clone();
         partitions.check_fit(&placement).map_err(abort)?;
         let job = Job { session, settings, placement: &placement, partitions: &partitions, space: &space };
         let Built { files, new_terms, lost_races } =
@@ -165,7 +165,7 @@ fn build(job: &Job<'_>, parsed: Parsed, empty_at: Option<Commit>, steps: &mut St
             hubs = numbered.look_up(job, parsed.hub_counts.hubs(stored_quads + parsed.quad_count))?;
         }
         let pinned_at = session.take(LoadStep::PinHubs(hubs))?;
-        Ok::<_, Error>((numbered, cluster.fetch_layout(pinned_at)?))
+        Ok::<_, Error>((numbered, session.fetch_layout(pinned_at)?))
     })?;
     let (new_terms, lost_races) = (numbered.new_terms, numbered.lost_races);
 

@@ -1,13 +1,16 @@
 //! An open load: its steps in the commit log, and the heartbeat that keeps it from expiring.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::RecvTimeoutError;
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, ShardCounters};
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, Error, Layout, Result};
 use indicatif::ProgressBar;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PATIENCE};
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 const WAIT_FIRST: Duration = Duration::from_millis(20);
@@ -18,13 +21,21 @@ const WAIT_TOTAL_MAX: Duration = Duration::from_secs(3600);
 pub(crate) struct Session<'a> {
     pub cluster: &'a Cluster,
     pub load: LoadId,
+    /// The cluster's layout has been fetched as of this commit.
+    fetched_through: AtomicU64,
+    /// Whether the log has found the files in too few zones.
+    has_lacked_zones: AtomicBool,
 }
 
 impl<'a> Session<'a> {
+    fn new(cluster: &'a Cluster, load: LoadId) -> Self {
+        Self { cluster, load, fetched_through: AtomicU64::new(0), has_lacked_zones: AtomicBool::new(false) }
+    }
+
     pub fn open(cluster: &'a Cluster, progress: &ProgressBar) -> Result<Self> {
         let record = LoadRecord::Open { token: rand::random() };
         match until_allowed(cluster, progress, || cluster.ask_anyone(&record))? {
-            LoadOutcome::Done(load) => Ok(Self { cluster, load }),
+            LoadOutcome::Done(load) => Ok(Self::new(cluster, load)),
             other => Err(unexpected(other)),
         }
     }
@@ -32,7 +43,7 @@ impl<'a> Session<'a> {
     /// Opens a load unless that means waiting.
     pub fn try_open(cluster: &'a Cluster) -> Result<Option<Self>> {
         match cluster.ask_anyone(&LoadRecord::Open { token: rand::random() })? {
-            LoadOutcome::Done(load) => Ok(Some(Self { cluster, load })),
+            LoadOutcome::Done(load) => Ok(Some(Self::new(cluster, load))),
             LoadOutcome::Wait(_) => Ok(None),
             other => Err(unexpected(other)),
         }
@@ -56,7 +67,42 @@ impl<'a> Session<'a> {
         progress: &ProgressBar,
         mut step: impl FnMut() -> Result<LoadStep>,
     ) -> Result<LoadOutcome> {
-        until_allowed(self.cluster, progress, || self.try_step(step()?))
+        let mut short_since = None;
+        until_allowed(self.cluster, progress, || {
+            let outcome = self.try_step(step()?)?;
+            let reason = match outcome {
+                LoadOutcome::OfferAgain(commit) => {
+                    self.fetch_layout(commit)?;
+                    "a replica has moved or restarted".to_owned()
+                }
+                LoadOutcome::TooFewZones(reason) => {
+                    self.has_lacked_zones.store(true, Relaxed);
+                    if short_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+                        return Err(Error::Unavailable(reason));
+                    }
+                    reason
+                }
+                outcome => return Ok(outcome),
+            };
+            Ok(LoadOutcome::Wait(reason))
+        })
+    }
+
+    /// A layout that includes every change up to `commit`.
+    pub fn fetch_layout(&self, commit: Commit) -> Result<Arc<Layout>> {
+        let layout = self.cluster.fetch_layout(commit)?;
+        self.fetched_through.fetch_max(commit, Release);
+        Ok(layout)
+    }
+
+    /// A commit that has been made, and up to which the cluster's layout includes every change.
+    pub fn layout_known_through(&self) -> Commit {
+        self.fetched_through.load(Acquire).max(self.cluster.layout().version)
+    }
+
+    /// Whether no replica may be passed over any more, however slow it has been.
+    pub fn has_lacked_zones(&self) -> bool {
+        self.has_lacked_zones.load(Relaxed)
     }
 
     /// As [`Session::step`], for those that answer with counters.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_log::Staged;
-use hexad_model::{Error, NodeId, Placement, Result, ShardId};
+use hexad_model::{Error, NodeId, Placement, Result, Shard, ShardId};
 use hexad_node::load::ListStaged;
 use hexad_node::load::confined::ListKind;
 use parking_lot::Mutex;
@@ -50,14 +50,16 @@ pub(crate) struct BuiltFile {
     pub bytes: Extent,
 }
 
-/// Sends what is missing to every replica that answers. It fails unless two zones then hold all the files.
+/// Sends what is missing to every replica that answers. It fails unless two zones then hold all the files. Whether the
+/// same two hold all the rest is for the log to say.
 pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) -> Result<Staged> {
     let cluster = session.cluster;
     let mut short_since = None;
     loop {
         cluster.stop.check()?;
-        let (staged, failures) = offer(session, shard, files, short_since.is_some());
-        if files.is_empty() || staged.is_durable(&cluster.layout().placement) {
+        let (staged, failures) =
+            offer(session, shard, files, short_since.is_some() || session.has_lacked_zones());
+        if files.is_empty() || may_be_enough(&staged, &cluster.layout().placement) {
             return Ok(staged);
         }
         let is_refused = failures.iter().any(|failure| !is_transient(failure));
@@ -69,6 +71,13 @@ pub(crate) fn stage(session: &Session<'_>, shard: ShardId, files: &[BuiltFile]) 
         std::thread::sleep(RETRY_PAUSE);
         cluster.fetch_layout(0)?;
     }
+}
+
+/// Whether the files are with serving replicas in two zones, or in the only zone that serves the shard.
+fn may_be_enough(staged: &Staged, placement: &Placement) -> bool {
+    let serving = || placement.shard(staged.shard).into_iter().flat_map(Shard::serving);
+    let holding = placement.count_zones(serving().filter(|node| staged.holders.contains(node)));
+    holding >= placement.count_zones(serving()).clamp(1, 2)
 }
 
 /// Sends a file ahead, while others are still being built. [`stage`] makes up for whatever fails here.
@@ -95,7 +104,7 @@ fn offer(
     files: &[BuiltFile],
     to_suspects: bool,
 ) -> (Staged, Vec<Error>) {
-    let cluster = session.cluster;
+    let (cluster, offered_after) = (session.cluster, session.layout_known_through());
     let nodes = replicas(cluster, shard)
         .into_iter()
         .filter(|&node| to_suspects || !cluster.liveness.is_suspect(node));
@@ -107,7 +116,8 @@ fn offer(
         Ok(())
     });
     let names = files.iter().map(|file| file.name.clone()).collect();
-    let (mut staged, mut failures) = (Staged { shard, files: names, holders: Vec::new() }, Vec::new());
+    let mut staged = Staged { shard, files: names, holders: Vec::new(), offered_after };
+    let mut failures = Vec::new();
     for (node, outcome) in outcomes {
         match outcome {
             Ok(()) => staged.holders.push(node),
@@ -194,7 +204,7 @@ async fn upload(session: &Session<'_>, node: NodeId, shard: ShardId, file: &Buil
 
 #[cfg(test)]
 mod tests {
-    use hexad_model::{Member, Replica, Shard};
+    use hexad_model::{Member, Replica};
 
     use super::*;
 

@@ -22,8 +22,9 @@ pub struct LogConfig {
     pub segment_bytes: u64,
     /// Up to this size, the log is kept for a replica that is behind even if two other zones are not.
     pub retained_bytes: u64,
-    /// The first value of [`Log::keep_entries_after`](crate::Log::keep_entries_after).
-    pub keep_entries_after: Commit,
+    /// Whether the nodes keep stores, and [report](crate::Log::report_stores) them. Otherwise the log stands alone,
+    /// and a voter's entries are all that its zone needs.
+    pub has_replicas: bool,
     /// A log that cannot be trimmed refuses writes from this size on.
     pub full_bytes: u64,
     /// Writes are refused with less room than this on the disk, which elections and trimming need.
@@ -40,7 +41,7 @@ impl LogConfig {
             is_folder_new: false,
             segment_bytes: 8 << 20,
             retained_bytes: 512 << 20,
-            keep_entries_after: Commit::MAX,
+            has_replicas: false,
             full_bytes: 8 << 30,
             free_bytes_min: 16 << 20,
             direct_feeds_max: 48,

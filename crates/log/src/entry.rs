@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::loads::LoadRecord;
 use crate::packed::PackedEvent;
 use crate::record::{IdempotencyKey, ShardEvent};
-use crate::state::{Key, LayoutChange};
+use crate::state::{Key, LayoutChange, ZoneChange};
 
 const LENGTH_BYTES: usize = 4;
 const TABLE_ROW_BYTES: usize = 8;
@@ -40,6 +40,7 @@ pub(crate) struct Effect {
     pub heir: Option<NodeId>,
     /// No replica needs the log up to this commit. Only a recovery lowers it.
     pub trimmable: Option<Commit>,
+    pub zones: Vec<ZoneChange>,
 }
 
 /// One shard's event of one commit, still encoded.

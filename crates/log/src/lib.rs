@@ -12,7 +12,8 @@
 //!
 //! - `client` finds the leader, re-sends safely, confirms snapshots, and keeps the layout.
 //! - `sequencer` decides, on the leader alone, what a record does. Only its decision is replicated.
-//! - `state` is the little that every voter keeps: counters, the layout, the latest keys, open loads.
+//! - `state` is the little that every voter keeps: counters, the layout, the latest keys, open loads, and
+//!   which zones hold all the data.
 //! - `voter` drives raft-rs, and adds what Raft lacks: safety when a disk comes back old or empty.
 //! - `storage` is checksummed segment files behind a snapshot of the state, and files of idempotency keys.
 //! - `feed` brings each shard its slice of every commit.
@@ -34,6 +35,7 @@ mod state;
 mod storage;
 mod voter;
 
+pub use client::standing::{Standing, StoreProgress};
 pub use client::{Log, LogStatus, saved_layout};
 pub use config::LogConfig;
 pub use feed::Feed;
@@ -46,3 +48,4 @@ pub use record::{
     Write,
 };
 pub use sequencer::ClearRoom;
+pub use state::StoreId;

@@ -19,12 +19,13 @@
 
 mod limits;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use hexad_model::{Bucket, Commit, Id, Layout, NodeId, Placement, ShardId, TermKind};
+use hexad_model::{Bucket, Commit, Id, Layout, NodeId, ShardId, TermKind};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Counters;
+use crate::state::Zones;
 
 /// How many committed loads are remembered, for clients that missed the answer.
 const COMMITTED_LOADS_MAX: usize = 4096;
@@ -110,27 +111,8 @@ pub struct Staged {
     pub shard: ShardId,
     pub files: Vec<String>,
     pub holders: Vec<NodeId>,
-}
-
-impl Staged {
-    /// Whether the files are with replicas in two zones, or in the only zone that the shard is kept in.
-    ///
-    /// The same must hold of the serving replicas by themselves. One that is still being built may be called off,
-    /// and its files then go with it.
-    pub fn is_durable(&self, placement: &Placement) -> bool {
-        let Some(shard) = placement.shard(self.shard) else { return false };
-        let zones = |nodes: &[NodeId]| {
-            let members = nodes.iter().filter_map(|&node| placement.member(node));
-            members.map(|member| &member.zone).collect::<BTreeSet<_>>().len()
-        };
-        let is_durable_among = |mut nodes: Vec<NodeId>| {
-            let needed = zones(&nodes).clamp(1, 2);
-            nodes.retain(|node| self.holders.contains(node));
-            zones(&nodes) >= needed
-        };
-        is_durable_among(shard.replicas.iter().map(|replica| replica.node).collect())
-            && is_durable_among(shard.serving().collect())
-    }
+    /// A commit that was made before the replicas were asked, and whose layout the loader had by then.
+    pub offered_after: Commit,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +128,10 @@ pub enum LoadOutcome {
     Open(Box<LoadDescription>),
     /// Not now, for this reason.
     Wait(String),
+    /// A replica has been added or has restarted. Offer the files again, under a layout as new as this commit.
+    OfferAgain(Commit),
+    /// Adopting the files would leave fewer than two zones with all the data, for this reason.
+    TooFewZones(String),
     /// The step is at fault.
     Refused(String),
     Committed(Commit),
@@ -246,6 +232,7 @@ enum Numbering {
 pub(crate) struct LoadContext<'a> {
     pub commit: Commit,
     pub layout: &'a Layout,
+    pub zones: &'a Zones,
     pub counters: &'a mut Counters,
     pub effects: &'a mut LoadEffects,
 }
@@ -267,6 +254,11 @@ impl Loads {
     /// A lookup in this bucket from before this commit may have missed a term that is there.
     pub fn terms_adopted_at(&self, bucket: Bucket) -> Commit {
         self.terms_adopted_at.get(usize::from(bucket)).copied().unwrap_or(0)
+    }
+
+    /// Whether every record about `load` is answered with [`LoadOutcome::Committed`].
+    pub fn has_committed(&self, load: LoadId) -> bool {
+        self.committed.contains_key(&load)
     }
 
     pub fn apply(&mut self, record: LoadRecord, context: LoadContext<'_>) -> LoadOutcome {
@@ -387,8 +379,10 @@ impl Loads {
                 is_contested || context.counters_of(shard) != ends || last_adoption > started_at
             }
         };
-        if !staged.files.is_empty() && !staged.is_durable(&context.layout.placement) {
-            return not_durable(shard);
+        if !staged.files.is_empty()
+            && let Some(objection) = context.object_to(std::slice::from_ref(&staged))
+        {
+            return objection;
         }
         *numbering = Numbering::Adopted { at: context.commit, is_contested };
         if !staged.files.is_empty() {
@@ -413,8 +407,8 @@ impl Loads {
                  until a restore has ended".into(),
             );
         }
-        if let Some(short) = staged.iter().find(|staged| !staged.is_durable(&context.layout.placement)) {
-            return not_durable(short.shard);
+        if let Some(objection) = context.object_to(&staged) {
+            return objection;
         }
         // The load put every hub's entries with their subjects. While a hub spreads, the same quad could
         // still be with its object too, and would be found twice.
@@ -484,6 +478,15 @@ impl OpenLoad {
 }
 
 impl LoadContext<'_> {
+    /// Why these files cannot be adopted now, if they cannot.
+    fn object_to(&self, staged: &[Staged]) -> Option<LoadOutcome> {
+        let placement = &self.layout.placement;
+        if staged.iter().any(|staged| self.zones.has_changed_since_offer(placement, staged)) {
+            return Some(LoadOutcome::OfferAgain(self.commit));
+        }
+        self.zones.objection_to(placement, staged).map(LoadOutcome::TooFewZones)
+    }
+
     fn counters_of(&self, shard: ShardId) -> ShardCounters {
         ShardCounters::new(shard, |kind, bucket| self.counters.get(kind, bucket))
     }
@@ -491,10 +494,6 @@ impl LoadContext<'_> {
 
 fn out_of_order(shard: ShardId) -> LoadOutcome {
     LoadOutcome::Refused(format!("the steps for the terms of shard {shard} are out of order"))
-}
-
-fn not_durable(shard: ShardId) -> LoadOutcome {
-    LoadOutcome::Wait(format!("the files of shard {shard} are not with its replicas in two zones"))
 }
 
 #[cfg(test)]

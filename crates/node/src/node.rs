@@ -45,8 +45,7 @@ impl Node {
         let log_config = LogConfig {
             known_commit: identity.known_commit,
             is_folder_new: !identity.has_joined && !identity.is_original,
-            // Until the node has heard of its zone's recovery point.
-            keep_entries_after: 0,
+            has_replicas: true,
             ..LogConfig::new(identity.founding.placement()?)
         };
         let retained_bytes = config.settings.log_retained_bytes;
@@ -78,10 +77,7 @@ impl Node {
 
         let (net, tasks) = (&node.env.net, &node.env.tasks);
         let this = node.clone();
-        net.handle(move |_, AskStatus { recovery_point }| {
-            this.replicas.note_recovery_point(recovery_point);
-            ready(Ok(this.status()))
-        });
+        net.handle(move |_, AskStatus| ready(Ok(this.status())));
         let this = node.clone();
         node.peers
             .report_health(move || Health { is_ready: this.is_fit_to_serve(), lag: this.replicas().lag() });

@@ -54,6 +54,8 @@ pub struct ReplicaStatus {
     pub durable: Commit,
     /// The oldest commit that it can still be read at.
     pub horizon: Commit,
+    /// Whether the commit log has yet to learn that it lacks nothing. Until then no write relies on it.
+    pub is_marked: bool,
     pub disk_bytes: u64,
     /// The last fault that it met and has not got over: a corrupt file, a full disk.
     pub problem: Option<String>,
@@ -71,11 +73,8 @@ pub enum ReplicaState {
     Retired,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct AskStatus {
-    /// The newest commit that the caller knows every shard of the receiver's zone to have had on disk, or 0.
-    pub recovery_point: Commit,
-}
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskStatus;
 
 impl Message for AskStatus {
     const NAME: &'static str = "node.status";
@@ -113,9 +112,16 @@ impl Node {
         let me = &self.config().me;
         let voter = layout.placement.member(me.id).is_some_and(|member| member.voter);
         let is_vote_secure = !voter || self.lease.is_held();
+        // Or a rolling restart could go on to the next zone while this one does not count for writes yet.
+        let is_unmarked = |shard: &Shard| {
+            let needs_it = shard.replicas.iter().any(|it| it.node == me.id && is_needed(shard, it));
+            !needs_it || replicas.iter().any(|held| held.shard == shard.id && !held.is_marked)
+        };
+        let counts_for_writes = (!voter || self.log().standing().is_recorded)
+            && layout.placement.shards().iter().all(is_unmarked);
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
-        } else if is_serving && is_vote_secure && is_whole(&layout.placement, &me.zone) {
+        } else if is_serving && counts_for_writes && is_vote_secure && is_whole(&layout.placement, &me.zone) {
             NodeState::Ready
         } else {
             NodeState::CatchingUp

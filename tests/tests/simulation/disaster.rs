@@ -15,13 +15,13 @@ use hexad_node::{Node, ReplicaState, UpdateRequest};
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep};
 
-use crate::clients;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::history::History;
 use crate::remains::{Remains, STORES};
 use crate::requests::BASE;
 use crate::scenario::{self, eventually};
+use crate::{clients, two_zones};
 
 const STORM: Duration = Duration::from_secs(8);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -95,6 +95,8 @@ impl Disaster<'_> {
         self.write_until_the_end(leader, is_deposed).await;
         cluster.ids().into_iter().for_each(|id| world.crash(id));
         world.heal();
+        let acknowledged = self.writes.borrow().iter().flatten().copied().max().unwrap_or(0);
+        two_zones::check(cluster, acknowledged, if cluster.has_one_zone() { 1 } else { 2 })?;
 
         let undamaged = Vec::from_iter(survivors.iter().map(|&id| (id, world.disk(id).image())));
         let is_damaged = random.chance(0.4);

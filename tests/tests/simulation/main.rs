@@ -6,7 +6,7 @@
 //!
 //! That is the `scenario`. Others add files that are `unreadable`, `cold_starts` without a voter, a `disaster` that
 //! only one zone survives, `releases` that replace graphs by bulk loads, further `copies`, and an `operator`.
-//! Each has a test here, and each test runs all the seeds.
+//! `two_zones` checks the first promise on the disks. Each has a test here, and each test runs all the seeds.
 //!
 //! ```text
 //! HEXAD_SEEDS=0..10000 cargo test --release -p hexad-tests --test simulation
@@ -29,6 +29,7 @@ mod remains;
 mod requests;
 mod scenario;
 mod site;
+mod two_zones;
 mod unreadable;
 
 use std::ops::Range;
@@ -88,6 +89,14 @@ fn a_recovery_in_the_middle_of_loads_leaves_each_graph_one_whole_release() {
 fn a_recovery_from_one_zone_gives_whole_writes_or_refuses() {
     check_seeds(|seed| {
         catch_unwind(|| sim::run(seed, async |world| disaster::run(world, seed).await))
+            .map_err(|_| "it panicked".into())
+    });
+}
+
+#[test]
+fn two_zones_could_each_recover_every_acknowledged_write_and_load() {
+    check_seeds(|seed| {
+        catch_unwind(|| sim::run(seed, async |world| two_zones::run(world, seed).await))
             .map_err(|_| "it panicked".into())
     });
 }

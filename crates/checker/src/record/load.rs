@@ -29,7 +29,6 @@ pub fn load(
         }
         _ => unreachable!("nothing else is loaded in bulk"),
     };
-    let _permit = clients.load_permits.read();
     let recorder = clients.recorder;
     let start_us = recorder.now_us();
     let mut child = Command::new(&clients.options.binary)

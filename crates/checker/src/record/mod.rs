@@ -24,7 +24,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rand::prelude::*;
 use sha2::{Digest as _, Sha256};
 
@@ -140,8 +140,6 @@ pub struct Clients<'a> {
     pub dir: &'a Path,
     pub endpoints: Mutex<Vec<Endpoint>>,
     pub is_job_loaded: AtomicBool,
-    /// Each bulk load holds it for reading, so a fault can keep loads out by holding it for writing.
-    pub load_permits: RwLock<()>,
     /// Roaming clients mostly keep away from a node that has just failed them, or the load would collapse.
     failed_at: Mutex<BTreeMap<NodeId, Instant>>,
     busy_lanes: Mutex<Vec<Lane>>,
@@ -166,7 +164,6 @@ impl<'a> Clients<'a> {
             dir,
             endpoints: Mutex::new(endpoints),
             is_job_loaded: AtomicBool::new(options.main_job.triples.is_none()),
-            load_permits: RwLock::default(),
             failed_at: Mutex::default(),
             busy_lanes: Mutex::new(vec![Lane::BASE]),
             shelves: Mutex::default(),

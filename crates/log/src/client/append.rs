@@ -19,6 +19,9 @@ use crate::voter::messages::{Append, AppendReply};
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// For how long a leader that is busy, or cannot write, is tried before its refusal is passed on.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// A record that is held is given up this long before its deadline. A try that the deadline cut short would leave the
+/// outcome unknown, and the reason unsaid.
+const LAST_TRY_MARGIN: Duration = Duration::from_millis(500);
 
 pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -> Result<Outcome> {
     // The leader checks this too, but by then it holds the record.
@@ -27,7 +30,7 @@ pub(super) async fn append(shared: &Shared, record: Record, deadline: Instant) -
         record.size_bytes(),
         "use `hexad load`",
     )?;
-    let mut delivery = Delivery { shared, is_astray: false, is_in_flight: false };
+    let mut delivery = Delivery { shared, deadline, is_astray: false, is_in_flight: false };
     let result = timeout_at(deadline, delivery.run(Arc::new(record))).await;
     match result {
         Ok(Ok(Outcome::KeyTooOld)) => Err(Error::Timeout(
@@ -64,6 +67,7 @@ fn unknown() -> Error {
 
 struct Delivery<'a> {
     shared: &'a Shared,
+    deadline: Instant,
     /// Whether a copy may have been committed without our knowing.
     is_astray: bool,
     is_in_flight: bool,
@@ -95,6 +99,11 @@ impl Delivery<'_> {
                     }
                     Ok(AppendReply::Forgotten) if self.is_astray => return Err(unknown()),
                     Ok(AppendReply::Forgotten | AppendReply::NotTaken) => {}
+                    Ok(AppendReply::Held(reason)) => {
+                        if !self.is_astray && Instant::now() + LAST_TRY_MARGIN >= self.deadline {
+                            return Err(Error::Unavailable(reason));
+                        }
+                    }
                     Err(NotSent(error)) => {
                         refusal = Some(Error::Unavailable(format!("the commit log's leader: {error}")));
                     }

@@ -6,6 +6,7 @@ mod detour;
 mod layouts;
 pub(crate) mod outage;
 mod read;
+pub(crate) mod standing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
 pub use self::layouts::saved_layout;
 use self::read::Reader;
+use self::standing::Reporter;
 use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
 use crate::feed::{self, Feed, Relays};
@@ -78,8 +80,7 @@ pub(crate) struct Shared {
     pub known_term: AtomicU64,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit.
     pub is_folder_new: AtomicBool,
-    /// See [`Log::keep_entries_after`].
-    pub keep_entries_after: AtomicU64,
+    pub reporter: Reporter,
     /// The latest leader that this node has heard of, and its term.
     leader: Mutex<Option<(NodeId, u64)>>,
     contact: Mutex<Contact>,
@@ -96,7 +97,7 @@ impl Log {
             limits: Limits::of(&env.memory),
             known_commit: watch::Sender::new(config.known_commit),
             is_folder_new: AtomicBool::new(config.is_folder_new),
-            keep_entries_after: AtomicU64::new(config.keep_entries_after),
+            reporter: Reporter::default(),
             env,
             config,
             voter: Mutex::default(),
@@ -209,11 +210,6 @@ impl Log {
     /// Says that this node's replica has synced every commit up to `commit`, so the log need not keep them.
     pub fn report_durable(&self, shard: ShardId, commit: Commit) {
         self.0.durable.lock().insert(shard, commit);
-    }
-
-    /// Has this node's voter keep the entries after `commit` even if the other voters trim them, while it has room.
-    pub fn keep_entries_after(&self, commit: Commit) {
-        self.0.keep_entries_after.store(commit, Ordering::Relaxed);
     }
 
     /// Asks that the events after `after` be kept for as long as the task is, if the log has room for them.

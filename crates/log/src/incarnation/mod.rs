@@ -31,7 +31,7 @@ pub(crate) struct Incarnation {
     /// clock. It only puts the process after a failed start of which no peer within reach has heard.
     number: u64,
     /// Random, in case two processes take the same number.
-    process_id: u32,
+    pub process_id: u32,
     /// How often the process has started its voter, which may cut a damaged log each time.
     voter_starts: u32,
 }

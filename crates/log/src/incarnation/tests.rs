@@ -84,7 +84,13 @@ impl Script {
             Message { from: raft_id(from), to: raft_id(0), term, index: 2, ..Message::default() };
         message.set_msg_type(kind);
         let message = message.write_to_bytes().unwrap().into();
-        let signal = RaftSignal { message, disk: DiskHealth::Prompt, layout_version: 0, incarnations };
+        let signal = RaftSignal {
+            message,
+            disk: DiskHealth::Prompt,
+            trimmed_through: 0,
+            layout_version: 0,
+            incarnations,
+        };
         self.peers[&from].net.send(0, signal);
         sleep(MOMENT).await;
     }

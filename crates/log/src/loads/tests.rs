@@ -1,8 +1,9 @@
 use std::sync::Arc;
 
-use hexad_model::{BUCKETS, Hub, Hubs, Member, Replica, Shard};
+use hexad_model::{BUCKETS, Hub, Hubs, Member, Placement, Replica, Shard};
 
 use super::*;
+use crate::state::ZoneChange;
 
 const SHARD: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
 
@@ -10,6 +11,7 @@ const SHARD: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
 struct Machine {
     loads: Loads,
     layout: Layout,
+    zones: Zones,
     counters: Counters,
     commit: Commit,
     effects: LoadEffects,
@@ -17,22 +19,47 @@ struct Machine {
 
 impl Machine {
     fn new() -> Self {
+        Self::with_replicas(&[(1, true), (2, true), (3, true)])
+    }
+
+    /// The shard has these replicas, each with whether it serves.
+    fn with_replicas(replicas: &[(NodeId, bool)]) -> Self {
+        let replicas = replicas.iter().map(|&(node, serving)| Replica { node, serving }).collect();
+        Self::with_shards(1..=4, vec![Shard { id: SHARD, replicas }])
+    }
+
+    fn with_shards(nodes: impl IntoIterator<Item = NodeId>, shards: Vec<Shard>) -> Self {
         let member = |id: NodeId| {
             let (zone, peer_address, http) = ((id % 3).to_string(), String::new(), String::new());
             Member { id, zone, peer_address, http, voter: true, memory_bytes: 256 << 20 }
         };
-        let replicas = (1..=3).map(|node| Replica { node, serving: true }).collect();
-        let placement = Placement::new((1..=4).map(member).collect(), vec![Shard { id: SHARD, replicas }]);
-        let layout = Layout::new(1, placement);
+        let placement = Placement::new(nodes.into_iter().map(member).collect(), shards);
+        let (zones, layout) = (Zones::founding(&placement), Layout::new(1, placement));
         let (loads, counters, effects) = Default::default();
-        Self { loads, layout, counters, commit: 1, effects }
+        Self { loads, layout, zones, counters, commit: 1, effects }
     }
 
     fn apply(&mut self, record: LoadRecord) -> LoadOutcome {
         self.commit += 1;
         self.effects = LoadEffects::default();
-        let Self { loads, layout, counters, commit, effects } = self;
-        loads.apply(record, LoadContext { commit: *commit, layout, counters, effects })
+        let Self { loads, layout, zones, counters, commit, effects } = self;
+        let outcome = loads.apply(record, LoadContext { commit: *commit, layout, zones, counters, effects });
+        zones.adopt(*commit, &layout.placement, effects.adoptions.iter().map(|(_, staged)| staged));
+        outcome
+    }
+
+    /// The outcome of a whole load that has these files.
+    fn load(&mut self, staged: Vec<Staged>) -> LoadOutcome {
+        let load = self.open();
+        self.step(load, LoadStep::PinHubs(vec![]));
+        self.step(load, LoadStep::Commit(staged))
+    }
+
+    /// Whether a load with these files commits. If not, that must be for want of zones.
+    fn commits(&mut self, staged: Vec<Staged>) -> bool {
+        let outcome = self.load(staged);
+        assert!(matches!(outcome, LoadOutcome::Committed(_) | LoadOutcome::TooFewZones(_)), "{outcome:?}");
+        matches!(outcome, LoadOutcome::Committed(_))
     }
 
     fn open(&mut self) -> LoadId {
@@ -46,7 +73,7 @@ impl Machine {
 }
 
 fn staged(holders: &[NodeId]) -> Staged {
-    Staged { shard: SHARD, files: vec!["file".into()], holders: holders.to_vec() }
+    Staged { shard: SHARD, files: vec!["file".into()], holders: holders.to_vec(), offered_after: 1 }
 }
 
 fn counters(commit: Commit, value: u64) -> LoadOutcome {
@@ -122,7 +149,7 @@ fn a_commit_waits_for_replicas_in_two_zones_and_for_spreading_hubs() {
     machine.step(load, LoadStep::PinHubs(vec![]));
     let commit = |holders| LoadStep::Commit(vec![staged(holders)]);
     for holders in [&[1][..], &[1, 1], &[2, 4]] {
-        assert!(matches!(machine.step(load, commit(holders)), LoadOutcome::Wait(_)), "{holders:?}");
+        assert!(matches!(machine.step(load, commit(holders)), LoadOutcome::TooFewZones(_)), "{holders:?}");
     }
     let mut hubs = Hubs::default();
     hubs.insert(Id(1), Hub { spreading_from: 1, spread_from: None });
@@ -139,16 +166,18 @@ fn a_commit_waits_for_replicas_in_two_zones_and_for_spreading_hubs() {
 
 #[test]
 fn a_replica_that_is_still_being_built_does_not_stand_in_for_a_serving_one() {
-    let members = Machine::new().layout.placement.members().to_vec();
-    let is_durable = |serving: &[NodeId], building: NodeId, holders: &[NodeId]| {
-        let nodes = serving.iter().copied().chain([building]);
-        let replicas = nodes.map(|node| Replica { node, serving: node != building }).collect();
-        staged(holders).is_durable(&Placement::new(members.clone(), vec![Shard { id: SHARD, replicas }]))
+    let commits = |nodes: &[NodeId], serving: &[NodeId], building: NodeId, holders: &[NodeId]| {
+        let holding = serving.iter().copied().chain([building]);
+        let replicas = holding.map(|node| Replica { node, serving: node != building }).collect();
+        Machine::with_shards(nodes.to_vec(), vec![Shard { id: SHARD, replicas }])
+            .commits(vec![staged(holders)])
     };
-    assert!(!is_durable(&[1], 4, &[4]) && is_durable(&[1], 4, &[1]));
-    assert!(!is_durable(&[1, 2, 3], 4, &[2, 4]) && is_durable(&[1, 2, 3], 4, &[2, 3]));
-    // After a recovery only one zone serves, and a load need not wait for the others' copies to be done.
-    assert!(!is_durable(&[1], 2, &[1]) && is_durable(&[1], 2, &[1, 2]));
+    let (one_zone, all) = (&[1, 4], &[1, 2, 3, 4]);
+    assert!(!commits(one_zone, &[1], 4, &[4]) && commits(one_zone, &[1], 4, &[1]));
+    assert!(!commits(all, &[1], 4, &[4]) && !commits(all, &[1], 4, &[1]));
+    assert!(!commits(all, &[1, 2, 3], 4, &[2, 4]) && commits(all, &[1, 2, 3], 4, &[2, 3]));
+    // After a recovery only one zone serves, and a load waits until another's copy is done.
+    assert!(!commits(all, &[1], 2, &[1]) && !commits(all, &[1], 2, &[1, 2]));
 }
 
 #[test]
@@ -169,17 +198,45 @@ fn a_silent_load_expires_and_gives_up_the_hubs() {
 
 #[test]
 fn files_are_durable_by_zones_and_not_on_the_word_of_a_replica_that_is_being_built() {
-    let members = Machine::new().layout.placement.members().to_vec();
-    let is_durable = |replicas: &[(NodeId, bool)], holders: &[NodeId]| {
-        let replicas = replicas.iter().map(|&(node, serving)| Replica { node, serving }).collect();
-        staged(holders).is_durable(&Placement::new(members.clone(), vec![Shard { id: SHARD, replicas }]))
-    };
-    assert!(!is_durable(&[(1, true), (4, true), (2, true)], &[1, 4]));
-    assert!(is_durable(&[(1, true), (4, true), (2, true)], &[4, 2]));
-    assert!(!is_durable(&[(1, true), (4, false), (2, true)], &[4, 2]));
-    assert!(!is_durable(&[(1, true), (4, false)], &[4]));
-    assert!(is_durable(&[(1, true), (2, false), (3, false)], &[1, 3]));
-    assert!(!is_durable(&[(1, true), (2, false), (3, false)], &[2, 3]));
+    let commits = |replicas, holders| Machine::with_replicas(replicas).commits(vec![staged(holders)]);
+    assert!(!commits(&[(1, true), (4, true), (2, true)], &[1, 4]));
+    assert!(commits(&[(1, true), (4, true), (2, true)], &[4, 2]));
+    assert!(!commits(&[(1, true), (4, false), (2, true)], &[4, 2]));
+    assert!(!commits(&[(1, true), (4, false)], &[4]));
+    assert!(!commits(&[(1, true), (2, false), (3, false)], &[1, 3]));
+    assert!(!commits(&[(1, true), (2, false), (3, false)], &[2, 3]));
+}
+
+#[test]
+fn the_same_two_zones_must_have_the_files_of_every_shard() {
+    let [first, second] = SHARD.halves().unwrap();
+    let shard = |id| Shard { id, replicas: (1..=3).map(|node| Replica { node, serving: true }).collect() };
+    let mut machine = Machine::with_shards(1..=3, vec![shard(first), shard(second)]);
+    let files = |shard, holders| Staged { shard, ..staged(holders) };
+    assert!(!machine.commits(vec![files(first, &[1, 2]), files(second, &[1, 3])]));
+    assert!(machine.commits(vec![files(first, &[1, 2]), files(second, &[1, 2, 3])]));
+    // Node 3 has missed a file of the first shard, so what it gets of a later load does not help.
+    assert!(!machine.commits(vec![files(second, &[1, 3])]));
+}
+
+#[test]
+fn two_copies_that_each_missed_another_load_do_not_make_their_zone_whole() {
+    let mut machine = Machine::with_replicas(&[(1, true), (4, true), (2, true)]);
+    assert!(machine.commits(vec![staged(&[1, 2])]));
+    assert!(!machine.commits(vec![staged(&[4, 2])]));
+}
+
+#[test]
+fn files_are_offered_again_if_a_holder_has_restarted_since_it_was_asked() {
+    let mut machine = Machine::new();
+    let started = machine.open();
+    machine.zones.apply(
+        started,
+        &machine.layout.placement,
+        &[ZoneChange::Started { node: 3, process_id: 7 }],
+    );
+    let LoadOutcome::OfferAgain(offered_after) = machine.load(vec![staged(&[1, 2, 3])]) else { panic!() };
+    assert!(machine.commits(vec![Staged { offered_after, ..staged(&[1, 2, 3]) }]));
 }
 
 impl Machine {

@@ -24,7 +24,7 @@ use self::window::Window;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::record::{KeyState, Outcome, Record, ShardEvent};
-use crate::state::{Key, KeyUse, State};
+use crate::state::{Key, KeyUse, State, ZoneChange};
 
 pub(crate) struct Sequencer {
     state: State,
@@ -171,6 +171,13 @@ impl Sequencer {
     pub fn allow_trimming(&mut self, through: Commit, time_ms: u64) -> Proposal {
         let mut draft = self.draft(time_ms);
         draft.effect.trimmable = Some(through);
+        self.finish(draft)
+    }
+
+    /// An entry that sets or clears marks, or raises bases.
+    pub fn change_zones(&mut self, changes: Vec<ZoneChange>, time_ms: u64) -> Proposal {
+        let mut draft = self.draft(time_ms);
+        draft.effect.zones = changes;
         self.finish(draft)
     }
 

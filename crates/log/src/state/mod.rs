@@ -5,6 +5,7 @@
 mod idempotency;
 mod layout_change;
 mod recent;
+mod zones;
 
 use std::sync::Arc;
 
@@ -15,6 +16,8 @@ pub(crate) use self::idempotency::{IdempotencyKeys, RECENT_BYTES_MAX};
 pub(crate) use self::layout_change::LayoutChange;
 use self::recent::RecentKeys;
 pub(crate) use self::recent::{Generation, Key, KeyUse};
+pub use self::zones::StoreId;
+pub(crate) use self::zones::{Condition, Zone, ZoneChange, Zones, zones_needed};
 use crate::entry::Effect;
 use crate::loads::{LoadContext, LoadEffects, LoadOutcome, LoadRecord, Loads};
 use crate::record::Counters;
@@ -39,6 +42,7 @@ pub(crate) struct State {
     /// A node that is owed a vote.
     pub heir: Option<NodeId>,
     pub trimmable: Commit,
+    pub zones: Zones,
 }
 
 impl State {
@@ -52,6 +56,7 @@ impl State {
             time_ms: 0,
             heir: None,
             trimmable: 0,
+            zones: Zones::founding(placement),
         }
     }
 
@@ -72,7 +77,13 @@ impl State {
             if voters(&layout) != voters(&self.layout) {
                 self.heir = effect.heir;
             }
+            if !Arc::ptr_eq(&layout.placement, &self.layout.placement) {
+                self.zones.follow(commit, &self.layout.placement, &layout.placement);
+            }
             self.layout = layout;
+        }
+        if !effect.zones.is_empty() {
+            self.zones.apply(commit, &self.layout.placement, &effect.zones);
         }
         self.trimmable = effect.trimmable.unwrap_or(self.trimmable);
 
@@ -86,9 +97,13 @@ impl State {
 
     pub fn apply_load(&mut self, commit: Commit, record: LoadRecord) -> (LoadOutcome, LoadEffects) {
         let mut effects = LoadEffects::default();
-        let context =
-            LoadContext { commit, layout: &self.layout, counters: &mut self.counters, effects: &mut effects };
-        (self.loads.apply(record, context), effects)
+        let Self { layout, zones, counters, loads, .. } = self;
+        let outcome =
+            loads.apply(record, LoadContext { commit, layout, zones, counters, effects: &mut effects });
+        if !effects.adoptions.is_empty() {
+            zones.adopt(commit, &layout.placement, effects.adoptions.iter().map(|(_, staged)| staged));
+        }
+        (outcome, effects)
     }
 }
 

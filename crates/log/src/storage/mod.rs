@@ -43,7 +43,7 @@ pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 pub(crate) use self::writer::{Job, Writer};
 use crate::entry::{effect_of, size_bytes};
-use crate::state::{Generation, voters};
+use crate::state::{FOUNDING_COMMIT, Generation, voters};
 
 /// The most that is read from a segment at once, unless one entry is larger.
 pub(crate) const READ_BYTES: usize = 256 << 10;
@@ -126,6 +126,11 @@ impl Store {
     /// The last commit that is no longer held as an entry.
     pub fn snapshot_index(&self) -> Commit {
         self.tail.lock().snapshot.index
+    }
+
+    /// A store must have synced this commit to go on from the log. The founding commit holds nothing to replay.
+    pub fn trimmed_through(&self) -> Commit {
+        Some(self.snapshot_index()).filter(|&index| index > FOUNDING_COMMIT).unwrap_or(0)
     }
 
     /// The term of the entry at `index`, if the log still holds it.

@@ -9,6 +9,8 @@ use hexad_model::{Commit, Error, NodeId, Placement, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::acknowledgement::needs_two_zones;
+use super::bases::Bases;
 use super::clock::Clock;
 use super::messages::{Append, AppendReply, DiskHealth};
 use super::trimming::Durability;
@@ -24,8 +26,6 @@ const STALLED_TICKS: usize = 20;
 const FAILED_TICKS: usize = 12;
 /// The successor's syncs must all have been prompt for this long.
 const PROVEN_TICKS: usize = 200;
-/// How long writes are held while a new zone gets its vote, before they are refused.
-const NEW_ZONE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Dropping it says that the outcome is unknown.
 type Reply = oneshot::Sender<Result<AppendReply>>;
@@ -41,7 +41,12 @@ enum Answer {
     Now(AppendReply),
     /// The outcome holds once this commit is applied.
     After(Commit, Outcome),
+    /// The outcome may be given once two zones could each recover this commit.
+    AfterZones(Commit, Outcome),
 }
+
+/// Answers, by the commit that they wait for.
+type Waiting = BTreeMap<Commit, Vec<(Outcome, Reply)>>;
 
 pub(super) struct Leader {
     term: u64,
@@ -50,7 +55,10 @@ pub(super) struct Leader {
     since: Instant,
     pub clock: Clock,
     /// Answers that hold once their commit is applied.
-    waiting: BTreeMap<Commit, Vec<(Outcome, Reply)>>,
+    waiting: Waiting,
+    /// Answers that say that data is safe, and so also wait until two zones could each recover their commit.
+    pub awaiting_zones: Waiting,
+    pub bases: Bases,
     pub durability: Durability,
     /// By Raft id: how each follower's disk is, since when, and when it last said so.
     disks: BTreeMap<u64, (DiskHealth, Instant, Instant)>,
@@ -60,8 +68,8 @@ pub(super) struct Leader {
     failed_ticks: usize,
     /// Whether a change of voters has yet to be followed by an entry that records it as committed.
     owes_entry: bool,
-    /// The layout that was checked last, and since when a zone could have outvoted the others, if it still can.
-    one_sided: (Commit, Option<Instant>),
+    /// Since when no two zones could have recovered a new write, if they still could not.
+    pub short_since: Option<Instant>,
 }
 
 impl Leader {
@@ -94,24 +102,6 @@ impl Leader {
         matches!(self.disk_of(follower), Some((DiskHealth::Prompt, time)) if time >= TICK * ticks as u32)
     }
 
-    /// A cluster of one zone keeps a single copy, and says so. From the moment that a second zone has a
-    /// member, an acknowledgement must mean two zones, so writes wait until that zone has a vote.
-    fn waits_for_a_zone(&mut self) -> Result<bool> {
-        let layout = &self.sequencer.state().layout;
-        if self.one_sided.0 != layout.version {
-            let since = self.one_sided.1.unwrap_or_else(Instant::now);
-            let is_one_sided = !layout.placement.is_one_zone() && layout.placement.ruling_zone().is_some();
-            self.one_sided = (layout.version, is_one_sided.then_some(since));
-        }
-        match self.one_sided.1 {
-            Some(since) if since.elapsed() > NEW_ZONE_PATIENCE => Err(Error::Unavailable(
-                "the commit log has voters in one zone only; start or retire the members of the others"
-                    .into(),
-            )),
-            since => Ok(since.is_some()),
-        }
-    }
-
     pub fn size_bytes(&self) -> usize {
         self.sequencer.size_bytes()
     }
@@ -136,12 +126,14 @@ impl Voter {
                 since: Instant::now(),
                 clock: Clock::starting_at(state.time_ms),
                 waiting: BTreeMap::new(),
+                awaiting_zones: BTreeMap::new(),
+                bases: Bases::default(),
                 durability: Durability::default(),
                 disks: BTreeMap::new(),
                 failing: BTreeSet::new(),
                 failed_ticks: 0,
                 owes_entry: false,
-                one_sided: (0, None),
+                short_since: None,
             });
         }
         self.finish_change_of_voters();
@@ -179,11 +171,21 @@ impl Voter {
         self.raw.raft.pending_conf_index > self.applied
     }
 
+    /// Whether it may propose an entry of its own now.
+    pub(super) fn can_keep_house(&self) -> bool {
+        self.can_propose() && !self.is_changing_voters() && self.syncs.failure().is_none()
+    }
+
     pub(super) fn append(&mut self, Request { append, filed, reply }: Request) {
         match self.decide(&append, filed) {
             Ok(Answer::After(commit, outcome)) => {
                 let leader = self.leader.as_mut().expect("only a leader decides");
                 leader.waiting.entry(commit).or_default().push((outcome, reply));
+                self.answer_applied();
+            }
+            Ok(Answer::AfterZones(commit, outcome)) => {
+                let leader = self.leader.as_mut().expect("only a leader decides");
+                leader.awaiting_zones.entry(commit).or_default().push((outcome, reply));
                 self.answer_applied();
             }
             Ok(Answer::Now(answer)) => drop(reply.send(Ok(answer))),
@@ -197,8 +199,9 @@ impl Voter {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
         let (sequencer, news) = (&self.leader.as_ref().expect("it can propose").sequencer, self.news());
+        let needs_zones = needs_two_zones(record, sequencer.state());
         // This comes first because the answer to a repeated write also says that the write is in two zones.
-        if record.adds_data() && sequencer.state().layout.awaits_second_zone {
+        if needs_zones && sequencer.state().layout.awaits_second_zone {
             return Err(Error::Unavailable(
                 "the cluster was recovered from one zone, and takes no writes until a second zone holds every \
                  shard. Start another zone's machines with empty folders, or stop the nodes and run `hexad recover \
@@ -206,8 +209,16 @@ impl Voter {
                     .into(),
             ));
         }
+        let after = if needs_zones { Answer::AfterZones } else { Answer::After };
         if let Some((commit, outcome)) = sequencer.earlier_commit(*request, record, filed) {
-            return Ok(Answer::After(commit, outcome));
+            // Saying that a write was committed before acknowledges it, perhaps for the first time.
+            if needs_zones
+                && commit > self.acknowledged()
+                && let Some(held) = self.hold_for_zones()?
+            {
+                return Ok(Answer::Now(held));
+            }
+            return Ok(after(commit, outcome));
         }
         if filed.is_some_and(|filed| sequencer.is_out_of_date(filed)) {
             return Ok(Answer::Now(AppendReply::NotTaken));
@@ -228,18 +239,18 @@ impl Voter {
         if self.is_changing_voters() {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
+        if needs_zones && let Some(held) = self.hold_for_zones()? {
+            return Ok(Answer::Now(held));
+        }
 
         let leader = self.leader.as_mut().expect("it can propose");
-        if record.adds_data() && leader.waits_for_a_zone()? {
-            return Ok(Answer::Now(AppendReply::NotTaken));
-        }
         let room = self.shared.clear_room.lock().filter(|(of_term, _)| of_term == term).map(|(_, room)| room);
         Ok(match leader.sequencer.decide_if_it_fits(*request, record, leader.time_ms(), room)? {
             Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
             Decision::Propose(proposal, outcome) => {
                 let commit = proposal.commit;
                 self.propose(proposal);
-                Answer::After(commit, outcome)
+                after(commit, outcome)
             }
         })
     }
@@ -320,12 +331,17 @@ impl Voter {
 
     /// Must follow [`Voter::publish`], so that every later snapshot holds what is acknowledged here.
     pub(super) fn answer_applied(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        let acknowledged = if leader.awaiting_zones.is_empty() { 0 } else { self.acknowledged() };
         let news = self.news();
         let Some(leader) = &mut self.leader else { return };
-        while let Some(answers) = leader.waiting.first_entry().filter(|answers| *answers.key() <= news.commit)
+        for (waiting, through) in
+            [(&mut leader.waiting, news.commit), (&mut leader.awaiting_zones, acknowledged)]
         {
-            for (outcome, reply) in answers.remove() {
-                let _ = reply.send(Ok(AppendReply::Done(outcome, news)));
+            while let Some(answers) = waiting.first_entry().filter(|answers| *answers.key() <= through) {
+                for (outcome, reply) in answers.remove() {
+                    let _ = reply.send(Ok(AppendReply::Done(outcome, news)));
+                }
             }
         }
     }

@@ -20,12 +20,12 @@ use tokio::time::{sleep, timeout};
 use super::keys::Keys;
 use super::leader::Request;
 use super::messages::{
-    Append, AppendReply, Canvass, DiskHealth, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal,
-    ReportDurable, Seen, Survey, SurveyReply, Surveying, TimePassed,
+    Append, AppendReply, Canvass, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable,
+    Seen, Survey, SurveyReply, Surveying, TimePassed,
 };
-use super::{Handle, INPUTS_MAX, Input, Stop, View, Voter, scrub, survey};
+use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, scrub, survey};
 use crate::client::Shared;
-use crate::incarnation::Incarnation;
+use crate::client::standing::Report;
 use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State, voters};
 use crate::storage::{self, FOLDER, OnDamage, Opened, Position, RaftSnapshot};
 
@@ -100,9 +100,17 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
 }
 
 /// Removes the log of a node that has lost its vote, once the other voters have committed something without
-/// it. Until then `hexad recover` might need it. It gives up if the node gets its vote back.
+/// it, and its zone's stores have synced all that it holds. Until then `hexad recover` might need it. It gives up if
+/// the node gets its vote back.
 async fn discard_log(shared: &Shared) {
     let has_vote = || shared.layouts.voters().contains(&shared.env.node);
+    // The first layout that a quorum has confirmed since. The one on the disk may be from before the node had a vote.
+    let mut dismissed_by = None;
+    let is_unneeded = |dismissed_by| {
+        // A node is removed only once nothing depends on its folder.
+        let is_member = shared.layouts.current().placement.member(shared.env.node).is_some();
+        !shared.config.has_replicas || !is_member || shared.reporter.has_base(dismissed_by)
+    };
     while shared.env.disk.exists(FOLDER) != Ok(false) && !has_vote() {
         if let Ok(point) = shared.read_commit().await
             && point.commit > point.layout_version
@@ -110,6 +118,7 @@ async fn discard_log(shared: &Shared) {
             // First, or a restart would take this node for a voter with an empty disk.
             && shared.layouts.save().await.is_ok()
             && !has_vote()
+            && is_unneeded(*dismissed_by.get_or_insert(point.layout_version))
         {
             let disk = shared.env.disk.clone();
             let _ = shared.env.tasks.blocking(move || disk.remove_dir(FOLDER)).await;
@@ -189,6 +198,15 @@ fn serve(shared: &Arc<Shared>) {
         })
     });
     let node = shared.clone();
+    net.handle(move |from, report: Report| {
+        let (reply, standing) = oneshot::channel();
+        let passed = pass(&node, Input::Report(from, report, reply));
+        async move {
+            passed?;
+            Ok(standing.await.unwrap_or(None))
+        }
+    });
+    let node = shared.clone();
     net.handle(move |_, _: Canvass| {
         let (commit, term) = (*node.known_commit.borrow(), node.known_term.load(Ordering::Relaxed));
         std::future::ready(Ok(Seen { commit, term, layout_version: node.layouts.current().version }))
@@ -231,7 +249,7 @@ fn parse(bytes: &Bytes) -> Result<Message> {
         .map_err(|error| Error::Corrupt(format!("a Raft message: {error}")))
 }
 
-fn pass_to_raft(shared: &Shared, message: Message, sender: Option<(Incarnation, DiskHealth)>) -> Result<()> {
+fn pass_to_raft(shared: &Shared, message: Message, sender: Option<Sender>) -> Result<()> {
     pass(shared, Input::Raft { message: Box::new(message), sender })
 }
 
@@ -240,10 +258,11 @@ fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> 
     if !shared.voter().is_ok_and(|voter| voter.view.borrow().has_surveyed) {
         shared.layouts.hear_of(signal.layout_version, from);
     }
-    let Some(&sender) = signal.incarnations.get(&from) else {
+    let Some(&incarnation) = signal.incarnations.get(&from) else {
         return Err(Error::Corrupt("a Raft message does not name its sender's incarnation".into()));
     };
-    pass_to_raft(shared, parse(&signal.message)?, Some((sender, signal.disk)))
+    let sender = Sender { incarnation, disk: signal.disk, trimmed_through: signal.trimmed_through };
+    pass_to_raft(shared, parse(&signal.message)?, Some(sender))
 }
 
 async fn answer_survey(shared: Arc<Shared>, from: NodeId, survey: Survey) -> Result<SurveyReply> {

@@ -17,6 +17,8 @@ use crate::storage::Position;
 pub(crate) struct RaftSignal {
     pub message: Bytes,
     pub disk: DiskHealth,
+    /// The sender's log has the entries after this one.
+    pub trimmed_through: Commit,
     /// The sender's layout, for a receiver whose disk is older than the sender's membership.
     pub layout_version: Commit,
     pub incarnations: CrashVector,
@@ -128,6 +130,8 @@ pub(crate) enum AppendReply {
     Done(Outcome, News),
     /// This copy changed nothing. Send it again, to whoever leads.
     NotTaken,
+    /// This copy changed nothing, and none will until two zones could each recover it. It says why they cannot.
+    Held(String),
     /// This copy changed nothing, and the leader cannot tell whether an earlier one did.
     Forgotten,
     /// The leader was deposed while the record was on its way.

@@ -6,6 +6,7 @@
 //! - `election` says when it stands.
 //! - `leader` takes records, after `keys` has looked for their idempotency keys on the disk.
 //! - `clock` keeps the time by which those keys expire.
+//! - `acknowledgement` answers a write only when two zones could each recover it, and `bases` tracks which could.
 //! - `scrub` looks for damage to its files, and removes those that were set aside.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
@@ -14,6 +15,8 @@
 //! Snapshots and feeds are served from the [`View`] that it publishes, without passing through its task.
 
 mod abstention;
+mod acknowledgement;
+mod bases;
 mod clock;
 mod election;
 mod keys;
@@ -27,6 +30,7 @@ mod scrub;
 mod survey;
 mod trimming;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -39,6 +43,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use self::abstention::Abstention;
+use self::acknowledgement::Heard;
 use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
@@ -48,6 +53,7 @@ use self::removal::Removal;
 use self::replication::Syncs;
 use self::survey::Finding;
 use crate::client::Shared;
+use crate::client::standing::{Report, Standing};
 use crate::incarnation::Incarnation;
 use crate::state::{State, voters};
 use crate::storage::{
@@ -89,6 +95,8 @@ pub(crate) struct View {
     pub is_voting: bool,
     /// How far the leader has allowed the log to be trimmed.
     pub trimmable: Commit,
+    /// If it leads: the retiring nodes whose folders nothing depends on any more.
+    pub free_to_leave: Vec<NodeId>,
     /// Whether its log makes it the only voter.
     pub is_alone: bool,
     /// Whether it learns of commits promptly.
@@ -100,15 +108,23 @@ pub(crate) struct View {
     pub missing_commits: Option<String>,
 }
 
+/// What a voter says of itself with every Raft message other than entries.
+struct Sender {
+    incarnation: Incarnation,
+    disk: DiskHealth,
+    trimmed_through: Commit,
+}
+
 enum Input {
     Raft {
         message: Box<Message>,
         /// Entries and snapshots come without it. They count towards no quorum.
-        sender: Option<(Incarnation, DiskHealth)>,
+        sender: Option<Sender>,
     },
     Append(Request),
     Pin(NodeId, messages::Pin),
     Durable(NodeId, Vec<(ShardId, Commit)>),
+    Report(NodeId, Report, oneshot::Sender<Option<Standing>>),
     Survey(oneshot::Sender<SurveyReply>),
     Surveyed(Finding),
     /// The job that the writer was given last is done, or has failed and is being retried.
@@ -141,6 +157,8 @@ struct Voter {
     hard_state: HardState,
     abstention: Abstention,
     leader: Option<Leader>,
+    /// By Raft id. It is kept out of office too, so that a new leader need not wait to hear it again.
+    heard: BTreeMap<u64, Heard>,
     removal: Removal,
     syncs: Syncs,
     is_short_of_room: bool,
@@ -196,6 +214,7 @@ impl Voter {
             applied,
             hard_state,
             leader: None,
+            heard: BTreeMap::new(),
             is_short_of_room: false,
             trimming: None,
             elections: Elections::default(),
@@ -251,6 +270,7 @@ impl Voter {
             Input::Append(request) => held.push(request),
             Input::Pin(node, pin) => self.note_pin(node, &pin),
             Input::Durable(node, shards) => self.note_durable(node, shards),
+            Input::Report(node, report, reply) => drop(reply.send(self.take_report(node, report))),
             Input::Survey(reply) => drop(reply.send(self.answer_survey())),
             Input::Surveyed(Finding::NoLog) => return Err(Stop::Found),
             Input::Surveyed(Finding::Floor { floor, term, is_vouched_for }) => {
@@ -280,7 +300,10 @@ impl Voter {
         self.syncs.tick();
         self.tick_clock();
         self.hand_over_if_unfit();
-        if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
+        let is_housekeeping = self.ticks.is_multiple_of(HOUSEKEEPING_TICKS);
+        self.review_zones(is_housekeeping);
+        self.watch_shortage();
+        if is_housekeeping {
             self.allow_trimming();
             self.trim();
             self.count_memory();
@@ -289,11 +312,13 @@ impl Voter {
         Ok(())
     }
 
-    fn step(&mut self, mut message: Message, sender: Option<(Incarnation, DiskHealth)>) {
-        if let Some((incarnation, disk)) = sender {
+    fn step(&mut self, mut message: Message, sender: Option<Sender>) {
+        if let Some(Sender { incarnation, disk, trimmed_through }) = sender {
             if !self.counts(message.from, incarnation) {
                 return;
             }
+            let heard = Heard { process_id: incarnation.process_id, trimmed_through, at: Instant::now() };
+            self.heard.insert(message.from, heard);
             self.leader.iter_mut().for_each(|leader| leader.note_disk(message.from, disk));
         }
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
@@ -344,6 +369,7 @@ impl Voter {
             has_surveyed: self.abstention.has_surveyed(),
             is_voting: self.abstention.is_over() && self.state.is_some(),
             trimmable: self.state.as_ref().map_or(0, |state| state.trimmable),
+            free_to_leave: self.leader.as_ref().map(|it| it.bases.free_to_leave.clone()).unwrap_or_default(),
             is_alone: self.raft_voters() == [self.shared.env.node],
             is_fresh: self.abstention.is_over()
                 && (hears_leader || self.leader.is_some())

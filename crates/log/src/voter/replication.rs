@@ -164,6 +164,8 @@ impl Voter {
                 self.release(batch);
             } else {
                 self.publish();
+                // A further voter's acknowledgement may be all that a write still waited for.
+                self.answer_applied();
                 return Ok(());
             }
         }
@@ -297,7 +299,11 @@ impl Voter {
                 };
                 let layout_version = self.shared.layouts.current().version;
                 let incarnations = self.shared.incarnations.vector();
-                net.send(to, RaftSignal { message: bytes, disk, layout_version, incarnations });
+                let trimmed_through = self.store.trimmed_through();
+                net.send(
+                    to,
+                    RaftSignal { message: bytes, disk, trimmed_through, layout_version, incarnations },
+                );
             }
         }
     }

@@ -5,7 +5,8 @@
 //! small it is kept for the slowest replica too, which would otherwise have to be copied whole. A replica that
 //! *is* being copied pins the log at its checkpoint, or a long copy would be out of date when it arrived.
 //!
-//! A voter keeps more than the leader asks for if a replica of its own zone lags. It may have helped to acknowledge
+//! A voter that is sent a Raft snapshot loses its own entries, so two whole zones' [bases](super::bases) must have
+//! passed an entry too. And each voter keeps what its own zone's base has not passed. It may have helped to acknowledge
 //! later writes, and if its zone were the only one to survive, they could not be replayed across a gap.
 
 use std::collections::BTreeMap;
@@ -15,8 +16,10 @@ use std::time::Duration;
 use hexad_model::{Commit, NodeId, Placement, Result, Shard, ShardId};
 use tokio::time::Instant;
 
+use super::acknowledgement::nth_highest;
 use super::messages::Pin;
 use super::{Input, Voter};
+use crate::state::zones_needed;
 use crate::storage::Job;
 
 /// A pin that is not renewed lapses, so a node that dies in mid-copy holds nothing back.
@@ -75,7 +78,7 @@ impl Voter {
     }
 
     pub(super) fn allow_trimming(&mut self) {
-        if !self.can_propose() || self.is_changing_voters() || self.syncs.failure().is_some() {
+        if !self.can_keep_house() {
             return;
         }
         let Some(leader) = &mut self.leader else { return };
@@ -94,8 +97,13 @@ impl Voter {
             if self.is_short_of_room { (0, 0) } else { (config.retained_bytes, config.full_bytes / 2) };
         let limits =
             [(unwanted.min(safe).min(pinned), 0), (safe.min(pinned), retained_bytes), (safe, pinned_bytes)];
-        let through =
+        let wanted =
             limits.into_iter().filter_map(|(commit, kept)| self.store.trim_point(commit, kept)).max();
+        leader.bases.wanted_for_trimming = wanted.unwrap_or(0);
+        let whole = state.zones.iter().filter(|(_, zone)| zone.is_whole());
+        let passed = nth_highest(whole.map(|(_, zone)| zone.base), zones_needed(placement));
+        let allowed = if config.has_replicas { passed } else { Commit::MAX };
+        let through = wanted.and_then(|wanted| self.store.trim_point(wanted.min(allowed), 0));
         // To allow the same again changes nothing, but makes a commit.
         let same = state.keys.awaits_commit(leader.time_ms()).then_some(state.trimmable);
         if let Some(through) = through.filter(|&through| through > state.trimmable).or(same) {
@@ -107,11 +115,13 @@ impl Voter {
     /// Starts to move this voter's snapshot up to where the leader allows.
     pub(super) fn trim(&mut self) {
         let trimmable = self.state.as_ref().map_or(0, |state| state.trimmable.min(self.applied));
-        let unneeded_in_zone = trimmable.min(self.shared.keep_entries_after.load(Ordering::Relaxed));
-        // Like a pin, the zone's need gives way well before it would cost the writers anything.
-        let kept_bytes_max = if self.is_short_of_room { 0 } else { self.shared.config.full_bytes / 2 };
-        let through =
-            self.store.trim_point(unneeded_in_zone, 0).max(self.store.trim_point(trimmable, kept_bytes_max));
+        let (config, reporter) = (&self.shared.config, &self.shared.reporter);
+        let base = if config.has_replicas { reporter.base() } else { Commit::MAX };
+        // Like a pin, the zone's need should give way well before it would cost the writers anything.
+        let kept_bytes_max = if self.is_short_of_room { 0 } else { config.full_bytes / 2 };
+        let is_crowded = self.store.trim_point(trimmable, kept_bytes_max).is_some_and(|due| due > base);
+        reporter.is_log_crowded.store(is_crowded, Ordering::Relaxed);
+        let through = self.store.trim_point(trimmable.min(base), 0);
         let through = through.filter(|&through| through > self.store.snapshot_index());
         let (Some(through), None) = (through, &self.trimming) else { return };
         let (store, inputs, tasks) = (self.store.clone(), self.inputs.clone(), self.shared.env.tasks.clone());

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::{AskLease, Grant};
 use super::review::{Observation, Review};
-use crate::replicas::recovery_points;
 use crate::status::AskStatus;
 use crate::{Node, NodeState, NodeStatus};
 
@@ -56,7 +55,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         async move {
             // A node behind a firewall may be able to dial out. It is of no use unless the leader can reach it too.
             let is_silent = silences.lock().0.contains_key(&from);
-            if is_silent && ask_status(&node, from, AskStatus::default()).await.is_none() {
+            if is_silent && ask_status(&node, from).await.is_none() {
                 return Err(Error::Unavailable(format!("the leader cannot reach node {from}")));
             }
             let decided = deciding.lock().await;
@@ -65,7 +64,6 @@ pub(crate) async fn control(node: Arc<Node>) {
             grant_lease(&node).await
         }
     });
-    let mut points = BTreeMap::new();
     loop {
         let (began, term) = (Instant::now(), node.log().status().term);
         sleep(node.settings().review_interval).await;
@@ -74,7 +72,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         }
         let layout = node.log().layout();
         let (before, asked_at) = (node.log().status().term, node.log().known_commit());
-        let statuses = ask_statuses(&node, &layout.placement, &points).await;
+        let statuses = ask_statuses(&node, &layout.placement).await;
         node.log().note_clear_room(before, least_clear_room(&statuses, asked_at));
         let _deciding = deciding.lock().await;
         // One that has lost the lead meanwhile may itself be what is cut off.
@@ -87,11 +85,11 @@ pub(crate) async fn control(node: Arc<Node>) {
         let review = Review {
             observations: &observations,
             founders: &founders,
+            free_to_leave: &node.log().free_to_leave(),
             voters_max: node.settings().voters_max,
             shard_bytes_max: node.settings().shard_bytes_max,
             splits_from: layout.allows_splits().then_some(layout.version),
         };
-        points = recovery_points(&layout.placement, |node| review.status(node));
 
         // A vote goes in a record of its own, so that the log's refusing it holds up no repair. It is changed in the
         // same review, because writes may be waiting for it while the repairs go on for hours.
@@ -145,21 +143,15 @@ async fn grant_lease(node: &Node) -> Result<Grant> {
 }
 
 /// A node that cannot reach the log is of no more use than one that is down, so neither has a status.
-async fn ask_status(node: &Node, member: NodeId, question: AskStatus) -> Option<NodeStatus> {
-    let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member, question)).await;
+async fn ask_status(node: &Node, member: NodeId) -> Option<NodeStatus> {
+    let answer = timeout(STATUS_TIMEOUT, node.env().net.call(member, AskStatus)).await;
     answer.ok()?.ok().filter(|status| status.state != NodeState::Unreachable)
 }
 
-/// Each member is told of its zone's recovery point, as of the last review.
-async fn ask_statuses(
-    node: &Node,
-    placement: &Placement,
-    recovery_points: &BTreeMap<String, Commit>,
-) -> Vec<(NodeId, Option<NodeStatus>)> {
+async fn ask_statuses(node: &Node, placement: &Placement) -> Vec<(NodeId, Option<NodeStatus>)> {
     let calls = (0..).zip(placement.members()).map(|(turn, member)| async move {
         sleep(STATUS_GAP * turn).await;
-        let question = AskStatus { recovery_point: recovery_points.get(&member.zone).copied().unwrap_or(0) };
-        (member.id, ask_status(node, member.id, question).await)
+        (member.id, ask_status(node, member.id).await)
     });
     join_all(calls).await
 }

@@ -74,6 +74,13 @@ impl Draft {
         staying.map(|member| member.zone.clone()).collect()
     }
 
+    /// Whether `zone` has a serving replica of every shard.
+    pub fn serves_every_shard(&self, zone: &str) -> bool {
+        self.shards
+            .values()
+            .all(|replicas| replicas.iter().any(|it| it.serving && self.zone_of(it.node) == zone))
+    }
+
     /// The shards of each member, including those that it is still building.
     pub fn holdings(&self) -> BTreeMap<NodeId, Vec<ShardId>> {
         let mut holdings: BTreeMap<_, _> = self.members.keys().map(|&node| (node, Vec::new())).collect();

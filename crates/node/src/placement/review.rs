@@ -10,7 +10,7 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Commit, CopyCount, NodeId, Placement, Replica, Shard, ShardId};
+use hexad_model::{Commit, CopyCount, NodeId, Placement, Replica, ShardId};
 
 use super::draft::{Draft, ZONES_WANTED};
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
@@ -40,6 +40,8 @@ pub struct Review<'a> {
     /// A member that is missing counts as silent.
     pub observations: &'a BTreeMap<NodeId, Observation>,
     pub founders: &'a BTreeSet<NodeId>,
+    /// The retiring nodes that hold no replica and no vote, and whose folders no recovery could need.
+    pub free_to_leave: &'a [NodeId],
     pub voters_max: usize,
     pub shard_bytes_max: u64,
     /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
@@ -87,7 +89,7 @@ impl Review<'_> {
     }
 
     /// What the node has said of itself, if it has answered.
-    pub fn status(&self, node: NodeId) -> Option<&NodeStatus> {
+    fn status(&self, node: NodeId) -> Option<&NodeStatus> {
         match self.observations.get(&node) {
             Some(Observation::Answered(status)) => Some(status),
             _ => None,
@@ -98,10 +100,13 @@ impl Review<'_> {
         self.status(node).is_some_and(|status| status.is_current)
     }
 
-    /// The node's replica of `shard`, if it is up to date and in good order.
+    /// The node's replica of `shard`, if it is up to date and in good order, and the log knows that.
     fn sound_replica(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaStatus> {
         self.status(node)?.replicas.iter().find(|replica| {
-            replica.shard == shard && replica.state == ReplicaState::Current && replica.problem.is_none()
+            replica.shard == shard
+                && replica.state == ReplicaState::Current
+                && !replica.is_marked
+                && replica.problem.is_none()
         })
     }
 
@@ -147,21 +152,31 @@ impl Review<'_> {
         }
     }
 
-    /// Gives up the replicas of zones whose nodes are all draining, since nobody can take them over.
+    /// Gives up the replicas of zones whose nodes are all draining, since nobody can take them over. They go all at
+    /// once: a zone that lacks one shard counts for no write, and those that stay may not be whole yet.
     fn drop_leaving_zones(&self, draft: &mut Draft) {
         let zones = draft.staying_zones();
-        for (shard, replicas) in draft.shards.clone() {
+        let is_staying = |node| zones.contains(draft.zone_of(node));
+        // Until the last of them has left, a write needs one of them beside the only zone that stays.
+        if zones.len() == 1 && draft.members.values().any(|it| it.voter && !is_staying(it.id)) {
+            return;
+        }
+        let mut kept = BTreeMap::new();
+        for (&shard, replicas) in &draft.shards {
             let (staying, leaving): (Vec<Replica>, Vec<Replica>) =
-                replicas.iter().partition(|replica| zones.contains(draft.zone_of(replica.node)));
+                replicas.iter().partition(|replica| is_staying(replica.node));
             let is_sound =
                 |replica: &&Replica| replica.serving && self.sound_replica(replica.node, shard).is_some();
             // A copy that works is kept while it makes up the three. One that does not is kept only while it
             // might be the second.
             let wanted = if leaving.iter().any(|it| is_sound(&it)) { ZONES_WANTED } else { ZONES_WANTED - 1 };
-            if draft.zones_of(staying.iter().filter(is_sound)).len() >= wanted.min(zones.len()).max(1) {
-                draft.shards.insert(shard, staying);
+            let sound_zones = draft.zones_of(staying.iter().filter(is_sound)).len();
+            if !leaving.is_empty() && sound_zones < wanted.min(zones.len()).max(1) {
+                return;
             }
+            kept.insert(shard, staying);
         }
+        draft.shards = kept;
     }
 
     /// The replicas that take part in a split of `shard`. If three zones answer, it goes on without those that do not, whose
@@ -275,30 +290,12 @@ impl Review<'_> {
         }
     }
 
-    /// A drained node leaves one review after it gave up the last thing, so it is told of that first.
+    /// The operator is told that the folder of a node that has left can be deleted, so it leaves only when that is true.
     fn remove_drained(&self, draft: &mut Draft, placement: &Placement) {
-        let before = Draft::of(placement);
-        let holdings = before.holdings();
-        for &node in &before.draining {
-            let is_needed =
-                placement.shards().iter().any(|shard| self.may_hold_last_copy(placement, node, shard));
-            if holdings[&node].is_empty() && !before.members[&node].voter && !is_needed {
-                draft.members.remove(&node);
-                draft.draining.remove(&node);
-            }
+        for node in self.free_to_leave.iter().filter(|node| placement.draining.contains(node)) {
+            draft.members.remove(node);
+            draft.draining.remove(node);
         }
-    }
-
-    /// Whether `node` has given up a part of `shard`, whose only zone has not yet synced as much. The log may have
-    /// been trimmed on the word of `node`, so after a crash that zone would have to copy from it again.
-    fn may_hold_last_copy(&self, placement: &Placement, node: NodeId, shard: &Shard) -> bool {
-        if placement.count_zones(shard.serving()) > 1 {
-            return false;
-        }
-        let Some(status) = self.status(node) else { return !self.is_dead(node) };
-        let synced = shard.serving().filter_map(|it| Some(self.sound_replica(it, shard.id)?.durable));
-        let synced = synced.max().unwrap_or(0);
-        status.replicas.iter().any(|given_up| given_up.shard.overlaps(shard.id) && given_up.durable > synced)
     }
 
     fn split_large_shards(&self, draft: &mut Draft) {

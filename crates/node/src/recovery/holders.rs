@@ -144,8 +144,11 @@ impl Target<'_> {
         if self.commit < horizon {
             return Err(format!("can be read only at commits {horizon} to {durable}"));
         }
-        let bridges =
-            if self.commit <= durable { Vec::new() } else { self.replay_from(durable, shard, report)? };
+        let bridges = if self.commit <= store.last_commit() {
+            Vec::new()
+        } else {
+            self.replay_from(durable, shard, report)?
+        };
         Ok(Holder { node, shard, folder, durable, bridges })
     }
 

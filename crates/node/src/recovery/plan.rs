@@ -3,7 +3,7 @@
 //! It is the newest commit that *every* shard can reach, so each write is either there whole or not at all. Nearly
 //! always that is the end of a surviving voter's log, which the replicas replay. If that log is missing, or behind
 //! the replicas, it is the newest commit that all shards have synced. A replica that is further on holds parts of
-//! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::recovery_point`.
+//! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::standing`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ use super::report::{Report, StoreReport};
 use crate::Identity;
 
 /// A cluster's first layout has this version. No node saves it, since it follows from the identity.
-const FOUNDING_VERSION: Commit = 1;
+pub(super) const FOUNDING_VERSION: Commit = 1;
 
 /// What a recovery does to each surviving folder.
 #[derive(Debug, Clone)]
@@ -203,9 +203,9 @@ impl<'a> Survivors<'a> {
                 loads.map(|it| it.commit - 1).chain([usable.confirmed, usable.last]).collect();
             ends.into_iter().map(move |end| cut(&log.terms, end, Source::Log(node, log)))
         });
-        let stores =
-            self.reports.values().flat_map(|report| &report.stores).filter(|store| store.durable > 0);
-        let of_stores = stores.map(|store| cut(&store.lineage.terms, store.durable, Source::Store(store)));
+        let stores = self.reports.values().flat_map(|report| &report.stores);
+        let of_stores =
+            stores.map(|store| cut(&store.lineage.terms, store.last_commit(), Source::Store(store)));
         // The sort is stable, so a log, which has the idempotency keys, comes before a store at the same commit.
         let mut cuts: Vec<_> = of_logs.chain(of_stores).collect();
         cuts.sort_by_key(|cut| Reverse((cut.term, cut.commit)));

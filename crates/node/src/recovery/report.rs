@@ -8,6 +8,7 @@ use hexad_store::{Cache, Lineage, ShardStore};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
+use super::plan::FOUNDING_VERSION;
 use crate::Identity;
 use crate::replicas::folders::{self, Folder};
 
@@ -46,6 +47,13 @@ pub(super) struct StoreReport {
     pub horizon: Commit,
     pub lineage: Lineage,
     pub highest_ids: Vec<Id>,
+}
+
+impl StoreReport {
+    /// The last commit that it can be read at. The founding holds no quads, so even an empty store has that.
+    pub fn last_commit(&self) -> Commit {
+        self.durable.max(FOUNDING_VERSION)
+    }
 }
 
 /// Reads every file of a node's folder, and changes nothing. `None` if no node has used it. This blocks.

@@ -3,7 +3,7 @@
 //! Letting go is the dangerous half. A replica's files are deleted only when no query can still be reading
 //! it, a quorum has confirmed that it is no longer assigned, and its successors in two zones have *synced*
 //! everything that it was responsible for. The last matters because the log may have been trimmed on this
-//! replica's word. The zone's [recovery point](super::recovery_point) must have passed its retirement too.
+//! replica's word. The zone's [base](super::standing) must have passed its retirement too.
 //!
 //! No query can be reading a replica that has been given up if it is damaged, or if that is the first that this
 //! process hears of it. So it is never repaired; it goes as soon as the other conditions hold.
@@ -39,9 +39,9 @@ pub(super) async fn follow_placement(shared: Arc<Shared>) {
         }
         for (replica, at, read_until) in retired {
             let (shard, is_due) = (replica.shard, Instant::now() >= read_until || replica.store().is_none());
-            // A node that has left the cluster is in no zone, and hears of no recovery point.
+            // A node that has left the cluster is in no zone, and hears of no base.
             let is_member = layout.placement.member(shared.env.node).is_some();
-            let is_due = is_due && (!is_member || shared.recovery_point() >= at);
+            let is_due = is_due && (!is_member || shared.log.has_base(at));
             if is_due && timeout(CALL_TIMEOUT, is_superseded(&shared, shard, at)).await == Ok(true) {
                 delete(&shared, shard).await;
             }
@@ -72,6 +72,7 @@ fn assign(shared: &Arc<Shared>, layout: &Layout) {
             held.replica.role.send_replace(role);
             // The log wants to hear what is durable from a replica that has just begun to count.
             held.replica.flush_wanted.notify_one();
+            shared.report_wanted.notify_one();
         }
     }
     for (shard, role) in wanted {
@@ -103,8 +104,7 @@ async fn is_superseded(shared: &Shared, shard: ShardId, retired_at: Commit) -> b
 async fn is_safe(shared: &Shared, placement: &Placement, shard: &Shard, through: Commit) -> bool {
     let serving: Vec<NodeId> = shard.serving().collect();
     let zone_if_synced = async |node| {
-        let status =
-            timeout(CALL_TIMEOUT / 2, shared.env.net.call(node, AskStatus::default())).await.ok()?.ok()?;
+        let status = timeout(CALL_TIMEOUT / 2, shared.env.net.call(node, AskStatus)).await.ok()?.ok()?;
         let replica = status.replicas.iter().find(|replica| replica.shard == shard.id)?;
         Some(&placement.member(node)?.zone).filter(|_| replica.durable >= through)
     };

@@ -92,7 +92,7 @@ async fn fetch_checkpoint(
     let bytes: u64 = lent.files.iter().map(|(_, len)| len).sum();
     // Filling the disk would stop the replicas that are already here.
     if bytes + bytes / 4 > free_bytes {
-        shared.give_up_recovery_point("there is no room to copy a replica");
+        *shared.found_no_room_at.lock() = Some(Instant::now());
         return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
     }
     for (name, len) in &lent.files {

@@ -1,6 +1,7 @@
 //! Applying a shard's feed to its store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_log::{ShardEvent, Tick, Trimmed};
 use hexad_model::{Commit, Error};
@@ -51,6 +52,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                 sleep(DISK_RETRY_GAP).await;
             }
             let is_current = tick.is_current;
+            replica.changed_at.fetch_max(tick.events.last().map_or(0, |(commit, _)| *commit), Relaxed);
             if let Err((commit, error)) = apply_patiently(shared, replica, store, Arc::new(tick)).await {
                 tracing::warn!(%shard, commit, %error, "cannot apply a commit");
                 if let Error::UnknownFormat(_) = error {

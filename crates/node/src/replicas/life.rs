@@ -107,7 +107,9 @@ impl Stores {
 /// Ends when the store can go no further, with the least commit that its replacement must hold.
 async fn serve(shared: &Shared, replica: &Replica, folder: Folder, store: &Arc<ShardStore>) -> Commit {
     let stranded = async {
+        let following = replica.start_following(shared);
         let at_least = follow::follow(shared, replica, store).await;
+        drop(following);
         // What it has is still right, and may be the last copy. Flushing also frees its memory.
         replica.note_stranded();
         upkeep::flush(shared, replica, store).await;
@@ -141,7 +143,7 @@ async fn remove_set_aside(
             sleep(RETRY_GAP_MIN).await;
         }
         replica.flush_wanted.notify_one();
-        while store.durable().min(shared.recovery_point()) < point.commit {
+        while !shared.log.has_base(point.commit) || store.durable() < point.commit {
             sleep(RETRY_GAP_MIN).await;
         }
         if let Err(error) = shared.env.retry_io(move |disk| folders::remove_if(disk, is_set_aside)).await {

@@ -9,7 +9,7 @@
 //! feed from there. The halves of a split get theirs from the whole, on the same disk (`split`).
 //!
 //! `assignment` starts and retires replicas as the placement changes. Nothing is discarded that the zone would need
-//! to recover by itself (`recovery_point`).
+//! to recover by itself (`standing`).
 
 mod assignment;
 mod clear_room;
@@ -19,9 +19,9 @@ mod follow;
 mod lend;
 mod life;
 mod pace;
-mod recovery_point;
 mod replica;
 mod split;
+mod standing;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -35,12 +35,10 @@ use hexad_runtime::{Env, Task};
 use hexad_scheduler::Peers;
 use hexad_store::{Cache, ShardStore, Snapshot};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::follow::apply_tick;
-use self::recovery_point::RecoveryPoint;
-pub(crate) use self::recovery_point::recovery_points;
 use self::replica::{Replica, Role};
 use crate::{ReplicaState, ReplicaStatus, Settings};
 
@@ -69,7 +67,10 @@ struct Shared {
     cache: Cache,
     held: RwLock<BTreeMap<ShardId, Held>>,
     next_generation: AtomicU64,
-    recovery_point: Mutex<RecoveryPoint>,
+    /// Woken when the log should hear of a store at once.
+    report_wanted: Notify,
+    /// When a copy last found the disk too full.
+    found_no_room_at: Mutex<Option<Instant>>,
     compactions: Semaphore,
     builds: Semaphore,
     scrub_pace: pace::Pace,
@@ -100,7 +101,8 @@ impl Replicas {
             cache: Cache::new(&env.memory),
             held: RwLock::default(),
             next_generation: AtomicU64::new(generation),
-            recovery_point: Mutex::new(RecoveryPoint::unknown()),
+            report_wanted: Notify::new(),
+            found_no_room_at: Mutex::default(),
             compactions: Semaphore::new(COMPACTIONS_MAX),
             builds: Semaphore::new(BUILDS_MAX),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
@@ -110,6 +112,7 @@ impl Replicas {
         }
         lend::serve(&shared);
         env.tasks.spawn(assignment::follow_placement(shared.clone())).detach();
+        env.tasks.spawn(standing::keep_reporting(shared.clone())).detach();
         Ok(Self(shared))
     }
 
@@ -176,14 +179,10 @@ impl Replicas {
         self.0.log.status().is_in_touch && self.0.replica(shard).is_some_and(is_behind)
     }
 
-    /// Says that every shard of this node's zone can be read at `commit`, so older history may be discarded.
-    pub(crate) fn note_recovery_point(&self, commit: Commit) {
-        self.0.note_recovery_point(commit);
-    }
-
     /// Every replica on this node, including halves of splits and those that it has given up but still keeps.
     pub(crate) fn statuses(&self) -> Vec<ReplicaStatus> {
-        self.0.held.read().values().map(|held| held.replica.status()).collect()
+        let standing = self.0.log.standing();
+        self.0.held.read().values().map(|held| held.replica.status(&standing)).collect()
     }
 }
 

@@ -1,10 +1,11 @@
 //! What the tasks of one replica share with each other, and with readers.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use hexad_log::{Standing, StoreId, StoreProgress};
 use hexad_model::{Commit, Error, ShardId};
 use hexad_runtime::Task;
 use hexad_store::ShardStore;
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use super::Shared;
 use crate::{ReplicaState, ReplicaStatus};
 
 /// A replica that has been behind its feed for longer than this is no longer current.
@@ -41,6 +43,8 @@ impl Role {
 struct View {
     /// `None` while there is nothing fit to read.
     store: Option<Arc<ShardStore>>,
+    /// Names `store` to the log, for as long as that follows its feed.
+    store_id: Option<StoreId>,
     progress: Progress,
     problem: Option<String>,
 }
@@ -59,12 +63,33 @@ pub(super) struct Replica {
     /// Also sent whenever the store has applied more.
     view: watch::Sender<View>,
     is_resting: AtomicBool,
+    /// No commit after this one has changed the store.
+    pub changed_at: AtomicU64,
     /// The first commit that a reader has had to wait for since the replica last caught up, and since when.
     awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
     pub pin: Mutex<Option<Task<()>>>,
     pub flush_wanted: Notify,
     pub compaction_wanted: Notify,
+}
+
+/// While it lives, the log is told that the replica's store can go on with its feed.
+pub(super) struct Following<'a> {
+    shared: &'a Shared,
+    replica: &'a Replica,
+}
+
+impl Following<'_> {
+    fn set_store_id(&self, id: Option<StoreId>) {
+        self.replica.view.send_modify(|view| view.store_id = id);
+        self.shared.report_wanted.notify_one();
+    }
+}
+
+impl Drop for Following<'_> {
+    fn drop(&mut self) {
+        self.set_store_id(None);
+    }
 }
 
 impl Replica {
@@ -74,6 +99,7 @@ impl Replica {
             role: watch::Sender::new(role),
             view: watch::Sender::default(),
             is_resting: AtomicBool::new(false),
+            changed_at: AtomicU64::new(0),
             awaited: Mutex::default(),
             pin: Mutex::default(),
             flush_wanted: Notify::new(),
@@ -119,7 +145,22 @@ impl Replica {
 
     /// Puts `store` into service, in place of any earlier one.
     pub fn publish(&self, store: Arc<ShardStore>) {
+        self.changed_at.store(store.applied(), Relaxed);
         self.view.send_replace(View { store: Some(store), ..View::default() });
+    }
+
+    /// Gives the store a new id, so that the log does not take it for an earlier one, which may have held more.
+    pub fn start_following<'a>(&'a self, shared: &'a Shared) -> Following<'a> {
+        let following = Following { shared, replica: self };
+        following.set_store_id(Some(shared.env.random.u64()));
+        following
+    }
+
+    /// How far the store has come. `None` if there is none, or if it cannot go on with its feed.
+    pub fn progress(&self) -> Option<StoreProgress> {
+        let view = self.view.borrow();
+        let (id, store) = view.store_id.zip(view.store.as_ref())?;
+        Some(StoreProgress { id, applied: store.applied(), durable: store.durable() })
     }
 
     /// Takes the store out of service at once.
@@ -201,7 +242,7 @@ impl Replica {
         }
     }
 
-    pub fn status(&self) -> ReplicaStatus {
+    pub fn status(&self, standing: &Standing) -> ReplicaStatus {
         let store = self.store();
         let of_store = |read: fn(&ShardStore) -> u64| store.as_deref().map_or(0, read);
         ReplicaStatus {
@@ -214,6 +255,7 @@ impl Replica {
             applied: of_store(ShardStore::applied),
             durable: of_store(ShardStore::durable),
             horizon: of_store(ShardStore::horizon),
+            is_marked: self.progress().is_none_or(|store| standing.sound.get(&self.shard) != Some(&store.id)),
             disk_bytes: of_store(ShardStore::disk_bytes),
             problem: self.problem(),
         }

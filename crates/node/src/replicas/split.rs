@@ -53,9 +53,7 @@ pub(super) async fn last_source_elsewhere(
     }
     let layout = shared.log.layout();
     let peers = layout.placement.members().iter().map(|member| member.id).filter(|&id| id != shared.env.node);
-    let ask = async |peer| {
-        timeout(STATUS_TIMEOUT, shared.env.net.call(peer, AskStatus::default())).await.ok()?.ok()
-    };
+    let ask = async |peer| timeout(STATUS_TIMEOUT, shared.env.net.call(peer, AskStatus)).await.ok()?.ok();
     let statuses = join_all(peers.map(ask)).await;
     let held = statuses.iter().flatten().flat_map(|peer| peer.replicas.iter().map(|held| (peer.id, held)));
     held.filter(|(_, held)| held.shard != half && held.shard.covers(half) && held.durable >= at_least.max(1))

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Layout, Result, ShardId};
+use hexad_model::{Commit, Error, Result, ShardId};
 use hexad_store::{Scrub, ShardStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,8 +14,6 @@ use super::{Replica, Role, Shared};
 
 /// How soon a disk that failed is tried again.
 pub(super) const DISK_RETRY_GAP: Duration = Duration::from_millis(500);
-/// How often a replica is flushed while writes wait for that.
-const RETIREMENT_FLUSH_GAP: Duration = Duration::from_millis(500);
 /// After a step of compaction, a replica rests this many times as long. Shards grow alike, so all replicas on a
 /// machine start their large merges together, and without rests would take every core for seconds.
 const REST_PER_STEP: u32 = 5;
@@ -79,23 +78,8 @@ async fn keep_flushing(shared: &Shared, replica: &Replica, store: &Arc<ShardStor
         }
         // At random, so that the replicas on one machine do not all flush, and then compact, together.
         let pause = shared.env.random.duration(interval / 2, interval);
-        tokio::select! {
-            biased;
-            _ = timeout(pause, replica.flush_wanted.notified()) => {}
-            () = until_a_retirement_holds_up_writes(shared) => {}
-        }
+        let _ = timeout(pause, replica.flush_wanted.notified()).await;
     }
-}
-
-/// When a cluster is cut down to one zone, the log holds writes back from when the other zones lose their votes
-/// until their nodes have left. Those leave only once this zone has synced as much as they had.
-async fn until_a_retirement_holds_up_writes(shared: &Shared) {
-    let holds_up_writes = |layout: &Arc<Layout>| {
-        let placement = &layout.placement;
-        !placement.draining.is_empty() && !placement.is_one_zone() && placement.ruling_zone().is_some()
-    };
-    let _ = shared.log.watch_layout().wait_for(holds_up_writes).await;
-    sleep(RETIREMENT_FLUSH_GAP).await;
 }
 
 async fn keep_compacting(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
@@ -131,7 +115,7 @@ async fn compact(shared: &Shared, store: &Arc<ShardStore>) -> Result<()> {
 /// A query that starts after a commit was applied here reads that commit or a later one. So once the longest
 /// query's time has passed since, nobody can need anything older. Only this node's own clock is involved, and
 /// if that jumps, the worst outcome is a query that fails. A recovery may need more: see
-/// [`recovery_point`](super::recovery_point).
+/// [`standing`](super::standing).
 async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardStore) -> Infallible {
     let kept = shared.settings.query_time_max;
     let mut history: VecDeque<(Instant, Commit)> = VecDeque::new();
@@ -139,7 +123,9 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
         history.push_back((Instant::now(), store.applied()));
         sleep(kept / HORIZON_STEPS).await;
         while let Some((_, commit)) = history.pop_front_if(|(when, _)| when.elapsed() >= kept) {
-            let commit = commit.min(shared.recovery_point());
+            // Raising the base takes a commit, so asking for more than the last change would never end.
+            let commit = commit.min(replica.changed_at.load(Relaxed));
+            let commit = if shared.log.has_base(commit) { commit } else { shared.log.standing().base };
             // A dump reads the snapshot at which it opened its load, for as long as it takes.
             store.set_horizon(shared.log.layout().loads.iter().copied().fold(commit, Commit::min));
             replica.compaction_wanted.notify_one();

@@ -94,7 +94,7 @@ fn list_of(order: Order, triple: [Id; 3]) -> List {
 
 fn staged(lists: &[&List]) -> Staged {
     let files = lists.iter().map(|(name, _)| name.clone()).collect();
-    Staged { shard: ShardId::ALL, files, holders: vec![1, 2, 3] }
+    Staged { shard: ShardId::ALL, files, holders: vec![1, 2, 3], offered_after: u64::MAX }
 }
 
 #[track_caller]
@@ -183,7 +183,7 @@ fn a_confined_client_cannot_spoil_the_dictionary() {
             assert_refused(loader.send(&list).await);
         }
         let unsent = loader.step(LoadStep::AdoptTerms(staged(&[&honest]))).await;
-        assert!(matches!(unsent, Ok(LoadOutcome::Wait(_))), "{unsent:?}");
+        assert!(matches!(unsent, Ok(LoadOutcome::TooFewZones(_))), "{unsent:?}");
         loader.send(&honest).await.unwrap();
         loader.send(&rival).await.unwrap();
         assert_refused(loader.step(LoadStep::AdoptTerms(staged(&[&honest, &rival]))).await);
@@ -220,7 +220,7 @@ fn a_confined_client_can_store_only_valid_triples_of_terms_that_exist() {
         let lists = Order::ALL.map(|order| triples(order, &[[id; 3]]));
         let commit = LoadStep::Commit(vec![staged(&lists.each_ref())]);
         assert!(
-            matches!(loader.step(commit.clone()).await, Ok(LoadOutcome::Wait(_))),
+            matches!(loader.step(commit.clone()).await, Ok(LoadOutcome::TooFewZones(_))),
             "nobody holds the files"
         );
         for list in &lists {

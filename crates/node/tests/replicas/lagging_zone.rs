@@ -6,33 +6,34 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use hexad_log::LoadRecord;
-use hexad_model::{NodeId, Result};
+use hexad_model::{Error, NodeId, Result};
 use hexad_node::load::Call;
 use hexad_node::recovery::{Plan, Report, inspect};
-use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_node::{PlacementOrder, ReplicaState};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
 use crate::recovery::triples;
+use crate::two_zones::zones_that_recover;
 
 /// The first zone of six nodes. Node 1 has the first shard, and node 4 the second.
 const ZONE: [NodeId; 2] = [1, 4];
 
 /// Old versions are forgotten, and the log is trimmed, within seconds. No node is ever replaced.
-fn forgetful(mut config: TestConfig) -> TestConfig {
+pub fn forgetful(mut config: TestConfig) -> TestConfig {
     config.settings.query_time_max = Duration::from_secs(2);
     config.settings.dead_after = Duration::from_secs(3600);
     config
 }
 
-fn written(rounds: Range<u32>) -> BTreeSet<Triple> {
+pub fn written(rounds: Range<u32>) -> BTreeSet<Triple> {
     rounds.flat_map(|round| triples(&format!("r{round}/"))).collect()
 }
 
 /// Makes one write for each round, and waits until the replicas that can have synced them all.
-async fn write(cluster: &TestCluster, rounds: Range<u32>) {
+pub async fn write(cluster: &TestCluster, rounds: Range<u32>) {
     for round in rounds {
         cluster.insert(2, &Vec::from_iter(written(round..round + 1))).await.unwrap();
         sleep(Duration::from_millis(300)).await;
@@ -40,13 +41,13 @@ async fn write(cluster: &TestCluster, rounds: Range<u32>) {
     sleep(Duration::from_secs(5)).await;
 }
 
-fn reports(cluster: &TestCluster, survivors: &[NodeId]) -> Result<Vec<Report>> {
+pub fn reports(cluster: &TestCluster, survivors: &[NodeId]) -> Result<Vec<Report>> {
     let report = |&node: &NodeId| Ok(inspect(&cluster.world.start(node))?.expect("the folder was used"));
     survivors.iter().map(report).collect()
 }
 
 /// Cuts the power of every node, and recovers from `survivors`.
-fn recover(cluster: &TestCluster, survivors: &[NodeId]) -> Plan {
+pub fn recover(cluster: &TestCluster, survivors: &[NodeId]) -> Plan {
     (1..=cluster.config.nodes).for_each(|node| cluster.world.crash(node));
     cluster.world.heal();
     let reports = reports(cluster, survivors).unwrap();
@@ -61,7 +62,7 @@ fn recover(cluster: &TestCluster, survivors: &[NodeId]) -> Plan {
     plan
 }
 
-async fn start_and_read(cluster: &TestCluster, survivors: &[NodeId]) -> BTreeSet<Triple> {
+pub async fn start_and_read(cluster: &TestCluster, survivors: &[NodeId]) -> BTreeSet<Triple> {
     let nodes = try_join_all(survivors.iter().map(|&node| cluster.restart(node))).await.unwrap();
     cluster.wait_ready().await;
     let (layout, at) = (cluster.layout(), nodes[0].log().read_commit().await.unwrap().commit);
@@ -280,29 +281,32 @@ fn a_damaged_identity_costs_a_recovery_nothing() {
 }
 
 #[test]
-fn after_a_recovery_writes_are_in_two_zones_before_any_replica_has_been_copied() {
+fn after_a_recovery_writes_wait_until_a_second_zone_has_copied_every_shard() {
     for_each_seed(async |world| {
         let mut config = TestConfig { shards: Some(4), ..forgetful(TestConfig::new(3)) };
         config.settings.copy_bytes_per_second = 500;
-        let cluster = TestCluster::start_with(world, config).await;
+        let mut cluster = TestCluster::start_with(world, config).await;
         write(&cluster, 0..100).await;
         recover(&cluster, &[1]);
         assert_eq!(start_and_read(&cluster, &[1]).await, written(0..100));
+        // Node 1, which lends every shard, keeps its pace until it restarts.
+        cluster.config.settings.copy_bytes_per_second = 1 << 20;
         for node in [2, 3] {
             world.disk(node).wipe();
             cluster.restart(node).await.unwrap();
         }
         cluster.wait_until("all have joined", || cluster.layout().placement.members().len() == 3).await;
 
-        let commit = cluster.insert(1, &triples("new")).await.unwrap();
-        cluster.wait_until("every zone votes", || cluster.layout().placement.voters().count() == 3).await;
+        let refusal = cluster.insert(1, &triples("refused")).await;
+        assert!(matches!(refusal, Err(Error::Unavailable(_))), "{refusal:?}");
+        assert_eq!(cluster.layout().placement.voters().count(), 3);
         let mut replicas = [2, 3].into_iter().flat_map(|node| cluster.node(node).status().replicas);
         assert!(replicas.all(|replica| replica.state != ReplicaState::Current));
-        (1..=3).for_each(|node| world.crash(node));
-        let has_synced = |&node: &NodeId| {
-            let log = hexad_log::recovery::inspect(&world.start(node).disk).unwrap();
-            log.entries.is_some_and(|entries| entries.last >= commit)
-        };
-        assert!((1..=3).filter(has_synced).count() >= 2);
+
+        cluster.restart(1).await.unwrap();
+        cluster.wait_ready().await;
+        let commit = cluster.insert(1, &triples("new")).await.unwrap();
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, written(0..101).len());
+        assert!(zones_that_recover(&cluster, commit).len() >= 2);
     });
 }

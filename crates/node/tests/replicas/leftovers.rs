@@ -135,9 +135,13 @@ async fn move_away_behind_a_load(
     cluster.wait_until("it has been sent the write", || laggard.log().known_commit() >= stuck_at).await;
     let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(2)).await.unwrap();
     step(LoadStep::PinHubs(Vec::new())).await;
-    let outcome =
-        step(LoadStep::Commit(vec![Staged { shard, files: vec!["run".into()], holders: vec![slow, peer] }]))
-            .await;
+    let outcome = step(LoadStep::Commit(vec![Staged {
+        shard,
+        files: vec!["run".into()],
+        holders: vec![slow, peer],
+        offered_after: load,
+    }]))
+    .await;
     let LoadOutcome::Committed(commit) = outcome else { panic!("{outcome:?}") };
     cluster
         .node(2)

@@ -18,6 +18,7 @@ mod recovery;
 mod repair;
 mod replaced;
 mod traffic;
+mod two_zones;
 mod unreadable;
 mod writes;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::{LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_log::{LoadOutcome, LoadRecord};
 use hexad_model::{Error, NodeId, Order, Result};
 use hexad_node::Node;
 use hexad_node::load::{Call, Upload};
@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
+use crate::two_zones::load_on;
 
 /// Enough triples to be on every shard.
 pub fn triples(name: &str) -> Vec<Triple> {
@@ -214,17 +215,9 @@ async fn zone_after_a_load(world: &World, has_load: bool) -> (Zone, u64) {
         world.kill(4);
     }
     let (shard, holders) = (cluster.layout().placement.shards()[1].id, if has_load { 4..=6 } else { 5..=6 });
-    let opened = LoadRecord::Open { token: 1 }.answer(&cluster.node(1)).await;
-    let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
-    for node in holders.clone() {
-        let mut upload = Upload::begin(&cluster.node(node), load, shard, "run", 0).await.unwrap();
-        upload.append(RunWriter::new(Vec::new(), Order::Spo).finish().unwrap().into()).await.unwrap();
-        upload.finish().await.unwrap();
-    }
-    let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(1)).await.unwrap();
-    step(LoadStep::PinHubs(Vec::new())).await;
-    let staged = Staged { shard, files: vec!["run".into()], holders: holders.collect() };
-    let LoadOutcome::Committed(commit) = step(LoadStep::Commit(vec![staged])).await else { panic!() };
+    let Ok(LoadOutcome::Committed(commit)) = load_on(&cluster, shard, holders.collect()).await else {
+        panic!()
+    };
     sleep(Duration::from_secs(5)).await;
     (1..=6).for_each(|node| world.crash(node));
     (Zone { cluster, survivors: [1, 4] }, commit)

@@ -240,7 +240,12 @@ fn a_write_with_new_terms_on_every_shard_commits_while_loaders_adopt_without_pau
             for step in [
                 LoadStep::StartTerms(shard),
                 LoadStep::ReserveIds(ShardCounters::new(shard, |_, _| 0)),
-                LoadStep::AdoptTerms(Staged { shard, files: vec!["terms".into()], holders: vec![1, 2, 3] }),
+                LoadStep::AdoptTerms(Staged {
+                    shard,
+                    files: vec!["terms".into()],
+                    holders: vec![1, 2, 3],
+                    offered_after: load,
+                }),
                 LoadStep::Abort,
             ] {
                 LoadRecord::Step(load, step).answer(&node).await.unwrap();

@@ -17,6 +17,7 @@ use super::ledger::{self, Loss};
 use super::{Operator, SECOND, Verdict, Workload};
 use crate::cluster::Cluster;
 use crate::disaster::{apply, reports};
+use crate::{releases, two_zones};
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -79,6 +80,9 @@ impl Operator<'_> {
     /// Some zones are lost, or none, and the operator recovers from the rest. Reports from a drill may be lying about.
     pub(super) async fn recover(&self) -> Verdict {
         let cluster @ Cluster { world, random, .. } = self.cluster;
+        let (first_write, settled) = (cluster.history.borrow().writes.len(), cluster.ids());
+        // A cluster of one zone acknowledges writes with one copy, until another zone has joined.
+        let zones_needed = self.zone_count().min(2);
         let mut stale = Vec::new();
         if random.chance(0.6) {
             self.under_load(None, self.wait(1000)).await;
@@ -109,6 +113,13 @@ impl Operator<'_> {
         self.switch_off(&cluster.ids());
         let moment = cluster.history.borrow_mut().tick();
         world.heal();
+        let acknowledged = two_zones::last_acknowledged(cluster, first_write)
+            .max(releases::last_commit(&self.loads.borrow()));
+        let able = two_zones::check(cluster, acknowledged, zones_needed)?;
+        let must_keep_all = survivors.iter().any(|id| able.contains(id));
+        // A zone that was whole when the round began can always go back to its base, unless it is being given up.
+        let may_lack_a_shard = survivors.iter().all(|id| !settled.contains(id))
+            || survivors.iter().all(|id| self.told_to_retire.borrow().contains(id));
 
         let before: Vec<Files> = survivors.iter().map(|&id| world.disk(id).contents()).collect();
         let fresh = self.write_reports(&survivors)?;
@@ -116,8 +127,8 @@ impl Operator<'_> {
         self.try_stale_reports(&stale, &fresh)?;
         let plan = match Plan::new(&self.write_reports(&survivors)?) {
             Ok(plan) => plan,
-            // One zone may not have every shard at one commit. The operator then has to bring the others back.
-            Err(refusal) if last_kept.is_some() => {
+            // The operator then has to bring the others back.
+            Err(refusal) if last_kept.is_some() && may_lack_a_shard && !must_keep_all => {
                 tracing::info!(%refusal, "not recovered");
                 cluster.count("recoveries refused", 1);
                 self.give_up_recovering(&survivors, &images).await;
@@ -136,7 +147,8 @@ impl Operator<'_> {
                     "commits after {kept}, up to {synced_by_remaining}, went without a warning"
                 ));
             }
-            let last_kept = synced.max(plan.commit.min(agreed));
+            let last_kept =
+                synced.max(plan.commit.min(agreed)).max(if must_keep_all { acknowledged } else { 0 });
             self.exceptions.borrow_mut().losses.push(Loss { moment, last_kept });
         }
         let from = if last_kept.is_some() { "one zone" } else { "every write's copy" };

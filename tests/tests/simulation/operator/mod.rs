@@ -14,6 +14,7 @@ mod mistakes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -26,6 +27,7 @@ use self::ledger::Exceptions;
 use crate::cluster::Cluster;
 use crate::faults::{Fault, Faults};
 use crate::history::History;
+use crate::releases::{self, Load};
 use crate::scenario::{self, eventually};
 use crate::{check, clients};
 
@@ -67,6 +69,9 @@ struct Operator<'a> {
     foreign_folders: RefCell<BTreeMap<NodeId, DiskImage>>,
     /// The nodes that the operator has tried to drain.
     told_to_retire: RefCell<Vec<NodeId>>,
+    /// Whether bulk loads run beside the clients' requests, and the loads of this round.
+    has_loads: Cell<bool>,
+    loads: RefCell<Vec<Rc<Load<'a>>>>,
     exceptions: RefCell<Exceptions>,
 }
 
@@ -90,6 +95,8 @@ pub async fn run(world: World, seed: u64, workload: Workload) -> History {
         backups: RefCell::default(),
         foreign_folders: RefCell::default(),
         told_to_retire: RefCell::default(),
+        has_loads: Cell::default(),
+        loads: RefCell::default(),
         exceptions: RefCell::default(),
     };
     let failure = operator.work().await.err();
@@ -158,6 +165,10 @@ impl Operator<'_> {
 
     async fn play(&self, round: Round, is_last: bool) -> Verdict {
         let faults = || self.harmless_faults();
+        // Only the ledger's queries leave the graphs alone, and this loader cannot tell one cluster from another.
+        let has_loads = self.workload == Workload::Ledger && matches!(round, Round::Changes | Round::Recover);
+        self.has_loads.set(has_loads);
+        self.loads.take();
         match round {
             Round::Changes => {
                 // Corruption can lie unnoticed into the next round, which may empty another zone's disks.
@@ -208,7 +219,19 @@ impl Operator<'_> {
             is_over.set(true);
             outcome
         };
-        futures::join!(work, join_all([true, true, false, false].map(client))).0
+        let loader = async {
+            while self.has_loads.get() {
+                let loaded = releases::keep_loading(cluster, Instant::now() + SECOND, &self.loads).await;
+                loaded.expect("an honest loader is never found at fault");
+            }
+            std::future::pending().await
+        };
+        // The last load is abandoned in the middle, as when its client is killed.
+        tokio::select! {
+            biased;
+            (outcome, _) = async { futures::join!(work, join_all([true, true, false, false].map(client))) } => outcome,
+            never = loader => never,
+        }
     }
 
     /// Does what the manual says until the cluster is whole, and then asks every node for all that it has.

@@ -63,7 +63,10 @@ async fn append(cluster: &Cluster, client: &ConfinedClient, record: LoadRecord) 
 
 fn unexpected(outcome: &LoadOutcome) -> Error {
     match outcome {
-        LoadOutcome::Aborted | LoadOutcome::Wait(_) => Error::Unavailable(format!("{outcome:?}")),
+        LoadOutcome::Aborted
+        | LoadOutcome::Wait(_)
+        | LoadOutcome::OfferAgain(_)
+        | LoadOutcome::TooFewZones(_) => Error::Unavailable(format!("{outcome:?}")),
         _ => Error::Internal(format!("the log answered {outcome:?}")),
     }
 }
@@ -208,7 +211,7 @@ impl<'a> Load<'a> {
 
     /// Sends each list once to each replica, and claims that all of them hold it. The nodes must find the truth.
     async fn stage(&self, shard: ShardId, lists: Vec<(String, Vec<u8>)>) -> Result<Staged> {
-        let layout = self.layout(0).await?;
+        let layout = self.layout(self.id).await?;
         let replicas = layout.placement.shard(shard).into_iter().flat_map(|shard| &shard.replicas);
         let holders: Vec<_> = replicas.map(|replica| replica.node).collect();
         let send = async |holder| {
@@ -227,7 +230,8 @@ impl<'a> Load<'a> {
             }
         };
         try_join_all(holders.iter().copied().map(send)).await?;
-        Ok(Staged { shard, files: lists.into_iter().map(|(name, _)| name).collect(), holders })
+        let files = lists.into_iter().map(|(name, _)| name).collect();
+        Ok(Staged { shard, files, holders, offered_after: layout.version })
     }
 
     /// Aborts the load unless it has committed. False if no node could say which.

@@ -18,13 +18,13 @@ use hexad_node::recovery::Plan;
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use self::loader::Load;
+pub use self::loader::Load;
 use crate::check::row_text;
 use crate::cluster::Cluster;
 use crate::faults::Faults;
 use crate::history::History;
 use crate::requests::{BASE, WHOLE_STORE};
-use crate::{clients, disaster, scenario};
+use crate::{clients, disaster, scenario, two_zones};
 
 const STORM: Duration = Duration::from_secs(30);
 const PIPELINES: usize = 3;
@@ -85,7 +85,13 @@ async fn keep_reading_graphs(cluster: &Cluster, until: Instant) {
     }
 }
 
-async fn keep_loading<'a>(
+/// The last commit of `loads` that its client has learned of.
+pub fn last_commit(loads: &[Rc<Load<'_>>]) -> Commit {
+    loads.iter().filter_map(|load| load.commit()).max().unwrap_or(0)
+}
+
+/// Replaces one graph after another, and adds each load to `loads`.
+pub async fn keep_loading<'a>(
     cluster: &'a Cluster,
     until: Instant,
     loads: &RefCell<Vec<Rc<Load<'a>>>>,
@@ -128,6 +134,7 @@ async fn lose_zones_and_recover(cluster: &Cluster) -> Result<(), String> {
     let _ = timeout_at(end, async { futures::join!(cut_off, pipelines) }).await;
     cluster.ids().into_iter().for_each(|id| world.crash(id));
     world.heal();
+    two_zones::check(cluster, last_commit(&loads.borrow()), if cluster.has_one_zone() { 1 } else { 2 })?;
 
     let plan = disaster::reports(world, &survivors).and_then(|reports| Plan::new(&reports));
     let plan = plan.map_err(|error| format!("a recovery was refused: {error}"))?;

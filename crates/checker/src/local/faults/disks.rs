@@ -156,9 +156,9 @@ impl Nemesis<'_> {
         let lost: Vec<_> = all.iter().filter(|node| node.zone != zone).collect();
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
         let said =
-            run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(self.cluster.dir()))?;
-        eprint!("{said}");
+            run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(self.cluster.dir()));
         lost.iter().try_for_each(|node| disk::mount(&node.data_dir))?;
+        eprint!("{}", said?);
         self.cluster.start(all)?;
         // The cluster is in a new epoch, and would rightly refuse the old images.
         self.take_images(&self.settle()?, "first")

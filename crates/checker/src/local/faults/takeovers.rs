@@ -111,6 +111,9 @@ impl Nemesis<'_> {
     /// One node of zone B is cut off, for longer than the log is usually kept. Then the other zones are lost. B's other
     /// voter has every acknowledged write, so the recovery must keep them all. This happens twice, and the second time
     /// the node is away until it has lost its vote.
+    ///
+    /// Loads go on meanwhile. If the node misses one, the two zones of later writes are A and C, unless C is cut off
+    /// altogether. Then C must keep them all instead, although one of its nodes lags too.
     pub(super) fn recover_lagging(&mut self, blow: &Blow) -> Result<()> {
         for lag in [3 * HOLD, 7 * HOLD] {
             let all = self.wait_for_voters(6)?;
@@ -119,8 +122,6 @@ impl Nemesis<'_> {
                 let (some, rest) = split(&all, |node| some.iter().any(|it| it.id == node.id));
                 isolate(&some, &rest)
             };
-            // A zone that did not get a load's files is allowed to go back to before that load.
-            let no_loads = self.clients.load_permits.write();
             let laggard = &blow.struck[..1];
             cut_off(laggard)?;
             self.window(blow, Due::Service, || self.hold(blow, lag))?;
@@ -133,14 +134,24 @@ impl Nemesis<'_> {
                 cut_off(&voters[..1])?;
                 ensure!(self.clients.wait_for_writes(), "four voters commit");
             }
-            if !has_vote()? {
+            let is_c_cut_off = !has_vote()?;
+            if is_c_cut_off {
                 cut_off(&c)?;
                 ensure!(self.clients.wait_for_writes(), "two zones commit");
             }
             self.cluster.kill(&all)?;
-            drop(no_loads);
             network::heal()?;
-            self.recover_from(&b[0].zone, &all)?;
+            self.take_images(&c, "whole")?;
+            match self.recover_from(&b[0].zone, &all) {
+                Err(refusal)
+                    if !is_c_cut_off && refusal.to_string().contains("lacks the files of the bulk load") =>
+                {
+                    eprintln!("zone {} has missed a load: {refusal}", b[0].zone);
+                    c.iter().try_for_each(|node| self.restore(node, "whole"))?;
+                    self.recover_from(&c[0].zone, &all)?;
+                }
+                recovered => recovered?,
+            }
         }
         Ok(())
     }

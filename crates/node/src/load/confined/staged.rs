@@ -76,10 +76,12 @@ pub(super) async fn confirm(node: &Node, load: LoadId, staged: Staged) -> Confir
         let sums: Option<Vec<_>> = staged.files.iter().map(|name| held.get(name).copied()).collect();
         Some((holder, sums?))
     };
+    // With a later commit, the client could hide that a holder has restarted since it answered.
+    let offered_after = staged.offered_after.min(node.log().known_commit());
     let (holders, mut sums): (Vec<_>, Vec<_>) =
         join_all(claimed.map(ask)).await.into_iter().flatten().unzip();
     // A name stands for a list's contents, so all holders have the same sums.
-    Confirmed { staged: Staged { holders, ..staged }, sums: sums.pop() }
+    Confirmed { staged: Staged { holders, offered_after, ..staged }, sums: sums.pop() }
 }
 
 /// Fails if the orderings of a commit differ. It passes one with a shard that has no holder, which the log turns away.

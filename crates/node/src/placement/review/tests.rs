@@ -16,6 +16,8 @@ struct Model {
     bytes_per_bucket: u64,
     voters_max: usize,
     has_had_copies: bool,
+    /// Whether the zones' stores have synced all that a drained node held.
+    has_synced: bool,
 }
 
 const SHARD_BYTES_MAX: u64 = 1 << 20;
@@ -38,6 +40,7 @@ impl Model {
             bytes_per_bucket: 1,
             voters_max,
             has_had_copies: false,
+            has_synced: true,
         }
     }
 
@@ -63,6 +66,7 @@ impl Model {
                 applied: 0,
                 durable: 0,
                 horizon: 0,
+                is_marked: false,
                 disk_bytes: buckets(&[shard]) as u64 * self.bytes_per_bucket,
                 problem: None,
             });
@@ -87,8 +91,15 @@ impl Model {
     }
 
     fn review(&self, observations: &BTreeMap<NodeId, Observation>) -> Option<Placement> {
+        let placement = &self.placement;
+        let has_nothing = |&node: &NodeId| {
+            placement.shards_of(node).count() == 0 && placement.voters().all(|voter| voter.id != node)
+        };
+        let free_to_leave =
+            placement.draining.iter().copied().filter(has_nothing).filter(|_| self.has_synced);
         let review = Review {
             observations,
+            free_to_leave: &Vec::from_iter(free_to_leave),
             founders: &self.founders,
             voters_max: self.voters_max,
             shard_bytes_max: SHARD_BYTES_MAX,
@@ -247,7 +258,7 @@ fn the_only_voter_retires_although_a_second_zone_is_ready_before_its_heir() {
 #[test]
 fn a_drained_node_stays_until_the_only_replica_has_synced_what_it_had() {
     let mut model = Model::new(&[2], None);
-    let given_up = Draft::of(&model.placement).holdings()[&1][0];
+    model.has_synced = false;
     let mut draft = Draft::of(&model.placement);
     draft.draining.insert(1);
     model.placement = draft.finish();
@@ -255,18 +266,8 @@ fn a_drained_node_stays_until_the_only_replica_has_synced_what_it_had() {
         assert!(model.step());
     }
 
-    let mut observations = model.observe();
-    let Some(Observation::Answered(status)) = observations.get_mut(&1) else { panic!("it answers") };
-    status.replicas.push(ReplicaStatus {
-        horizon: 0,
-        shard: given_up,
-        state: ReplicaState::Retired,
-        applied: 9,
-        durable: 9,
-        disk_bytes: 1,
-        problem: None,
-    });
-    assert_eq!(model.review(&observations), None);
+    assert!(!model.step());
+    model.has_synced = true;
     model.settle();
     assert!(model.placement.member(1).is_none());
 }

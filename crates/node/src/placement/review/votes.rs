@@ -30,6 +30,13 @@ impl Review<'_> {
             let zone = draft.zone_of(leaving);
             let zone_keeps_a_vote = staying.iter().any(|&voter| draft.zone_of(voter) == zone);
             let is_zone_leaving = !zones.contains(zone);
+            // A zone counts for writes only while it has a vote, and those that stay may still be copying.
+            let is_needed = is_zone_leaving && !zone_keeps_a_vote && self.is_voting(leaving);
+            if is_needed
+                && zones.iter().filter(|zone| draft.serves_every_shard(zone)).count() < zones.len().min(2)
+            {
+                return None;
+            }
             match (voters.len(), self.heirs(draft, zone).next()) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
                 (1, Some(heir)) => Some(vec![(heir, true)]),

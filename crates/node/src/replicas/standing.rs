@@ -1,0 +1,95 @@
+//! Keeping this node's zone able to recover by itself.
+//!
+//! `hexad recover` needs one commit at which every shard of the surviving zone can be read, and a log from there on.
+//! That commit is the zone's *base*. The node reports its stores to the log's leader, which works out the base, and
+//! *marks* the replicas that may lack data. Until the base has passed them, a node keeps
+//!
+//! - the old versions in its stores,
+//! - the folders of replicas that have been copied afresh, moved or split, and
+//! - if it is or was a voter, the entries of the log, so that a lagging shard can replay them.
+//!
+//! Normally the base is one flush behind what a node wants of it, and this costs nothing. A node that stays silent is
+//! replaced after `dead_after`, and the base then moves on. If it does not, a node that is
+//! [short of room](Shared::is_short_of_room) asks the leader to give the lagging replica up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hexad_log::{Standing, StoreProgress};
+use hexad_model::ShardId;
+use hexad_runtime::Pool;
+use tokio::time::{Instant, timeout};
+
+use super::{Replica, Shared};
+
+/// The longest that history is kept for a lagging node, since old versions slow every scan down.
+const LAG_MAX: Duration = Duration::from_secs(24 * 3600);
+/// Old `CLEAR` and `DROP` operations stay in memory. They may take one part in this many of the memtables' pool.
+const CLEARS_SHARE: usize = 4;
+/// A node reports at least this often.
+const REPORT_GAP_MAX: Duration = Duration::from_secs(1);
+/// While writes may be waiting for its next report, it starts with this gap, and slows down if nothing comes of it.
+const REPORT_GAP_MIN: Duration = Duration::from_millis(30);
+/// A node counts as short of room for this long after a copy has found none, which covers the pause before the next try.
+const NO_ROOM_MEMORY: Duration = Duration::from_secs(10);
+
+/// Runs for as long as the node does.
+pub(super) async fn keep_reporting(shared: Arc<Shared>) {
+    let (mut gap, mut base_moved_at) = (REPORT_GAP_MIN, Instant::now());
+    loop {
+        let (before, replicas) = (shared.log.standing(), shared.wanted_replicas());
+        let stores: BTreeMap<_, _> =
+            replicas.iter().filter_map(|replica| Some((replica.shard, replica.progress()?))).collect();
+        let is_short = shared.is_short_of_room() || base_moved_at.elapsed() > LAG_MAX;
+        let is_answered = shared.log.report_stores(stores.clone(), is_short).await;
+        let standing = shared.log.standing();
+        if standing.base > before.base || !shared.log.awaits_base() {
+            base_moved_at = Instant::now();
+        }
+        replicas.iter().for_each(|replica| flush_if_awaited(replica, &standing));
+        let is_settled = is_answered && standing.is_recorded && !is_awaited(&stores, &standing);
+        gap = match (is_settled, standing == before) {
+            (true, _) => REPORT_GAP_MAX,
+            (false, true) => (gap + gap / 4).min(REPORT_GAP_MAX / 4),
+            (false, false) => REPORT_GAP_MIN,
+        };
+        if timeout(gap, shared.report_wanted.notified()).await.is_ok() {
+            gap = REPORT_GAP_MIN;
+        }
+    }
+}
+
+/// Whether the log waits to hear more of the stores than was `reported`.
+fn is_awaited(reported: &BTreeMap<ShardId, StoreProgress>, standing: &Standing) -> bool {
+    reported.iter().any(|(shard, store)| {
+        store.durable < standing.flush_through || standing.sound.get(shard) != Some(&store.id)
+    })
+}
+
+/// A mark is cleared only once the store has synced the base, and the base rises only with every store of the zone.
+fn flush_if_awaited(replica: &Replica, standing: &Standing) {
+    let due = standing.flush_through.max(standing.base);
+    if replica.progress().is_some_and(|store| store.durable < due && store.applied >= due) {
+        replica.flush_wanted.notify_one();
+    }
+}
+
+impl Shared {
+    fn wanted_replicas(&self) -> Vec<Arc<Replica>> {
+        let held = self.held.read();
+        held.values().map(|held| held.replica.clone()).filter(|replica| replica.role().is_wanted()).collect()
+    }
+
+    /// Whether the history that this node keeps for its zone takes disk or memory that it needs.
+    fn is_short_of_room(&self) -> bool {
+        let stores: Vec<_> = self.held.read().values().filter_map(|held| held.replica.store()).collect();
+        let largest_bytes = stores.iter().map(|store| store.disk_bytes()).max().unwrap_or(0);
+        let clears_bytes: usize = stores.iter().map(|store| store.clears_bytes()).sum();
+        // Old versions go only in a merge, which itself needs room for a second copy of the store.
+        let is_disk_full = || self.env.disk.free_bytes().is_ok_and(|free| free / 2 < largest_bytes);
+        self.found_no_room_at.lock().is_some_and(|at| at.elapsed() < NO_ROOM_MEMORY)
+            || clears_bytes > self.env.memory.limit(Pool::Memtable) / CLEARS_SHARE
+            || (self.log.awaits_base() && is_disk_full())
+    }
+}

@@ -1,0 +1,129 @@
+//! The first promise itself: at any moment, two zones could each recover every acknowledged write alone.
+//!
+//! [`check`] tests that on the disks of a cluster that has lost power. The scenario here brings the moment about while
+//! one zone is refilling its disks, and while faults keep others from writes and from loads.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use hexad_model::{Commit, NodeId};
+use hexad_node::recovery::Plan;
+use hexad_runtime::sim::World;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::cluster::Cluster;
+use crate::faults::Faults;
+use crate::history::History;
+use crate::scenario::{self, eventually};
+use crate::{clients, disaster, releases};
+
+const STORM_MAX: Duration = Duration::from_secs(20);
+
+/// Fails unless `needed` zones could each recover the commit `acknowledged`, and gives the nodes of all that could.
+/// Every node must be stopped.
+pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<Vec<NodeId>, String> {
+    let unreadable = |error| format!("a disk is unreadable: {error}");
+    let mut logs = BTreeMap::new();
+    for id in cluster.ids() {
+        let report = hexad_log::recovery::inspect(&cluster.world.start(id).disk);
+        cluster.world.kill(id);
+        logs.extend(report.map_err(unreadable)?.entries.map(|entries| (id, entries)));
+    }
+    // A deposed leader may hold another entry under that number. The newest log holds the one that was committed.
+    let newest = logs.values().max_by_key(|log| (log.terms.term_at(log.last), log.last));
+    let is_deposed = |voter| {
+        let (Some(own), Some(newest)) = (logs.get(&voter), newest) else { return false };
+        own.committed < acknowledged
+            && own.terms.term_at(acknowledged)
+                != newest.terms.term_at(acknowledged.max(newest.trimmed_through))
+    };
+
+    let (mut able, mut reasons) = (Vec::new(), String::new());
+    for zone in BTreeSet::from_iter(cluster.ids().into_iter().map(|id| cluster.zone_of(id))) {
+        let reports = disaster::reports(&cluster.world, &zone).map_err(unreadable)?;
+        match Plan::new(&reports) {
+            Ok(plan) if plan.commit < acknowledged => {
+                reasons += &format!("\n  {zone:?} get to commit {}: {:?}", plan.commit, plan.doubts);
+            }
+            Ok(plan) if plan.replays_log() && is_deposed(plan.voter()) => {
+                reasons += &format!("\n  {zone:?} have a deposed leader's entries");
+            }
+            Ok(_) => able.push(zone),
+            Err(refusal) => reasons += &format!("\n  {zone:?}: {refusal}"),
+        }
+    }
+    if able.len() < needed {
+        return Err(format!(
+            "commit {acknowledged} was acknowledged, but only {able:?} can recover it{reasons}"
+        ));
+    }
+    cluster.count(&format!("power cuts after which {} zones could recover alone", able.len()), 1);
+    Ok(able.concat())
+}
+
+/// The last commit that was acknowledged of the history's writes from number `first` on.
+pub fn last_acknowledged(cluster: &Cluster, first: usize) -> Commit {
+    cluster.history.borrow().writes[first..].iter().filter_map(|write| write.commit()).max().unwrap_or(0)
+}
+
+pub async fn run(world: World, seed: u64) -> History {
+    scenario::start_clock();
+    let cluster = Cluster::found(world, seed);
+    let failure = refill_and_lose_power(&cluster).await.err();
+    let panic = (cluster.world.panics() > 0).then(|| "a node's task panicked".to_owned());
+    History { failure: panic.or(failure), tally: cluster.history.take().tally, ..History::default() }
+}
+
+async fn refill_and_lose_power(cluster: &Cluster) -> Result<(), String> {
+    let Cluster { world, random, .. } = cluster;
+    eventually(cluster, "come up", async || cluster.is_whole()).await?;
+    let mut refilled = cluster.zone_of(cluster.any_id());
+    refilled.retain(|_| !cluster.has_one_zone() && random.chance(0.6));
+    let images = Vec::from_iter(refilled.iter().map(|&id| world.disk(id).image()));
+    write_and_load(cluster, Instant::now() + STORM_MAX / 3, None).await?;
+
+    for (&id, image) in refilled.iter().zip(&images) {
+        world.crash(id);
+        if random.chance(0.5) {
+            world.disk(id).wipe()
+        } else {
+            world.disk(id).restore(image)
+        }
+        cluster.start(id);
+    }
+    // Those disks took their copies of the writes so far with them, and so does a disk whose loss is not yet reported.
+    // But a later write vouches for all that came before it.
+    let has_reported = |&id: &NodeId| cluster.node(id).is_ok_and(|node| node.log().standing().is_recorded);
+    eventually(cluster, "hear of the disks", async || refilled.iter().all(has_reported)).await?;
+
+    let faults = Faults::only(cluster, |fault| !fault.loses_data());
+    let end = Instant::now() + random.duration(Duration::ZERO, STORM_MAX);
+    let acknowledged = write_and_load(cluster, end, Some(&faults)).await?;
+    cluster.ids().into_iter().for_each(|id| world.crash(id));
+    if acknowledged > 0 {
+        check(cluster, acknowledged, if cluster.has_one_zone() { 1 } else { 2 })?;
+    }
+    Ok(())
+}
+
+/// Breaks off at `end`, in the middle of any fault, and gives the last commit that was acknowledged.
+async fn write_and_load(
+    cluster: &Cluster,
+    end: Instant,
+    faults: Option<&Faults<'_>>,
+) -> Result<Commit, String> {
+    let (first, loads) = (cluster.history.borrow().writes.len(), RefCell::new(Vec::new()));
+    let strikers = faults.into_iter().flat_map(|faults| [faults; 2]).map(|it| it.keep_striking(end));
+    let clients = async {
+        let writers = join_all((0..2).map(|_| clients::keep_writing(cluster, end)));
+        let (_, _, ()) = futures::join!(join_all(strikers), writers, sleep(STORM_MAX));
+        Ok(())
+    };
+    let loader = releases::keep_loading(cluster, end, &loads);
+    if let Ok(failed) = timeout_at(end, async { futures::try_join!(clients, loader) }).await {
+        failed?;
+    }
+    Ok(releases::last_commit(&loads.borrow()).max(last_acknowledged(cluster, first)))
+}
