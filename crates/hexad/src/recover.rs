@@ -116,6 +116,9 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     for Survivor { path, env, report } in &survivors {
+        for damage in report.repairable_damage() {
+            eprintln!("In {}: {damage}. Its other files hold the same, so nothing is lost.", path.display());
+        }
         let kept = plan
             .apply_with_logs(env, report, &logs)
             .with_context(|| format!("in {}; run this again", path.display()))?;

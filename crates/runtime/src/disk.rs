@@ -47,6 +47,9 @@ pub(crate) trait OpenFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     fn len(&self) -> io::Result<u64>;
     fn truncate(&self, len: u64) -> io::Result<()>;
+    fn allocate(&self, _len: u64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A node's folder, or a folder within it.
@@ -265,6 +268,12 @@ impl File {
         self.open.truncate(len).map_err(failed("truncate", &self.path))
     }
 
+    /// Takes the room for the file to grow to `len` bytes, so that appends up to there succeed on a full disk. Its
+    /// length stays as it is, and a truncation gives the room back. Some file systems cannot do this, and do nothing.
+    pub fn allocate(&self, len: u64) -> Result<()> {
+        self.open.allocate(len).map_err(failed("make room for", &self.path))
+    }
+
     /// The name that it had when it was opened.
     pub fn path(&self) -> &Path {
         &self.path
@@ -417,5 +426,13 @@ impl OpenFile for std::fs::File {
 
     fn truncate(&self, len: u64) -> io::Result<()> {
         self.set_len(len)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(self, rustix::fs::FallocateFlags::KEEP_SIZE, 0, len) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            allocated => Ok(allocated?),
+        }
     }
 }

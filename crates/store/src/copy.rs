@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hexad_model::{Commit, Error, Id, Order, Quad, Result, ShardId, Side};
+use hexad_runtime::{Disk, File};
 
 use crate::compaction::{DictionaryMerge, for_each_id};
-use crate::file::{RunWriter, Sink, seal};
+use crate::file::{RunWriter, Sink};
 use crate::manifest::{MANIFEST_FILE, Manifest};
 use crate::run::{Run, Runs, run_name};
 use crate::{Matches, ShardStore};
@@ -16,17 +17,29 @@ use crate::{Matches, ShardStore};
 pub struct Checkpoint {
     commit: Commit,
     manifest: Vec<u8>,
-    runs: Arc<Runs>,
+    /// The name and length of each run, and its file.
+    runs: Vec<(String, u64, Arc<File>)>,
 }
 
 impl Checkpoint {
+    /// What is left of the damaged store in `dir`, for a peer to [repair](crate::DamagedStore) its own with. This blocks.
+    pub fn of_damaged(disk: &Disk, dir: &str, shard: ShardId) -> Result<Self> {
+        let manifest = Manifest::expect_of_shard(Manifest::read_either_copy(disk, dir)?, dir, shard)?;
+        let open = |name: String| {
+            let file = disk.open(format!("{dir}/{name}")).ok()?;
+            Some((name, file.len().ok()?, Arc::new(file)))
+        };
+        let runs = manifest.runs.iter().filter_map(|name| open(run_name(name.number))).collect();
+        Ok(Self { commit: manifest.durable, manifest: manifest.encode(), runs })
+    }
+
     pub fn commit(&self) -> Commit {
         self.commit
     }
 
     /// Names and lengths. [`MANIFEST_FILE`] is the last.
     pub fn files(&self) -> Vec<(String, u64)> {
-        let runs = self.runs.iter().map(|run| (run_name(run.number()), run.file().bytes));
+        let runs = self.runs.iter().map(|(name, len, _)| (name.clone(), *len));
         runs.chain([(MANIFEST_FILE.to_owned(), self.manifest.len() as u64)]).collect()
     }
 
@@ -35,10 +48,11 @@ impl Checkpoint {
         if name == MANIFEST_FILE {
             return Ok(self.manifest.iter().skip(offset as usize).take(len).copied().collect());
         }
-        let run = self.runs.iter().find(|run| run_name(run.number()) == name);
-        let run = run.ok_or_else(|| Error::Invalid(format!("the checkpoint has no file {name}")))?;
-        let mut bytes = vec![0; run.file().bytes.saturating_sub(offset).min(len as u64) as usize];
-        run.file().file.read_at(offset, &mut bytes)?;
+        let run = self.runs.iter().find(|run| run.0 == name);
+        let (_, file_len, file) =
+            run.ok_or_else(|| Error::Invalid(format!("the checkpoint has no file {name}")))?;
+        let mut bytes = vec![0; file_len.saturating_sub(offset).min(len as u64) as usize];
+        file.read_at(offset, &mut bytes)?;
         Ok(bytes)
     }
 }
@@ -46,24 +60,18 @@ impl Checkpoint {
 impl ShardStore {
     pub fn checkpoint(&self) -> Checkpoint {
         let on_disk = self.on_disk.lock();
+        let listed = |run: Run| (run_name(run.number()), run.file().bytes, run.file().file.clone());
         Checkpoint {
             commit: on_disk.manifest.durable,
-            manifest: seal(&on_disk.manifest),
-            runs: on_disk.runs.clone(),
+            manifest: on_disk.manifest.encode(),
+            runs: on_disk.runs.iter().map(listed).collect(),
         }
     }
 
     /// The highest id of each kind and bucket on the disk, for a cluster that has lost its log's counters. It
     /// reads the whole dictionary.
     pub fn highest_ids(&self) -> Result<Vec<Id>> {
-        let mut highest = BTreeMap::new();
-        for run in &self.layers().runs.dictionaries {
-            for_each_id(run, |id| {
-                let known = highest.entry((id.tag(), id.bucket())).or_insert(id);
-                *known = id.max(*known);
-            })?;
-        }
-        Ok(highest.into_values().collect())
+        highest_ids(&self.layers().runs)
     }
 
     /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at
@@ -113,4 +121,16 @@ impl ShardStore {
         }
         manifest.write(&self.disk, dir)
     }
+}
+
+/// The highest id of each kind and bucket in the dictionary of `runs`.
+pub(crate) fn highest_ids(runs: &Runs) -> Result<Vec<Id>> {
+    let mut highest = BTreeMap::new();
+    for run in &runs.dictionaries {
+        for_each_id(run, |id| {
+            let known = highest.entry((id.tag(), id.bucket())).or_insert(id);
+            *known = id.max(*known);
+        })?;
+    }
+    Ok(highest.into_values().collect())
 }

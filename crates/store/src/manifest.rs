@@ -1,5 +1,8 @@
 //! The one file of a store that is ever replaced. It says which runs make up the durable state; any other
 //! run in the folder is left over from a crash.
+//!
+//! Without it no run is of any use, so the file holds the same bytes twice. Damage to either copy is damage to the
+//! store, which a [repair](crate::repair) mends from the other.
 
 use hexad_model::{Commit, Error, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
@@ -7,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Cache;
 use crate::clears::ClearLog;
-use crate::file::{seal, unseal};
+use crate::file::{FOOTER_BYTES, body_before, seal, unseal_before, with_footer};
 use crate::run::{RUN_EXTENSION, Run, RunName, Runs, run_name};
 
 /// The manifest's name within a store's folder. A copy of a store is whole once this is written.
@@ -28,7 +31,7 @@ pub struct Lineage {
 impl Lineage {
     /// The lineage and the durable commit of the store in `dir`, from its manifest alone. Its runs may be damaged.
     pub fn read(disk: &Disk, dir: &str) -> Result<Option<(Self, Commit)>> {
-        Ok(Manifest::read(disk, dir)?.map(|manifest| (manifest.lineage, manifest.durable)))
+        Ok(Manifest::read_either_copy(disk, dir)?.map(|manifest| (manifest.lineage, manifest.durable)))
     }
 
     pub(crate) fn extend(&mut self, terms: &RaftTerms, layout_version: Commit) {
@@ -70,27 +73,59 @@ impl Manifest {
         }
     }
 
+    /// `None` if there is no such file. It fails if any byte of the file is damaged.
     pub fn read(disk: &Disk, dir: &str) -> Result<Option<Self>> {
         let path = format!("{dir}/{MANIFEST_FILE}");
-        disk.exists(&path)?.then(|| Ok(unseal(&disk.open(&path)?)?.0)).transpose()
+        let read = || {
+            let file = disk.open(&path)?;
+            let (copies, _) = body_before(&file, file.len()?)?;
+            Ok(unseal_before(&file, copies.len() as u64)?.0)
+        };
+        disk.exists(&path)?.then(read).transpose()
+    }
+
+    /// As [`Manifest::read`], but one intact copy is enough.
+    pub fn read_either_copy(disk: &Disk, dir: &str) -> Result<Option<Self>> {
+        let damage = match Self::read(disk, dir) {
+            Err(damage @ Error::Corrupt(_)) => damage,
+            read => return read,
+        };
+        let file = disk.open(format!("{dir}/{MANIFEST_FILE}"))?;
+        let copies_bytes = file.len()?.saturating_sub(FOOTER_BYTES as u64);
+        for end in [copies_bytes / 2, copies_bytes] {
+            match unseal_before(&file, end) {
+                Err(Error::Corrupt(_)) => {}
+                copy => return Ok(Some(copy?.0)),
+            }
+        }
+        Err(damage)
+    }
+
+    /// Fails unless a manifest was `found` in `dir`, and is of `shard`.
+    pub fn expect_of_shard(found: Option<Self>, dir: &str, shard: ShardId) -> Result<Self> {
+        let manifest = found.ok_or_else(|| Error::Corrupt(format!("{dir} has lost its manifest")))?;
+        if manifest.shard != shard {
+            return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
+        }
+        Ok(manifest)
+    }
+
+    /// The contents of its file.
+    pub fn encode(&self) -> Vec<u8> {
+        with_footer(seal(self).repeat(2))
     }
 
     /// After an error the folder may hold either manifest, so the runs of both must be kept.
     pub fn write(&self, disk: &Disk, dir: &str) -> Result<()> {
         // The runs' names must be durable before a manifest that lists them can be.
         disk.sync_dir(dir)?;
-        disk.write_atomically(format!("{dir}/{MANIFEST_FILE}"), &seal(self))
+        disk.write_atomically(format!("{dir}/{MANIFEST_FILE}"), &self.encode())
     }
 
     pub fn open_runs(&self, disk: &Disk, dir: &str, cache: &Cache) -> Result<Runs> {
         let mut runs = Runs::default();
-        for name in &self.runs {
-            let run = Run::open(disk, dir, name.number, name.adopted_at, None, cache)?;
-            if run.file().name != *name {
-                let name = run_name(name.number);
-                return Err(Error::Corrupt(format!("{dir}/{name} is not the file that the manifest lists")));
-            }
-            runs.push(run);
+        for &name in &self.runs {
+            runs.push(Run::open_listed(disk, dir, name, cache)?);
         }
         Ok(runs)
     }

@@ -25,6 +25,8 @@ pub(crate) struct RunName {
     pub checksum: u64,
     /// A bulk load's files are written before their commit is known. Zero for other runs.
     pub adopted_at: Commit,
+    /// `None` for a run of the dictionary. It tells what is lost if the run cannot even be opened.
+    pub order: Option<Order>,
 }
 
 pub(crate) struct RunFile {
@@ -109,8 +111,12 @@ impl Run {
         let file = Arc::new(disk.open(path)?);
         file.expect_random_reads();
         let (root, checksum) = unseal(&file)?;
+        let order = match root {
+            Root::Index { order, .. } => Some(order),
+            Root::Dictionary { .. } => None,
+        };
         let run_file = RunFile {
-            name: RunName { number, checksum, adopted_at },
+            name: RunName { number, checksum, adopted_at, order },
             bytes: file.len()?,
             file: file.clone(),
         };
@@ -130,6 +136,26 @@ impl Run {
                 hashes: Table::new(file, hashes, cache),
             })),
         })
+    }
+
+    /// Opens a run, which must be the one that a manifest lists as `name`.
+    pub fn open_listed(disk: &Disk, dir: &str, name: RunName, cache: &Cache) -> Result<Self> {
+        let run = Self::open(disk, dir, name.number, name.adopted_at, None, cache)?;
+        if run.file().name != name {
+            let name = run_name(name.number);
+            return Err(Error::Corrupt(format!("{dir}/{name} is not the file that the manifest lists")));
+        }
+        Ok(run)
+    }
+
+    /// Reads the whole run, and checks every checksum in it.
+    pub fn verify(&self) -> Result<()> {
+        for directory in self.directories() {
+            for index_page in 0..directory.len() {
+                directory.verify_index_page(&self.file().file, index_page, usize::MAX)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn file(&self) -> &RunFile {

@@ -122,11 +122,7 @@ impl ShardStore {
     /// Opens the store in `dir` without writing anything. If there is none, that is [`Error::Corrupt`].
     pub fn open_existing(env: &Env, dir: &str, shard: ShardId, cache: &Cache) -> Result<Self> {
         let disk = env.disk.clone();
-        let missing = || Error::Corrupt(format!("{dir} has lost its manifest"));
-        let manifest = Manifest::read(&disk, dir)?.ok_or_else(missing)?;
-        if manifest.shard != shard {
-            return Err(Error::Invalid(format!("{dir} holds shard {}, not {shard}", manifest.shard)));
-        }
+        let manifest = Manifest::expect_of_shard(Manifest::read(&disk, dir)?, dir, shard)?;
         let runs = Arc::new(manifest.open_runs(&disk, dir, cache)?);
         let mut clears_charge = env.memory.overhead(Pool::Memtable);
         clears_charge.force_grow(manifest.clears.size_bytes());

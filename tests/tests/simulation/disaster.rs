@@ -120,7 +120,13 @@ impl Disaster<'_> {
             Err(error) => {
                 self.judge_refusal(&remains, &error)?;
                 // The damage must be all that is to blame, so the same folders without it have to keep every synced write.
-                undamaged.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+                for (id, image) in &undamaged {
+                    let disk = world.disk(*id);
+                    disk.restore(image);
+                    // The storm may have flipped a bit too, and so late that no peer could repair it.
+                    let of_stores = disk.files().into_iter().filter(|file| file.starts_with(STORES));
+                    of_stores.for_each(|file| disk.undo_corruption(file));
+                }
                 return match reports(world, &survivors).and_then(|it| plan_for(&name, &it)) {
                     Ok(plan) if plan.commit >= must_keep => Ok(()),
                     other => Err(format!(

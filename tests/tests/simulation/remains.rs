@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use hexad_log::recovery::{self as log, Entries};
 use hexad_model::{BUCKETS, Commit, Error, NodeId, RaftTerms, Result, ShardId};
 use hexad_runtime::sim::World;
-use hexad_store::{Cache, ShardStore};
+use hexad_store::{Cache, DamagedStore, ShardStore, Unreadable};
 
 /// Where the files of a node's replicas are.
 pub const STORES: &str = "shards/";
@@ -17,7 +17,7 @@ pub const STORES: &str = "shards/";
 pub struct Remains {
     stores: Vec<Store>,
     logs: Vec<Entries>,
-    /// The shards of the stores in which the simulation has flipped a bit. These are not among `stores`.
+    /// The shards of the stores in which the simulation has flipped bits that cannot be repaired. These are not among `stores`.
     damaged: Vec<ShardId>,
 }
 
@@ -62,15 +62,28 @@ impl Remains {
             let is_flipped =
                 |file: &String| file.starts_with(&format!("{folder}/")) && disk.is_corrupted(file);
             match opened.and_then(|store| store.verify().map(|()| store)) {
-                Err(Error::Corrupt(_)) if files.iter().any(is_flipped) => self.damaged.push(shard),
+                Err(Error::Corrupt(_)) if files.iter().any(is_flipped) => {
+                    let cache = Cache::new(&env.memory);
+                    let left = DamagedStore::inspect(&env, &folder, shard, &cache, Unreadable::Fails);
+                    match left.and_then(|store| store.check_repairable(&[]).map(|()| store)) {
+                        Err(Error::Corrupt(_)) => self.damaged.push(shard),
+                        store => {
+                            let store = store?;
+                            self.add_store(shard, store.horizon(), store.durable(), store.lineage().terms);
+                        }
+                    }
+                }
                 store => {
                     let store = store?;
-                    let (horizon, durable) = (store.horizon(), store.durable());
-                    self.stores.push(Store { shard, horizon, durable, terms: store.lineage().terms });
+                    self.add_store(shard, store.horizon(), store.durable(), store.lineage().terms);
                 }
             }
         }
         Ok(())
+    }
+
+    fn add_store(&mut self, shard: ShardId, horizon: Commit, durable: Commit, terms: RaftTerms) {
+        self.stores.push(Store { shard, horizon, durable, terms });
     }
 
     /// Whether `error` says that a shard is out of reach, and that shard has a damaged store.

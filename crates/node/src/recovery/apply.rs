@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use hexad_log::{LoadId, recovery as log};
 use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, ShardStore};
+use hexad_store::{Cache, DamagedStore, ShardStore, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use super::holders::Holder;
@@ -159,7 +159,11 @@ impl Plan {
         work.disk.create_dir(folders::FOLDER)?;
         for holder in self.holders.iter().filter(|holder| holder.node == node) {
             if let Some(folder) = holder.folder {
-                link(&folder.path())?;
+                if report.needs_repair(folder) {
+                    repair(env, source, folder)?;
+                } else {
+                    link(&folder.path())?;
+                }
                 if holder.durable > self.commit {
                     self.roll_back(work, folder)?;
                 }
@@ -222,6 +226,13 @@ impl Plan {
         folder.remove(&env.disk)?;
         env.disk.sync_dir(folders::FOLDER)
     }
+}
+
+/// Builds a sound store in the work folder from the damaged one in `source`.
+fn repair(env: &Env, source: &str, folder: Folder) -> Result<()> {
+    let (damaged, cache) = (format!("{source}/{}", folder.path()), Cache::new(&env.memory));
+    let store = DamagedStore::inspect(env, &damaged, folder.shard, &cache, Unreadable::Fails)?;
+    store.repair(&format!("{WORK_FOLDER}/{}", folder.path()), &[])
 }
 
 /// Makes a whole copy of the node's folder within it, and returns its path.

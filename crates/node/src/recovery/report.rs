@@ -4,7 +4,7 @@ use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
 use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
 use hexad_runtime::Env;
-use hexad_store::{Cache, Lineage, ShardStore};
+use hexad_store::{Cache, DamagedStore, Lineage, ShardStore, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
@@ -21,7 +21,7 @@ pub struct Report {
     /// The later epoch that the folder's node has met, if any.
     pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
-    /// The stores that pass every check.
+    /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
     /// The others, each with its lineage and durable commit if those can still be read.
     pub(super) damaged_stores: Vec<(ShardId, Option<(Lineage, Commit)>)>,
@@ -32,6 +32,17 @@ pub struct Report {
 }
 
 impl Report {
+    /// What is damaged in the stores that a recovery builds again from their sound files.
+    pub fn repairable_damage(&self) -> impl Iterator<Item = &str> {
+        self.stores.iter().filter_map(|store| store.repairable_damage.as_deref())
+    }
+
+    /// Whether the store in `folder` is damaged, and has to be repaired before it is used.
+    pub(super) fn needs_repair(&self, folder: Folder) -> bool {
+        let mut damaged = self.stores.iter().filter(|store| store.repairable_damage.is_some());
+        damaged.any(|store| (store.shard, store.generation) == (folder.shard, folder.generation))
+    }
+
     /// Whether two reports found the same in a folder, as they do unless its node has run in between.
     pub fn is_same_as(&self, other: &Self) -> bool {
         *self == Self { nonce: self.nonce, ..other.clone() }
@@ -47,6 +58,8 @@ pub(super) struct StoreReport {
     pub horizon: Commit,
     pub lineage: Lineage,
     pub highest_ids: Vec<Id>,
+    /// The damage that was found first, if the store has to be repaired. That loses nothing.
+    pub repairable_damage: Option<String>,
 }
 
 impl StoreReport {
@@ -102,8 +115,21 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
 }
 
 fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {
-    let store = ShardStore::open_existing(env, &folder.path(), folder.shard, &Cache::new(&env.memory))?;
-    store.verify()?;
+    let (path, cache) = (folder.path(), Cache::new(&env.memory));
+    let opened = ShardStore::open_existing(env, &path, folder.shard, &cache);
+    let repairable_damage = match opened.and_then(|store| store.verify().map(|()| store)) {
+        Ok(store) => return report_on_sound(folder, &store),
+        Err(damage @ Error::Corrupt(_)) => Some(damage.to_string()),
+        Err(error) => return Err(error),
+    };
+    let store = DamagedStore::inspect(env, &path, folder.shard, &cache, Unreadable::Fails)?;
+    store.check_repairable(&[])?;
+    let (durable, horizon, lineage) = (store.durable(), store.horizon(), store.lineage());
+    let (Folder { shard, generation }, highest_ids) = (folder, store.highest_ids()?);
+    Ok(StoreReport { shard, generation, durable, horizon, lineage, highest_ids, repairable_damage })
+}
+
+fn report_on_sound(folder: Folder, store: &ShardStore) -> Result<StoreReport> {
     Ok(StoreReport {
         shard: folder.shard,
         generation: folder.generation,
@@ -111,5 +137,6 @@ fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {
         horizon: store.horizon(),
         lineage: store.lineage(),
         highest_ids: store.highest_ids()?,
+        repairable_damage: None,
     })
 }

@@ -59,11 +59,19 @@ pub(super) async fn copy_from(
     at_least: Commit,
 ) -> Result<Commit> {
     let shard = folder.shard;
-    let lent = call(shared, lender, Borrow { shard, at_least }).await?;
+    let lent = call(shared, lender, Borrow { shard, at_least, takes_damaged: false }).await?;
     *replica.pin.lock() = Some(shared.log.pin(shard, lent.commit));
     let fetched = fetch_checkpoint(shared, replica, lender, folder, &lent).await;
     shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
     fetched?;
+    let disk = shared.env.disk.clone();
+    let runs = lent.files.into_iter().map(|(name, _)| name).filter(|name| name != MANIFEST_FILE);
+    let mut paths = runs.map(move |name| format!("{}/{name}", folder.unfinished_path()));
+    shared
+        .env
+        .tasks
+        .blocking(move || paths.try_for_each(|path| verify_file(&disk, path, usize::MAX)))
+        .await?;
     // Opening checks the manifest, and that each file is the one that it lists.
     let (env, cache) = (shared.env.clone(), shared.cache.clone());
     let open =
@@ -73,6 +81,20 @@ pub(super) async fn copy_from(
     shared.log.hear_of_layout(layout_version, lender);
     shared.log.layout_at_least(layout_version).await?;
     Ok(lent.commit)
+}
+
+/// Fills `folder`, under its unfinished name, with the files of the replica on `lender`, whether sound or not.
+pub(super) async fn copy_unchecked(
+    shared: &Shared,
+    replica: &Replica,
+    lender: NodeId,
+    folder: Folder,
+) -> Result<()> {
+    let shard = folder.shard;
+    let lent = call(shared, lender, Borrow { shard, at_least: 0, takes_damaged: true }).await?;
+    let fetched = fetch_checkpoint(shared, replica, lender, folder, &lent).await;
+    shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
+    fetched
 }
 
 async fn fetch_checkpoint(
@@ -114,8 +136,8 @@ async fn fetch_file(
     if name.contains('/') {
         return Err(Error::Corrupt(format!("a checkpoint lists {name}, which is outside its folder")));
     }
-    let (disk, created) = (shared.env.disk.clone(), path.clone());
-    let file = Arc::new(tasks.blocking(move || disk.create(created)).await?);
+    let disk = shared.env.disk.clone();
+    let file = Arc::new(tasks.blocking(move || disk.create(path)).await?);
     let (mut offset, mut synced) = (0, 0);
     while offset < len {
         check_wanted(replica)?;
@@ -133,11 +155,7 @@ async fn fetch_file(
             synced = offset;
         }
     }
-    if name == MANIFEST_FILE {
-        return Ok(());
-    }
-    let disk = shared.env.disk.clone();
-    tasks.blocking(move || verify_file(&disk, path, usize::MAX)).await
+    Ok(())
 }
 
 /// A replica that has been given up stops copying, and so leaves the lender's bandwidth to those that are needed.

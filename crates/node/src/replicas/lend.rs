@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::pace::Pace;
-use super::{Shared, upkeep};
+use super::{Shared, folders, upkeep};
 
 const CHUNK_BYTES: usize = 512 << 10;
 const LOANS_MAX: usize = 8;
@@ -31,6 +31,8 @@ const LOAN_IDLE_MAX: Duration = Duration::from_secs(20);
 pub(super) struct Borrow {
     pub shard: ShardId,
     pub at_least: Commit,
+    /// Whether a replica that is out of service will do, with whatever damage it has.
+    pub takes_damaged: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,18 +102,17 @@ pub(super) fn serve(shared: &Arc<Shared>) {
 }
 
 impl Lender {
-    async fn lend(self: Arc<Self>, borrower: NodeId, Borrow { shard, at_least }: Borrow) -> Result<Lent> {
-        let (shared, key) = (&self.shared, (borrower, shard));
+    async fn lend(self: Arc<Self>, borrower: NodeId, request: Borrow) -> Result<Lent> {
+        let (shared, Borrow { shard, at_least, takes_damaged }) = (&self.shared, request);
+        let key = (borrower, shard);
         // It is checked again below. Checking now spares a flush for a borrower that is turned away.
         self.check_room(&self.loans.lock(), key)?;
-        let store = shared.store_at(shard, at_least).await?;
-        let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
-        // The newer the checkpoint, the surer it is that the log still goes on from there.
-        upkeep::flush(shared, &replica, &store).await;
-        let checkpoint = Arc::new(shared.env.tasks.blocking(move || store.checkpoint()).await);
-        if checkpoint.commit() < at_least {
-            return Err(shared.cannot_serve(shard, "it cannot flush"));
-        }
+        let is_out_of_service = shared.replica(shard).is_some_and(|replica| replica.store().is_none());
+        let checkpoint = Arc::new(if takes_damaged && is_out_of_service {
+            self.checkpoint_of_damaged(shard).await?
+        } else {
+            self.checkpoint(shard, at_least).await?
+        });
 
         let id = shared.env.random.u64();
         let lent = Lent { loan: id, commit: checkpoint.commit(), files: checkpoint.files() };
@@ -120,6 +121,32 @@ impl Lender {
         loans.insert(key, Loan { id, checkpoint, last_read: Instant::now() });
         shared.env.tasks.spawn(self.clone().end_when_idle(key, id)).detach();
         Ok(lent)
+    }
+
+    async fn checkpoint(&self, shard: ShardId, at_least: Commit) -> Result<Checkpoint> {
+        let shared = &self.shared;
+        let store = shared.store_at(shard, at_least).await?;
+        let replica = shared.replica(shard).ok_or_else(|| shared.cannot_serve(shard, "it has just gone"))?;
+        // The newer the checkpoint, the surer it is that the log still goes on from there.
+        upkeep::flush(shared, &replica, &store).await;
+        let checkpoint = shared.env.tasks.blocking(move || store.checkpoint()).await;
+        if checkpoint.commit() < at_least {
+            return Err(shared.cannot_serve(shard, "it cannot flush"));
+        }
+        Ok(checkpoint)
+    }
+
+    /// Of the shard's folder that has synced the most.
+    async fn checkpoint_of_damaged(&self, shard: ShardId) -> Result<Checkpoint> {
+        let disk = self.shared.env.disk.clone();
+        let newest = move || {
+            let folders = folders::list(&disk).ok()?.into_iter().filter(|folder| folder.shard == shard);
+            let checkpoints =
+                folders.filter_map(|folder| Checkpoint::of_damaged(&disk, &folder.path(), shard).ok());
+            checkpoints.max_by_key(Checkpoint::commit)
+        };
+        let newest = self.shared.env.tasks.blocking(newest).await;
+        newest.ok_or_else(|| self.shared.cannot_serve(shard, "nothing of it can be read"))
     }
 
     /// Fails if there are too many loans beside the one that `key` names.

@@ -1,17 +1,17 @@
 //! One replica from its start to its deletion: open it, serve it until something breaks, rebuild it, repeat.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_model::{Commit, Result, ShardId};
 use hexad_store::ShardStore;
 use tokio::time::sleep;
 
 use super::folders::{self, Folder};
-use super::{Replica, Role, Shared, copy, follow, split, upkeep};
+use super::stores::Stores;
+use super::{Replica, Role, Shared, copy, follow, parents, split, upkeep};
 use crate::ReplicaState;
 use crate::node::confirmed_layout;
 
@@ -41,66 +41,24 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
                 Err(error) => shared.quarantine(&replica, &error),
             }
         }
-        let at_least = match replica.store().zip(stores.opened.last()) {
-            Some((store, &(folder, _))) => serve(&shared, &replica, folder, &store).await,
+        let at_least = match replica.store().zip(stores.latest()) {
+            Some((store, folder)) => serve(&shared, &replica, folder, &store).await,
             None => 0,
         };
         match rebuild(&shared, &replica, at_least).await {
             Ok(fresh) => (next, gap) = (Some(fresh), RETRY_GAP_MIN),
             Err(error) => {
                 replica.note_failed_build(&error);
+                replica.note_missing(at_least);
                 if gap == RETRY_GAP_MIN {
                     tracing::warn!(%shard, %error, "cannot build a replica yet");
                 }
-                // With no peer to copy from, it is worth finding out whether a failed read was a passing fault.
-                next = stores.find_usable(&shared, shard, at_least).await;
+                // With no peer to copy from, the node's own folders are all that is left.
+                next = stores.find_usable(&shared, &replica, at_least).await;
                 sleep(gap).await;
                 gap = (gap * 2).min(RETRY_GAP_MAX);
             }
         }
-    }
-}
-
-/// What a replica's task knows of the shard's folders.
-#[derive(Default)]
-struct Stores {
-    /// Those that have been in service, the latest last. While a store is alive it may still write to its folder.
-    opened: Vec<(Folder, Weak<ShardStore>)>,
-    /// Those that failed a checksum when they were read a second time.
-    damaged: BTreeSet<Folder>,
-}
-
-impl Stores {
-    /// Puts `store` into service.
-    fn publish(&mut self, replica: &Replica, folder: Folder, store: Arc<ShardStore>) {
-        self.opened.retain(|(_, store)| store.strong_count() > 0);
-        self.opened.push((folder, Arc::downgrade(&store)));
-        replica.publish(store);
-    }
-
-    /// The newest folder that is not in use, holds `at_least`, and passes every check.
-    async fn find_usable(&mut self, shared: &Shared, shard: ShardId, at_least: Commit) -> Option<Folder> {
-        let disk = shared.env.disk.clone();
-        let folders = shared.env.tasks.blocking(move || folders::list(&disk)).await.ok()?;
-        for folder in folders.into_iter().rev().filter(|folder| folder.shard == shard) {
-            let is_in_use =
-                self.opened.iter().any(|(used, store)| *used == folder && store.strong_count() > 0);
-            if is_in_use || self.damaged.contains(&folder) {
-                continue;
-            }
-            let (env, cache) = (shared.env.clone(), shared.cache.clone());
-            let check = move || {
-                let store = ShardStore::open_existing(&env, &folder.path(), shard, &cache)?;
-                if store.durable() < at_least { Ok(false) } else { store.verify().map(|()| true) }
-            };
-            match shared.env.tasks.blocking(check).await {
-                Ok(true) => return Some(folder),
-                Ok(false) | Err(Error::Disk(_)) => {}
-                Err(error @ Error::UnknownFormat(_)) => shared.env.halt(error),
-                Err(_) => _ = self.damaged.insert(folder),
-            }
-        }
-        None
     }
 }
 
@@ -157,21 +115,11 @@ async fn remove_set_aside(
 async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result<Folder> {
     let role = replica.rest_until(Role::is_wanted).await;
     let fresh = shared.new_folder(replica.shard);
-    let source = split::last_source(shared, replica.shard).filter(|&(_, at)| at >= at_least);
-    let built = match (role, source) {
-        (Role::Assigned, Some((whole, at))) => {
-            let (_, layout) = confirmed_layout(&shared.log).await;
-            split::derive_at(shared, replica, whole, fresh, at, layout).await
-        }
-        (Role::HalfOf(whole), _) => split::derive(shared, replica, whole, fresh).await,
+    let built = match role {
+        Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,
         _ => match copy::copy(shared, replica, fresh, at_least).await {
-            Err(error) => match split::last_source_elsewhere(shared, replica.shard, at_least).await {
-                Some((lender, whole)) => {
-                    split::derive_from_peer(shared, replica, lender, whole, fresh, at_least).await
-                }
-                None => Err(error),
-            },
-            copied => copied,
+            Ok(()) => Ok(()),
+            Err(error) => parents::derive_again(shared, replica, fresh, at_least).await.unwrap_or(Err(error)),
         },
     };
     shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))
@@ -199,7 +147,7 @@ impl Shared {
     }
 
     /// Gives an unfinished folder its real name if it was `built`, and otherwise removes it.
-    async fn finish(&self, folder: Folder, built: Result<()>) -> Result<()> {
+    pub(super) async fn finish(&self, folder: Folder, built: Result<()>) -> Result<()> {
         let (disk, log) = (self.env.disk.clone(), self.log.clone());
         let finish = move || {
             // No store on the disk may be newer than the layout there.

@@ -6,7 +6,9 @@
 //!
 //! There is one remedy for everything that the feed cannot mend. A replica that is new, too far behind,
 //! corrupt, or without the files of a bulk load gets a whole checkpoint from a peer (`copy`), and follows the
-//! feed from there. The halves of a split get theirs from the whole, on the same disk (`split`).
+//! feed from there. The halves of a split get theirs from the whole, on the same disk (`split`). If no peer
+//! can lend, a damaged replica is repaired from what is left of it (`stores`), and a half is cut from the whole
+//! again (`parents`).
 //!
 //! `assignment` starts and retires replicas as the placement changes. Nothing is discarded that the zone would need
 //! to recover by itself (`standing`).
@@ -19,9 +21,11 @@ mod follow;
 mod lend;
 mod life;
 mod pace;
+mod parents;
 mod replica;
 mod split;
 mod standing;
+mod stores;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -200,7 +204,7 @@ impl Shared {
         match timeout(patience, replica.reached(at)).await {
             Ok(Some(store)) => Ok(store),
             Ok(None) => Err(cannot(&replica.problem().unwrap_or("it is being copied".into()))),
-            Err(_) => Err(cannot(&format!("it has not yet applied commit {at}"))),
+            Err(_) => Err(cannot(&replica.why_not_at(at))),
         }
     }
 

@@ -47,6 +47,8 @@ struct View {
     store_id: Option<StoreId>,
     progress: Progress,
     problem: Option<String>,
+    /// A commit that the store cannot get from the log, if no peer has lent a store that holds it either.
+    missing: Option<Commit>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -212,6 +214,26 @@ impl Replica {
             view.problem.get_or_insert_with(|| error.to_string());
             false
         });
+    }
+
+    /// Records that a replacement for the store, which has to hold `commit`, could not be had.
+    pub fn note_missing(&self, commit: Commit) {
+        self.view.send_if_modified(|view| {
+            view.missing = view.store.is_some().then_some(commit);
+            false
+        });
+    }
+
+    /// Why a reader cannot have the snapshot `at` from the store that is in service.
+    pub fn why_not_at(&self, at: Commit) -> String {
+        match self.view.borrow().missing {
+            None => format!("it has not yet applied commit {at}"),
+            Some(first) => format!(
+                "it lacks the commits from {first} to {at}, which the commit log cannot give it and no other node has \
+                 lent. If no node that holds them can be started they are gone, and `hexad recover --roll-back` goes \
+                 on without them"
+            ),
+        }
     }
 
     pub fn problem(&self) -> Option<String> {

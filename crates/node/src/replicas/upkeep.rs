@@ -122,6 +122,10 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
     loop {
         history.push_back((Instant::now(), store.applied()));
         sleep(kept / HORIZON_STEPS).await;
+        // It will go whole. Until then it may have to be cut into halves at a commit before its last.
+        if matches!(replica.role(), Role::Retired { .. }) {
+            history.clear();
+        }
         while let Some((_, commit)) = history.pop_front_if(|(when, _)| when.elapsed() >= kept) {
             // Raising the base takes a commit, so asking for more than the last change would never end.
             let commit = commit.min(replica.changed_at.load(Relaxed));

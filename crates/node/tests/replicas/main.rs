@@ -9,11 +9,13 @@
 mod absent;
 mod audit;
 mod confined;
+mod damage;
 mod failover;
 mod lagging_zone;
 mod leftovers;
 mod membership;
 mod moves;
+mod parents;
 mod recovery;
 mod repair;
 mod replaced;

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::damage::runs_of;
 use crate::for_each_seed;
 
 const TRIPLES: usize = 2000;
@@ -33,7 +34,8 @@ fn file_ending_with(world: &World, node: NodeId, suffix: &str) -> String {
 fn the_only_copy_is_tried_again_for_as_long_as_reads_fail() {
     for_each_seed(async |world| {
         let cluster = filled_cluster(world, 1).await;
-        world.disk(1).fail_reads(ReadFaults::File(file_ending_with(world, 1, ".run")));
+        // Of the dictionary, since an ordering would be built again from another.
+        world.disk(1).fail_reads(ReadFaults::File(runs_of(world, 1, None).remove(0)));
         let node = cluster.restart(1).await.unwrap();
         sleep(Duration::from_secs(30)).await;
         assert!(!node.is_ready());

@@ -194,19 +194,30 @@ impl SimDisk {
     pub fn corrupt(&self, path: impl AsRef<Path>) -> bool {
         let state = self.0.lock();
         let Ok(inode) = state.file(path.as_ref()) else { return false };
-        let Inode { bytes, is_corrupted, .. } = &mut *inode.lock();
+        let Inode { bytes, flips, .. } = &mut *inode.lock();
         if bytes.is_empty() {
             return false;
         }
-        *is_corrupted = true;
         let at = state.random.below(bytes.len() as u64) as usize;
-        bytes[at] ^= 1 << state.random.below(8);
+        let mask = 1 << state.random.below(8);
+        bytes[at] ^= mask;
+        flips.push((at, mask));
         true
+    }
+
+    /// Undoes all that [`SimDisk::corrupt`] has done to a file, as far as those bytes are still there.
+    pub fn undo_corruption(&self, path: impl AsRef<Path>) {
+        if let Ok(inode) = self.0.lock().file(path.as_ref()) {
+            let Inode { bytes, flips, .. } = &mut *inode.lock();
+            for (at, mask) in flips.drain(..) {
+                bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= mask);
+            }
+        }
     }
 
     /// Whether [`SimDisk::corrupt`] has damaged this file, under whatever name it had then.
     pub fn is_corrupted(&self, path: impl AsRef<Path>) -> bool {
-        self.0.lock().file(path.as_ref()).is_ok_and(|inode| inode.lock().is_corrupted)
+        self.0.lock().file(path.as_ref()).is_ok_and(|inode| !inode.lock().flips.is_empty())
     }
 
     pub fn image(&self) -> DiskImage {
@@ -236,7 +247,7 @@ impl SimDisk {
 fn deep_copy(names: &Names) -> Names {
     let copy = |entry: &Entry| match entry {
         Entry::Folder(id) => Entry::Folder(*id),
-        Entry::File(inode) => Entry::File(Arc::new(Mutex::new(Inode::synced(inode.lock().bytes.clone())))),
+        Entry::File(inode) => Entry::File(Arc::new(Mutex::new(inode.lock().synced_copy()))),
     };
     names.iter().map(|(name, entry)| (name.clone(), copy(entry))).collect()
 }
@@ -291,7 +302,7 @@ impl State {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.files().iter().map(|(_, inode)| inode.lock().bytes.len() as u64).sum()
+        self.files().iter().map(|(_, inode)| inode.lock().used_bytes()).sum()
     }
 
     fn free_bytes(&self) -> u64 {
@@ -484,8 +495,11 @@ impl OpenFile for Handle {
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let state = self.mount.to_write()?;
-        let fitting = state.free_bytes().min(bytes.len() as u64) as usize;
-        self.inode.lock().bytes.extend_from_slice(&bytes[..fitting]);
+        let free_bytes = state.free_bytes();
+        let mut inode = self.inode.lock();
+        let own_bytes = inode.used_bytes() - inode.bytes.len() as u64;
+        let fitting = (free_bytes + own_bytes).min(bytes.len() as u64) as usize;
+        inode.bytes.extend_from_slice(&bytes[..fitting]);
         if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
@@ -507,5 +521,15 @@ impl OpenFile for Handle {
         let _state = self.mount.to_write()?;
         self.inode.lock().truncate(len as usize);
         Ok(())
+    }
+
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        let state = self.mount.to_write()?;
+        let free_bytes = state.free_bytes();
+        let mut inode = self.inode.lock();
+        // As on a real disk, a failure keeps the room that there was.
+        let fitting = len.min(inode.used_bytes() + free_bytes);
+        inode.allocated_len = inode.allocated_len.max(fitting as usize);
+        if fitting < len { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 }

@@ -10,8 +10,10 @@ pub(super) struct Inode {
     pub bytes: Vec<u8>,
     /// Whether reads fail. A power cut does not change that.
     pub is_unreadable: bool,
-    /// Whether a test has flipped one of its bits.
-    pub is_corrupted: bool,
+    /// The bits that a test has flipped, each as an offset and a mask.
+    pub flips: Vec<(usize, u8)>,
+    /// The length to which it can grow without taking more room.
+    pub allocated_len: usize,
     synced_len: usize,
     /// The synced contents, while a truncation of them is not yet synced.
     before_truncation: Option<Vec<u8>>,
@@ -22,6 +24,16 @@ pub(super) struct Inode {
 impl Inode {
     pub fn synced(bytes: Vec<u8>) -> Self {
         Self { synced_len: bytes.len(), bytes, ..Self::default() }
+    }
+
+    /// The file as an image of its disk holds it. A flipped bit is copied along with the rest.
+    pub fn synced_copy(&self) -> Self {
+        Self { flips: self.flips.clone(), ..Self::synced(self.bytes.clone()) }
+    }
+
+    /// The room that it takes on its disk.
+    pub fn used_bytes(&self) -> u64 {
+        self.bytes.len().max(self.allocated_len) as u64
     }
 
     pub fn sync(&mut self) {
@@ -41,6 +53,7 @@ impl Inode {
             self.synced_len = len;
         }
         self.bytes.resize(len, 0);
+        self.allocated_len = 0;
         for range in &mut self.dropped {
             *range = range.start.min(len)..range.end.min(len);
         }
@@ -50,7 +63,7 @@ impl Inode {
         if let Some(before) = self.before_truncation.take().filter(|_| random.chance(0.5)) {
             *self = Self {
                 is_unreadable: self.is_unreadable,
-                is_corrupted: self.is_corrupted,
+                flips: std::mem::take(&mut self.flips),
                 ..Self::synced(before)
             };
             return;
@@ -69,7 +82,7 @@ impl Inode {
         }
         *self = Self {
             is_unreadable: self.is_unreadable,
-            is_corrupted: self.is_corrupted,
+            flips: std::mem::take(&mut self.flips),
             ..Self::synced(bytes)
         };
     }

@@ -8,7 +8,9 @@ use hexad_model::{Id, Result, ShardId};
 use super::index_merge::EntryReader;
 use crate::codec::{TermBlock, Text};
 use crate::entry::Key;
-use crate::file::{DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_term_key};
+use crate::file::{
+    DictionaryWriter, Sink, Stream, bucket_of_hash_key, bucket_of_term_key, id_of_term_key, keys_of_buckets,
+};
 use crate::run::DictionaryRun;
 
 /// An entry that two runs hold is written once, if it is among this many first ones of its hash. A repeat only wastes
@@ -56,7 +58,7 @@ pub(crate) fn for_each_id(run: &DictionaryRun, mut visit: impl FnMut(Id)) -> Res
 pub(crate) struct DictionaryMerge {
     /// Oldest first.
     inputs: Vec<Input>,
-    /// Terms of other buckets are left out, which is how a shard's dictionary is split.
+    /// Terms of other buckets are left out, which is how a shard's dictionary is split. Their pages are not read.
     shard: ShardId,
     writer: DictionaryWriter<Sink>,
     text: Text,
@@ -66,12 +68,13 @@ pub(crate) struct DictionaryMerge {
 impl DictionaryMerge {
     pub fn new(runs: &[Arc<DictionaryRun>], shard: ShardId, sink: Sink) -> Result<Self> {
         let open = |run: &Arc<DictionaryRun>| {
+            let [term_keys, hash_keys] = keys_of_buckets(shard);
             let mut input = Input {
                 run: run.clone(),
-                terms: Stream::new(),
+                terms: Stream::within(term_keys),
                 left: 0..0,
                 key: None,
-                hashes: EntryReader::new(),
+                hashes: EntryReader::new(Stream::within(hash_keys)),
             };
             input.next_term().map(|()| input)
         };

@@ -69,8 +69,8 @@ pub(super) struct EntryReader {
 }
 
 impl EntryReader {
-    pub fn new() -> Self {
-        Self { blocks: Stream::new(), columns: Default::default(), entries: Vec::new(), taken: 0 }
+    pub fn new(blocks: Stream<IndexBlock>) -> Self {
+        Self { blocks, columns: Default::default(), entries: Vec::new(), taken: 0 }
     }
 
     /// Whether the next [`EntryReader::peek`] reads another block.
@@ -110,6 +110,29 @@ impl Sorted for Input {
     }
 }
 
+/// Calls `visit` with the entries of one ordering's runs, in index order. Of those that one commit made for one quad,
+/// only the one that a reader would go by is given.
+pub(crate) fn for_each_entry(
+    runs: &[Arc<IndexRun>],
+    mut visit: impl FnMut(Entry) -> Result<()>,
+) -> Result<()> {
+    let input = |run: &Arc<IndexRun>| Input {
+        run: run.clone(),
+        reader: EntryReader::new(Stream::new()),
+        feeds_filter: false,
+    };
+    let (mut inputs, mut merged, mut previous) = (Vec::from_iter(runs.iter().map(input)), Vec::new(), None);
+    while merge_next(&mut inputs, &mut merged)? {
+        for &entry in &merged {
+            let version = Some((entry.columns, entry.commit()));
+            if std::mem::replace(&mut previous, version) != version {
+                visit(entry)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 pub(crate) struct IndexMerge {
     inputs: Vec<Input>,
     writer: RunWriter<Sink>,
@@ -135,7 +158,11 @@ impl IndexMerge {
     ) -> Self {
         let mut inputs: Vec<_> = runs
             .iter()
-            .map(|run| Input { run: run.clone(), reader: EntryReader::new(), feeds_filter: true })
+            .map(|run| Input {
+                run: run.clone(),
+                reader: EntryReader::new(Stream::new()),
+                feeds_filter: true,
+            })
             .collect();
         // The oldest input has most of the keys, and its filter mostly has room for the rest.
         if let (Some(RunFilter { filter, .. }), Some(oldest)) = (&mut filter, runs[0].filter())

@@ -14,7 +14,7 @@ use hexad_model::{Commit, GraphTarget, Order, Result};
 use hexad_runtime::{Memory, Pool, Reservation};
 
 pub(crate) use dictionary_merge::{DictionaryMerge, for_each_id};
-pub(crate) use index_merge::{IndexMerge, merge_next};
+pub(crate) use index_merge::{IndexMerge, for_each_entry, merge_next};
 
 use crate::clears::ClearLog;
 use crate::durability::NewRun;
@@ -23,7 +23,7 @@ use crate::run::{IndexRun, RunFile, RunFilter};
 use crate::store::{Layers, ShardStore};
 
 /// A merge holds a block and an index page of each input.
-const MERGE_WIDTH_MAX: usize = 16;
+pub(crate) const MERGE_WIDTH_MAX: usize = 16;
 /// Covers the inputs' blocks, an index page of terms, the compressor's tables and the output buffer.
 pub(crate) const MERGE_MEMORY_BYTES: usize = 3 << 20;
 /// A step takes some milliseconds.

@@ -17,9 +17,10 @@ mod sweep;
 mod table;
 mod table_writer;
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result};
+use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result, ShardId};
 use hexad_runtime::{Disk, File};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,7 @@ const FORMAT: u32 = 2;
 const OLDEST_FORMAT: u32 = 1;
 const MAGIC: [u8; 8] = *b"hexadsto";
 /// The body's length and checksum, the format, a checksum of those three, and the magic.
-const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
+pub(crate) const FOOTER_BYTES: usize = 4 + 8 + 4 + 4 + MAGIC.len();
 
 /// XXH3. This library chooses the processor's widest instructions at run time, and every cache miss pays for a checksum.
 #[inline]
@@ -110,7 +111,11 @@ fn corrupt(path: &Path, what: &str) -> Error {
 
 /// Serialises `body` and adds a footer. Both a run's root and the manifest are kept like this.
 pub(crate) fn seal(body: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(body).expect("plain data serialises");
+    with_footer(postcard::to_stdvec(body).expect("plain data serialises"))
+}
+
+/// Adds a footer whose checksum covers `bytes`.
+pub(crate) fn with_footer(mut bytes: Vec<u8>) -> Vec<u8> {
     let (len, checksum) = (bytes.len(), checksum_of(&bytes));
     bytes.extend((len as u32).to_le_bytes());
     bytes.extend(checksum.to_le_bytes());
@@ -122,8 +127,25 @@ pub(crate) fn seal(body: &impl Serialize) -> Vec<u8> {
 
 /// Reads what [`seal`] put at the end of a file. Also returns its checksum, which covers the whole file.
 pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)> {
+    unseal_before(file, file.len()?)
+}
+
+/// As [`unseal`], for sealed bytes that end at the offset `end`.
+pub(crate) fn unseal_before<T: for<'a> Deserialize<'a>>(file: &File, end: u64) -> Result<(T, u64)> {
+    let (body, checksum) = body_before(file, end)?;
+    match postcard::take_from_bytes(&body) {
+        Ok((body, [])) => Ok((body, checksum)),
+        _ => Err(Error::UnknownFormat(format!(
+            "{} passes its checksum but does not decode",
+            file.path().display()
+        ))),
+    }
+}
+
+/// The bytes that are covered by the footer which ends at the offset `end`, and their checksum.
+pub(crate) fn body_before(file: &File, end: u64) -> Result<(Vec<u8>, u64)> {
     let damaged = || corrupt(file.path(), "its footer is missing or damaged");
-    let footer_offset = file.len()?.checked_sub(FOOTER_BYTES as u64).ok_or_else(damaged)?;
+    let footer_offset = end.checked_sub(FOOTER_BYTES as u64).ok_or_else(damaged)?;
     let mut footer = [0; FOOTER_BYTES];
     file.read_at(footer_offset, &mut footer)?;
     let field = |at: usize| u32::from_le_bytes([footer[at], footer[at + 1], footer[at + 2], footer[at + 3]]);
@@ -140,13 +162,7 @@ pub(crate) fn unseal<T: for<'a> Deserialize<'a>>(file: &File) -> Result<(T, u64)
     }
     let (len, checksum) = (field(0), u64::from(field(4)) | u64::from(field(8)) << 32);
     let offset = footer_offset.checked_sub(len.into()).ok_or_else(damaged)?;
-    match postcard::take_from_bytes(&Extent { offset, len, checksum }.read(file)?) {
-        Ok((body, [])) => Ok((body, checksum)),
-        _ => Err(Error::UnknownFormat(format!(
-            "{} passes its checksum but does not decode",
-            file.path().display()
-        ))),
-    }
+    Ok((Extent { offset, len, checksum }.read(file)?, checksum))
 }
 
 /// Reads a whole run file and checks every checksum in it. A longer term is refused unread.
@@ -192,6 +208,12 @@ pub(crate) fn bucket_of_hash_key(key: u64) -> u16 {
 
 pub(crate) fn bucket_of_term_key(key: u64) -> u16 {
     (key >> (64 - BUCKET_BITS)) as u16
+}
+
+/// The first columns that a range of buckets has in the table of terms, and in the table of ids by hash.
+pub(crate) fn keys_of_buckets(buckets: ShardId) -> [RangeInclusive<u64>; 2] {
+    let (start, last) = (u64::from(buckets.start), u64::from(buckets.end) - 1);
+    [64 - BUCKET_BITS, HASH_BITS].map(|bits| start << bits..=last << bits | ((1 << bits) - 1))
 }
 
 /// An entry of the table of ids by hash. The bucket is not stored twice, and the kind goes below the counter,

@@ -1,6 +1,7 @@
 //! Finding blocks in a table.
 
 use std::io::IoSliceMut;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
@@ -79,6 +80,24 @@ impl Directory {
         if let Some(((first, _), (last, _))) = self.pages.get(start).zip(self.pages.last()) {
             file.read_ahead(first.offset..last.end());
         }
+    }
+
+    /// For each of the table's pages that cannot be read, the values of the first column that it may hold.
+    pub fn lost_firsts(&self, file: &File) -> Vec<RangeInclusive<u64>> {
+        let (mut lost, mut start) = (Vec::new(), 0);
+        for (index, &[end, ..]) in self.lasts.iter().enumerate() {
+            match self.read_index_page(file, index) {
+                Err(_) => lost.push(start..=end),
+                Ok((blocks, _)) => {
+                    for ((extent, _), &[end, ..]) in blocks.pages.iter().zip(&blocks.lasts) {
+                        lost.extend(extent.read(file).is_err().then_some(start..=end));
+                        start = end;
+                    }
+                }
+            }
+            start = end;
+        }
+        lost
     }
 
     /// Checks an index page and its blocks on disk. Returns the bytes read.
@@ -255,23 +274,38 @@ pub(crate) struct Stream<B: Block> {
     /// With the position of the current block in it. `None` before the first move and after the last block.
     index_page: Option<(IndexPage<B>, usize)>,
     block: Option<B>,
+    /// It passes over the pages that can hold none of these values in their first column.
+    wanted: RangeInclusive<u64>,
 }
 
 impl<B: Block> Stream<B> {
     pub fn new() -> Self {
-        Self { next_index_page: 0, index_page: None, block: None }
+        Self::within(0..=u64::MAX)
+    }
+
+    /// For a reader that wants only these values of the first column. The blocks at both ends may hold others too.
+    pub fn within(wanted: RangeInclusive<u64>) -> Self {
+        Self { next_index_page: 0, index_page: None, block: None, wanted }
     }
 
     /// Moves to the first block or the next, without reading it. False after the last.
     pub fn advance(&mut self, table: &Table<B>) -> Result<bool> {
         self.block = None;
+        let first_wanted = |lasts: &[Key]| lasts.partition_point(|last| last[0] < *self.wanted.start());
+        if self.next_index_page == 0 {
+            self.next_index_page = first_wanted(&table.index_pages.lasts);
+        }
+        if self.last_key_and_len().is_some_and(|(last, _)| last[0] > *self.wanted.end()) {
+            (self.next_index_page, self.index_page) = (table.index_pages.len(), None);
+        }
         match &mut self.index_page {
             Some((index_page, index)) if *index + 1 < index_page.blocks.len() => *index += 1,
             _ if self.next_index_page == table.index_pages.len() => self.index_page = None,
             _ => {
                 let index_page = table.read_index_page(self.next_index_page)?;
                 index_page.blocks.read_ahead(&table.file, 0);
-                self.index_page = Some((index_page, 0));
+                let first = first_wanted(index_page.lasts());
+                self.index_page = Some((index_page, first));
                 self.next_index_page += 1;
             }
         }

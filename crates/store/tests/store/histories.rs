@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use hexad_model::{Commit, GraphTarget, Id, Order, Quad, ShardChanges, ShardId, Side, Term, TermParts};
 use hexad_runtime::Env;
 use hexad_runtime::sim::{self, World};
-use hexad_store::{Cache, ShardStore, Snapshot};
+use hexad_store::{Cache, DamagedStore, ShardStore, Snapshot, Unreadable};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{Quads, WHOLE, check_graphs, check_order, check_page, check_terms, id_for, stage};
+use crate::model::{Quads, WHOLE, check_graphs, check_order, check_page, check_terms, id_for, scan, stage};
 
 const STEPS: usize = 70;
 
@@ -210,6 +210,36 @@ impl History {
         assert!(snapshot.ids_of(&others).unwrap().iter().all(Option::is_none));
     }
 
+    /// Damages two files, and if the rest still holds everything, goes on with the store that is made from it.
+    fn damage_and_repair(&mut self) -> bool {
+        self.restart();
+        let (disk, cache) = (self.world.disk(1), Cache::new(&self.env.memory));
+        let files = Vec::from_iter(disk.files().into_iter().filter(|file| file.starts_with("shard/")));
+        let victims = [(); 2].map(|()| &files[self.random.random_range(0..files.len())]);
+        victims.iter().for_each(|file| _ = disk.corrupt(file));
+        let damaged = DamagedStore::inspect(&self.env, "shard", WHOLE, &cache, Unreadable::Fails);
+        if damaged.and_then(|damaged| damaged.repair("repaired", &[])).is_err() {
+            victims.iter().for_each(|file| disk.undo_corruption(file));
+            return false;
+        }
+        self.env.disk.remove_dir("shard").unwrap();
+        self.env.disk.rename("repaired", "shard").unwrap();
+        self.env.disk.sync_dir("").unwrap();
+        let history = (self.store.horizon(), self.store.durable());
+        self.restart();
+        assert_eq!((self.store.horizon(), self.store.durable()), history);
+        for at in history.0..=history.1 {
+            let (snapshot, quads) = (self.store.snapshot(at).unwrap(), self.state(at));
+            for order in Order::ALL {
+                assert!(
+                    scan(&snapshot, order, 0, &[[Id(0); 3]], 4096).unwrap() == quads.sorted(order),
+                    "{at}"
+                );
+            }
+        }
+        true
+    }
+
     fn step(&mut self) {
         match self.random.random_range(0..40) {
             0..=15 => self.commit(false).unwrap(),
@@ -279,4 +309,22 @@ fn a_load_that_replaces_a_graph_is_one_commit_through_crashes_merges_and_splits(
             }
         });
     }
+}
+
+#[test]
+fn a_repaired_store_has_every_snapshot_that_the_damaged_one_had() {
+    let mut repairs = 0;
+    for seed in 2000..2030 {
+        println!("seed {seed}");
+        repairs += sim::run(seed, async |world| {
+            let mut history = History { replaces_graphs: seed % 2 == 0, ..History::new(world, seed) };
+            let mut round = || {
+                (0..STEPS / 5).for_each(|_| history.step());
+                history.store.flush().unwrap();
+                usize::from(history.damage_and_repair())
+            };
+            round() + round() + round() + round()
+        });
+    }
+    assert!(repairs > 60, "only a damaged dictionary stands in the way");
 }

@@ -3,4 +3,5 @@
 mod faults;
 mod histories;
 mod model;
+mod repair;
 mod sizes;

@@ -1,0 +1,170 @@
+//! Making a sound store out of a damaged one.
+//!
+//! The three orderings of a side hold the same versions of the same quads. So one with a damaged run is built again
+//! by [sorting](sort) a sound one, and every snapshot from the horizon on reads as it did. The manifest holds two
+//! copies of itself.
+//!
+//! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of the shard,
+//! which may be damaged too. One may have the very same run. If not, the [dictionary] is put together by buckets.
+//!
+//! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
+
+mod dictionary;
+mod sort;
+
+use hexad_model::{Commit, Error, Id, Order, Result, ShardId};
+use hexad_runtime::Env;
+
+use self::sort::Sorter;
+use crate::Cache;
+use crate::copy::highest_ids;
+use crate::manifest::{Lineage, Manifest};
+use crate::run::{Run, RunName, Runs, run_name};
+
+/// What a failure to read a run means.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Unreadable {
+    /// Nothing is known of the run, so the inspection fails.
+    Fails,
+    /// It has lasted, as with a bad sector.
+    IsDamage,
+}
+
+/// What is left of a store that fails a check.
+pub struct DamagedStore {
+    env: Env,
+    cache: Cache,
+    manifest: Manifest,
+    /// In the manifest's order.
+    runs: Vec<Inspected>,
+}
+
+/// A run that the manifest lists.
+struct Inspected {
+    name: RunName,
+    /// The file that holds it, which may be a donor's.
+    path: String,
+    /// `None` if not even its root can be read.
+    run: Option<Run>,
+    damage: Option<Error>,
+}
+
+impl DamagedStore {
+    /// Reads every file in `dir`, and changes nothing. Without a manifest, that is [`Error::Corrupt`]. This blocks.
+    pub fn inspect(
+        env: &Env,
+        dir: &str,
+        shard: ShardId,
+        cache: &Cache,
+        unreadable: Unreadable,
+    ) -> Result<Self> {
+        let manifest = Manifest::read_either_copy(&env.disk, dir)?;
+        let manifest = Manifest::expect_of_shard(manifest, dir, shard)?;
+        let mut runs = Vec::new();
+        for &name in &manifest.runs {
+            let opened = Run::open_listed(&env.disk, dir, name, cache);
+            let damage = match opened.clone().and_then(|run| run.verify()) {
+                Ok(()) => None,
+                Err(error @ Error::Corrupt(_)) => Some(error),
+                Err(error @ Error::Disk(_)) if unreadable == Unreadable::IsDamage => Some(error),
+                Err(error) => return Err(error),
+            };
+            runs.push(Inspected {
+                name,
+                path: format!("{dir}/{}", run_name(name.number)),
+                run: opened.ok(),
+                damage,
+            });
+        }
+        Ok(Self { env: env.clone(), cache: cache.clone(), manifest, runs })
+    }
+
+    /// The last commit that the store has synced.
+    pub fn durable(&self) -> Commit {
+        self.manifest.durable
+    }
+
+    /// The oldest commit that a snapshot can be taken at.
+    pub fn horizon(&self) -> Commit {
+        self.manifest.horizon
+    }
+
+    /// Where its commits came from.
+    pub fn lineage(&self) -> Lineage {
+        self.manifest.lineage.clone()
+    }
+
+    /// As [`ShardStore::highest_ids`](crate::ShardStore::highest_ids). The dictionary must be sound.
+    pub fn highest_ids(&self) -> Result<Vec<Id>> {
+        highest_ids(&self.opened_runs())
+    }
+
+    /// Uses the sound runs of `donor` in place of the damaged ones that had the same bytes. This blocks.
+    pub fn take_identical_runs(&mut self, donor: &Self) -> Result<()> {
+        for own in self.runs.iter_mut().filter(|own| own.damage.is_some()) {
+            // The checksum of a run's root covers every page of it.
+            let is_same =
+                |theirs: &&Inspected| theirs.damage.is_none() && theirs.name.checksum == own.name.checksum;
+            let Some(theirs) = donor.runs.iter().find(is_same) else { continue };
+            let (dir, _) = theirs.path.rsplit_once('/').expect("a run is in a folder");
+            let run =
+                Run::open(&self.env.disk, dir, theirs.name.number, own.name.adopted_at, None, &self.cache)?;
+            (own.path, own.run, own.damage) = (theirs.path.clone(), Some(run), None);
+        }
+        Ok(())
+    }
+
+    /// Fails, and names a damaged file, if some of its contents are intact neither here nor in `donors`. This blocks.
+    pub fn check_repairable(&self, donors: &[Self]) -> Result<()> {
+        for Inspected { name, damage, .. } in &self.runs {
+            if let Some((order, damage)) = name.order.zip(damage.as_ref()) {
+                self.source_for(order).ok_or_else(|| damage.clone())?;
+            }
+        }
+        self.damage_to(None)
+            .map_or(Ok(()), |damage| dictionary::sources(self, donors).map(drop).ok_or(damage.clone()))
+    }
+
+    /// Writes a sound store with the same history into `dir`, in place of anything there. This blocks.
+    pub fn repair(&self, dir: &str, donors: &[Self]) -> Result<()> {
+        self.check_repairable(donors)?;
+        let disk = &self.env.disk;
+        disk.remove_dir(dir)?;
+        disk.create_dir(dir)?;
+        let mut manifest = Manifest { runs: Vec::new(), ..self.manifest.clone() };
+        for kept in self.runs.iter().filter(|run| self.damage_to(run.name.order).is_none()) {
+            disk.hard_link(&kept.path, format!("{dir}/{}", run_name(kept.name.number)))?;
+            manifest.runs.push(kept.name);
+        }
+
+        let (mut sorter, runs) =
+            (Sorter::new(&self.env, &self.cache, dir, manifest.next_run_number), self.opened_runs());
+        for order in Order::ALL.into_iter().filter(|&order| self.damage_to(Some(order)).is_some()) {
+            let source = self.source_for(order).expect("the store is repairable");
+            manifest.runs.extend(sorter.sort(runs.index(source), order)?);
+        }
+        manifest.next_run_number = sorter.next_run_number();
+        if let Some(damage) = self.damage_to(None) {
+            let sources = dictionary::sources(self, donors).ok_or_else(|| damage.clone())?;
+            dictionary::write(&sources, dir, &mut manifest)?;
+        }
+        manifest.write(disk, dir)
+    }
+
+    /// The runs whose roots can be read. A list of them is whole unless there is [damage to it](Self::damage_to).
+    fn opened_runs(&self) -> Runs {
+        let mut runs = Runs::default();
+        self.runs.iter().filter_map(|it| it.run.clone()).for_each(|run| runs.push(run));
+        runs
+    }
+
+    /// The first damage to the runs of an ordering, or with `None`, to those of the dictionary.
+    fn damage_to(&self, order: Option<Order>) -> Option<&Error> {
+        self.runs.iter().filter(|run| run.name.order == order).find_map(|run| run.damage.as_ref())
+    }
+
+    /// A sound ordering that holds the same entries as `order`.
+    fn source_for(&self, order: Order) -> Option<Order> {
+        order.side().orders().into_iter().find(|&other| self.damage_to(Some(other)).is_none())
+    }
+}
