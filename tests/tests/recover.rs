@@ -197,7 +197,8 @@ fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_aske
     cluster.down();
     let snapshot = node.data_dir.join("log/voter/base");
     let mut bytes = fs::read(&snapshot).unwrap();
-    bytes[10] ^= 1;
+    // The file holds two copies.
+    [10, bytes.len() - 10].into_iter().for_each(|at| bytes[at] ^= 1);
     fs::write(&snapshot, &bytes).unwrap();
 
     let before = contents(cluster.dir());

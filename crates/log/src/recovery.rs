@@ -238,7 +238,9 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         ShardEvent::Adopt { load: layout.version, files: vec!["rolledback".into()], cleared_graph: None };
     let events: Vec<_> = rolled_back.iter().map(|&shard| (shard, adoption.clone())).collect();
     let data = encode_payload(&effect, &events).into();
+    let previous_term = opened.store.last().term;
     Writer::new(opened.store, u64::MAX).run(&Job {
+        previous_term,
         hard_state: Some(HardState { term: *term, ..HardState::default() }),
         entries: vec![Entry { term: *term, index: layout.version, data, ..Entry::default() }],
         committed: layout.version,

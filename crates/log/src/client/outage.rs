@@ -14,10 +14,12 @@ pub(super) enum Standing {
     /// It did not answer, for this reason if one is known.
     Missing(Option<String>),
     /// It has not caught up since it started. It may have found that commits are lost.
-    Restarted {
-        problem: Option<String>,
+    Restarted { problem: Option<String> },
+    InTerm {
+        term: u64,
+        /// Why it cannot write its log, and so perhaps cannot vote.
+        disk_problem: Option<String>,
     },
-    InTerm(u64),
 }
 
 /// The body of a 503.
@@ -34,7 +36,8 @@ pub(super) fn describe(placement: &Placement, voters: &BTreeMap<NodeId, Standing
                 (is_waiting, problem) = (true, problem.or(its_own.as_ref()));
                 format!("node {voter} has restarted")
             }
-            Standing::InTerm(term) => format!("node {voter} is in term {term}"),
+            Standing::InTerm { term, disk_problem: None } => format!("node {voter} is in term {term}"),
+            Standing::InTerm { disk_problem: Some(problem), .. } => format!("on node {voter}, {problem}"),
         });
     }
     let mut text = format!("{NO_LEADER} ({})", facts.join("; "));

@@ -231,7 +231,9 @@ fn unavailable(shared: &Shared, latest: &BTreeMap<NodeId, Answer>) -> Error {
         Some(Err(error)) => Standing::Missing(Some(error.to_string())),
         Some(Ok(Err(Surveying { problem }))) => Standing::Restarted { problem: problem.clone() },
         Some(Ok(Ok(reply))) if !reply.is_voting => Standing::Restarted { problem: None },
-        Some(Ok(Ok(reply))) => Standing::InTerm(reply.news.term),
+        Some(Ok(Ok(reply))) => {
+            Standing::InTerm { term: reply.news.term, disk_problem: reply.disk_problem.clone() }
+        }
     };
     let layout = shared.layouts.current();
     let voters = layout.placement.voters().map(|voter| (voter.id, standing(voter.id))).collect();

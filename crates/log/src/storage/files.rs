@@ -15,7 +15,7 @@ pub(super) const SNAPSHOT_FILE: &str = "log/voter/base";
 pub(super) const HARD_STATE_FILE: &str = "log/voter/ballot";
 pub(super) const COMMIT_INDEX_FILE: &str = "log/voter/committed";
 
-/// The state just before the log's first entry.
+/// The state just before the log's first entry. No entry is of use without it, so its file holds it twice.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct RaftSnapshot {
     pub position: Position,
@@ -35,12 +35,44 @@ pub(crate) struct HardState {
 }
 
 impl RaftSnapshot {
+    /// Fails unless both copies are intact.
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
-        read_checked(disk, SNAPSHOT_FILE)
+        Self::read_copies(disk)?.map(|[first, second]| first.and(second)).transpose()
+    }
+
+    /// As [`RaftSnapshot::read`], but one intact copy is enough.
+    pub(super) fn read_either_copy(disk: &Disk) -> Result<Option<Self>> {
+        let either = |copies: [Result<Self>; 2]| match copies {
+            [Err(Error::Corrupt(_)), second] => second,
+            [first, _] => first,
+        };
+        Self::read_copies(disk)?.map(either).transpose()
+    }
+
+    /// Writes the file again if one of its copies is damaged.
+    pub(super) fn mend(disk: &Disk) -> Result<()> {
+        match Self::read_copies(disk)? {
+            Some([Ok(intact), Err(error)] | [Err(error), Ok(intact)]) => {
+                tracing::error!("{error}; writing it again from its second copy");
+                intact.write(disk)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn read_copies(disk: &Disk) -> Result<Option<[Result<Self>; 2]>> {
+        let Some(bytes) = disk.read(SNAPSHOT_FILE)? else { return Ok(None) };
+        if checked_body(&bytes).is_some() {
+            return Err(Error::UnknownFormat(format!(
+                "{SNAPSHOT_FILE} passes its checksum but holds one copy"
+            )));
+        }
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        Ok(Some([first, second].map(|copy| decode_checked(copy, SNAPSHOT_FILE))))
     }
 
     pub fn write(&self, disk: &Disk) -> Result<()> {
-        write_checked(disk, SNAPSHOT_FILE, self)
+        disk.write_atomically(SNAPSHOT_FILE, &with_checksum(self).repeat(2))
     }
 }
 
@@ -73,14 +105,18 @@ pub(super) fn write_commit_index(disk: &Disk, commit: Commit) -> Result<()> {
 
 /// `None` if there is no such file.
 pub(crate) fn read_checked<T: DeserializeOwned>(disk: &Disk, path: &str) -> Result<Option<T>> {
-    let Some(bytes) = disk.read(path)? else { return Ok(None) };
-    match bytes.split_last_chunk() {
-        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => {
-            let unknown = |_| Error::UnknownFormat(format!("{path} passes its checksum but does not decode"));
-            decode(body).map(Some).map_err(unknown)
-        }
-        _ => Err(Error::Corrupt(format!("{path} fails its checksum"))),
-    }
+    disk.read(path)?.map(|bytes| decode_checked(&bytes, path)).transpose()
+}
+
+fn decode_checked<T: DeserializeOwned>(bytes: &[u8], path: &str) -> Result<T> {
+    let body = checked_body(bytes).ok_or_else(|| Error::Corrupt(format!("{path} fails its checksum")))?;
+    decode(body).map_err(|_| Error::UnknownFormat(format!("{path} passes its checksum but does not decode")))
+}
+
+/// What comes before the checksum, if that holds.
+fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
 }
 
 pub(crate) fn write_checked(disk: &Disk, path: &str, value: &impl Serialize) -> Result<()> {

@@ -4,7 +4,7 @@
 //! log/voter/base                 the Raft snapshot: the state at the commit just before the first entry
 //! log/voter/ballot               Raft's hard state: term and vote
 //! log/voter/committed            the commit index, noted when the log falls idle
-//! log/voter/synced               the last entry that was synced, noted after every sync
+//! log/voter/synced               the last entry that was synced, noted and synced after every sync
 //! log/voter/<name>.<n>.damaged   a file that is set aside until the voter has caught up
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys
@@ -19,6 +19,7 @@
 mod files;
 mod key_files;
 mod open;
+mod salvage;
 mod scan;
 mod segment;
 mod synced;
@@ -39,8 +40,10 @@ pub(crate) use self::files::{
 };
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub(crate) use self::open::{OnDamage, Opened, open, open_through};
+pub(crate) use self::salvage::{Stretch, continuation, list_stretches};
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
+use self::synced::SyncedNote;
 pub(crate) use self::writer::{Job, Writer};
 use crate::entry::{effect_of, size_bytes};
 use crate::state::{FOUNDING_COMMIT, Generation, voters};
@@ -71,6 +74,8 @@ pub(crate) struct Store {
     pub synced_at_start: Position,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
+    /// Only the [`Writer`] uses it.
+    note: Mutex<SyncedNote>,
     /// Held while the Raft snapshot is being replaced.
     snapshot_file: Mutex<()>,
     /// The first damage that a read has met. The voter then starts again, and repairs itself from a peer.

@@ -2,6 +2,7 @@
 //!
 //! Everything is [read](super::scan) before anything is removed. A file with bytes that are not part of the log is
 //! set aside first, under a second name, and stays until the voter has caught up as it would from any old disk.
+//! Until then its intact entries can [mend](super::salvage) this log or another.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,8 +13,10 @@ use parking_lot::Mutex;
 
 use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE};
 use super::scan::{Scan, ScanOptions, Scanned};
-use super::synced::SyncedNote;
-use super::{FOLDER, HardState, Store};
+use super::segment::Segment;
+use super::synced::{Synced, SyncedNote};
+use super::writer::RESERVE_BYTES;
+use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 use crate::state::State;
 
 const SET_ASIDE_SUFFIX: &str = ".damaged";
@@ -71,20 +74,22 @@ pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
     if !scan.damaged_files.is_empty() || scan.known_committed > last {
         scan.hard_state.write(disk)?;
     }
-    finish(disk, scan)
+    let has_shared_files = !scan.damaged_files.is_empty();
+    finish(disk, scan, has_shared_files)
 }
 
 /// Opens a copy of the log for a recovery, and cuts it after `through`. Nothing is set aside. This blocks.
 pub(crate) fn open_through(disk: &Disk, through: Commit) -> Result<Opened> {
-    let opened =
-        finish(disk, scan_and_file_keys(disk, ScanOptions { is_unreadable_damaged: false, through })?)?;
+    let mut scan = scan_and_file_keys(disk, ScanOptions { is_unreadable_damaged: false, through })?;
+    // The entries that are cut off are given up, not lost.
+    scan.synced = Position::default();
+    let opened = finish(disk, scan, true)?;
     opened
         .set_aside
         .iter()
         .map(String::as_str)
         .chain([COMMIT_INDEX_FILE])
         .try_for_each(|path| disk.remove(path))?;
-    SyncedNote::default().remove(disk)?;
     Ok(opened)
 }
 
@@ -109,8 +114,14 @@ fn set_aside(disk: &Disk, path: &str) -> Result<()> {
     disk.hard_link(path, name(number))
 }
 
-/// Removes whatever is not part of the log that `scan` found.
-fn finish(disk: &Disk, scan: Scan) -> Result<Opened> {
+/// The name that a file had, if it has been set aside.
+pub(super) fn name_before_set_aside(name: &str) -> Option<&str> {
+    Some(name.strip_suffix(SET_ASIDE_SUFFIX)?.rsplit_once('.')?.0)
+}
+
+/// Removes whatever is not part of the log that `scan` found. `has_shared_files` says that some of its files have
+/// second names, under which they must stay as they are.
+fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     let Scan { mut hard_state, state, applied, tail, key_files, segments, synced, .. } = scan;
     // Files are about to be removed on the word of the Raft snapshot, and of the names that were set aside.
     disk.sync_dir(FOLDER)?;
@@ -125,27 +136,43 @@ fn finish(disk: &Disk, scan: Scan) -> Result<Opened> {
     if state.is_none() {
         disk.remove(SNAPSHOT_FILE)?;
     }
+    RaftSnapshot::mend(disk)?;
     key_files.remove_strays()?;
     let (segments, unwanted): (VecDeque<_>, VecDeque<_>) = segments.into_iter().partition(|it| it.bytes > 0);
     unwanted.iter().rev().try_for_each(|segment| disk.remove(segment.path()))?;
+    let end = Position { term: tail.term(tail.last), index: tail.last };
     if let Some(last) = segments.back() {
-        // Its last writes may be readable without being safe. A sync is not enough: if one failed before the
-        // restart, the kernel has marked those pages as clean, and a second one would not write them.
-        let mut bytes = vec![0; last.bytes as usize];
-        disk.open(last.path())?.read_at(0, &mut bytes)?;
-        disk.write_atomically(last.path(), &bytes)?;
+        // After a clean stop there is nothing to write, so a voter can start on a full disk.
+        if has_shared_files || synced != end {
+            write_again(disk, last)?;
+        }
+        let _ = disk.open(last.path())?.allocate(last.bytes + RESERVE_BYTES);
     }
     disk.sync_dir(FOLDER)?;
+    // The voter will acknowledge all that it has found, including entries that the last process never noted.
+    let noted = Synced { last: synced.max(end), ballot: (hard_state.term, hard_state.vote) };
+    let note = SyncedNote::open(disk, noted, has_shared_files)?;
 
-    hard_state.term = hard_state.term.max(tail.term(tail.last));
+    hard_state.term = hard_state.term.max(end.term);
     let store = Store {
         disk: disk.clone(),
         key_files,
         synced_at_start: synced,
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
+        note: Mutex::new(note),
         snapshot_file: Mutex::new(()),
         damage: Mutex::new(None),
     };
     Ok(Opened { store: Arc::new(store), hard_state, state, applied, set_aside })
+}
+
+/// Replaces a segment's file with a new one that holds just its entries.
+///
+/// Its last writes may be readable without being safe. A sync is not enough: if one failed before the restart, the
+/// kernel has marked those pages as clean, and a second one would not write them.
+fn write_again(disk: &Disk, segment: &Segment) -> Result<()> {
+    let mut bytes = vec![0; segment.bytes as usize];
+    disk.open(segment.path())?.read_at(0, &mut bytes)?;
+    disk.write_atomically(segment.path(), &bytes)
 }

@@ -2,7 +2,8 @@
 //!
 //! The log ends at the first frame that fails its checksum. Usually that is a write that a crash cut short. If it
 //! is damage instead, the intact frames behind it and the notes of what was synced and committed tell how far the log went, so that
-//! voters who have *all* lost an entry stop, rather than go on without it.
+//! voters who have *all* lost an entry stop, rather than go on without it. Those frames are used again once
+//! another voter has [filled the hole](super::salvage).
 
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use raft::prelude::Entry;
 
 use super::files::HARD_STATE_FILE;
 use super::segment::{Frame, Segment, is_unfinished_frame, read_frame};
-use super::synced::SyncedNote;
+use super::synced::Synced;
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
 use crate::state::{Generation, State};
@@ -90,7 +91,9 @@ impl Scan {
             scan.damaged_files.push(HARD_STATE_FILE.into());
         }
         scan.known_committed = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
-        scan.synced = scan.unless_damaged(SyncedNote::read(disk).map(Some))?.unwrap_or_default();
+        let Synced { last, ballot } = scan.unless_damaged(Synced::read(disk).map(Some))?.unwrap_or_default();
+        let HardState { term, vote, .. } = &mut scan.hard_state;
+        (scan.synced, (*term, *vote)) = (last, ballot.max((*term, *vote)));
         if let Some((snapshot, key_files)) = scan.unless_damaged(read_snapshot(disk))? {
             observe(Scanned::Snapshot(&snapshot))?;
             let position = snapshot.position;
@@ -200,7 +203,7 @@ impl Scan {
 }
 
 fn read_snapshot(disk: &Disk) -> Result<Option<(RaftSnapshot, KeyFiles)>> {
-    let Some(snapshot) = RaftSnapshot::read(disk)? else { return Ok(None) };
+    let Some(snapshot) = RaftSnapshot::read_either_copy(disk)? else { return Ok(None) };
     let key_files = KeyFiles::open(disk, &snapshot.state.keys)?;
     Ok(Some((snapshot, key_files)))
 }

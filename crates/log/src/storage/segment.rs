@@ -1,12 +1,12 @@
 //! A file of consecutive entries.
 //!
 //! ```text
-//! frame:  magic:4 | length:4 | checksum:8 | committed:8 | Raft entry
+//! frame:  magic:4 | length:4 | checksum:8 | committed:8 | previous term:8 | Raft entry
 //! ```
 //!
 //! The length and the checksum cover all that follows them. `committed` is a commit that was known to be
 //! final when the frame was written, so a restart learns it without a sync of its own. The magic lets a
-//! reader find the frames behind a damaged one.
+//! reader find the frames behind a damaged one, and the term of the previous entry tells which log each belongs to.
 
 use bytes::Bytes;
 use hexad_model::{Commit, Error, Result};
@@ -24,6 +24,9 @@ const SUFFIX: &str = ".segment";
 
 /// The place of one entry in about this many bytes is kept in memory: 2 MiB for a log of 8 GiB.
 const MARK_BYTES: u64 = 64 << 10;
+
+/// How often a read begins again because the file has become shorter under it.
+const READ_ATTEMPTS_MAX: usize = 8;
 
 /// Where a segment's entries are.
 #[derive(Debug, Clone)]
@@ -46,6 +49,8 @@ pub(super) struct Span {
 pub(super) struct Frame {
     pub entry: Entry,
     pub committed: Commit,
+    /// The term of the entry before it.
+    pub previous_term: u64,
     /// The offset just behind it.
     pub end: usize,
 }
@@ -119,9 +124,15 @@ impl Span {
             return Err(Error::Corrupt(format!("{} is missing", self.path)));
         }
         let file = disk.open(&self.path)?;
-        let mut bytes = vec![0; self.end.min(file.len()?).saturating_sub(self.start) as usize];
-        file.read_at(self.start, &mut bytes)?;
-        Ok(bytes.into())
+        for _ in 0..READ_ATTEMPTS_MAX {
+            let mut bytes = vec![0; self.end.min(file.len()?).saturating_sub(self.start) as usize];
+            match file.read_at(self.start, &mut bytes) {
+                // It was cut since it was measured. Whether that took a wanted entry is for the frames to say.
+                Err(Error::Corrupt(_)) => {}
+                read => return read.map(|()| bytes.into()),
+            }
+        }
+        Err(Error::Disk(format!("{} keeps being cut while it is read", self.path)))
     }
 
     fn damaged(&self, offset: usize) -> Error {
@@ -129,10 +140,11 @@ impl Span {
     }
 }
 
-pub(super) fn write_frame(out: &mut Vec<u8>, entry: &Entry, committed: Commit) {
+pub(super) fn write_frame(out: &mut Vec<u8>, entry: &Entry, committed: Commit, previous_term: u64) {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     out.extend(committed.min(entry.index).to_le_bytes());
+    out.extend(previous_term.to_le_bytes());
     entry.write_to_vec(out).expect("an entry can be encoded");
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&MAGIC);
@@ -149,7 +161,8 @@ pub(super) fn read_frame(bytes: &Bytes, offset: usize) -> Result<Option<Frame>> 
     let Some(body) = body else { return Ok(None) };
     let unknown =
         || Error::UnknownFormat("a frame of the commit log passes its checksum but does not decode".into());
-    let (committed, entry) = body.split_first_chunk().ok_or_else(unknown)?;
+    let (committed, rest) = body.split_first_chunk().ok_or_else(unknown)?;
+    let (previous_term, entry) = rest.split_first_chunk().ok_or_else(unknown)?;
     let entry = Entry::parse_from_carllerche_bytes(&bytes.slice_ref(entry)).map_err(|_| unknown())?;
     if entry.index == 0 || entry.get_unknown_fields().iter().next().is_some() {
         return Err(unknown());
@@ -157,6 +170,7 @@ pub(super) fn read_frame(bytes: &Bytes, offset: usize) -> Result<Option<Frame>> 
     Ok(Some(Frame {
         entry,
         committed: u64::from_le_bytes(*committed),
+        previous_term: u64::from_le_bytes(*previous_term),
         end: offset + HEADER_BYTES + body.len(),
     }))
 }
@@ -174,4 +188,42 @@ fn read_header(bytes: &[u8], offset: usize) -> Option<(usize, u64, &[u8])> {
     let (length, rest) = bytes.get(offset..)?.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     Some((u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*checksum), rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    /// On a real disk, since the simulated one has no moment between measuring a file and reading it.
+    #[test]
+    fn a_read_that_races_a_cut_of_later_entries_finds_no_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, mut segment, mut frames) =
+            (Disk::new(folder.path()).unwrap(), Segment::new(1), Vec::new());
+        for index in 1..=2 {
+            let start = frames.len();
+            write_frame(&mut frames, &Entry { term: 1, index, ..Entry::default() }, 1, 1);
+            segment.push(frames.len() - start);
+        }
+        disk.create_dir(FOLDER).unwrap();
+        let (file, kept, is_over) =
+            (disk.create(segment.path()).unwrap(), frames.len() / 2, AtomicBool::new(false));
+        file.append(&frames).unwrap();
+        let damage = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    file.truncate(kept as u64).unwrap();
+                    file.append(&frames[kept..]).unwrap();
+                }
+            });
+            let mut reads = (0..30_000).map(|_| segment.span(1).unwrap().read(&disk, 1, 1));
+            let damage = reads.find(|read| matches!(read, Err(Error::Corrupt(_))));
+            is_over.store(true, Relaxed);
+            damage
+        });
+        assert_eq!(damage, None);
+    }
 }

@@ -2,63 +2,116 @@
 //!
 //! Nothing in a segment tells a damaged last frame from a write that a crash cut short. The difference matters,
 //! because only an entry that was synced can have been acknowledged. So after each sync, and before anybody is told of
-//! it, the writer appends the position of the last entry to a file of its own.
+//! it, the writer appends the position of the last entry to a file of its own, and syncs that too.
 //!
-//! The note is not synced, since a second sync would double the time of every write. It survives the end of the
-//! process, but a power cut may take its last records. So it never says too much, and may say too little.
+//! The file has its room in advance. So it also takes the voter's term and vote while the disk is too full for a new
+//! ballot file.
 
 use hexad_model::Result;
 use hexad_runtime::{Disk, File};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{FOLDER, Position};
+use super::Position;
 
 const FILE: &str = "log/voter/synced";
-/// A term, an index, and the checksum of both.
-const RECORD_BYTES: usize = 24;
-/// The file is begun again when it has this many, so that it stays small.
-const RECORDS_MAX: usize = 4096;
+/// The four numbers of a [`Synced`], and their checksum.
+const RECORD_BYTES: usize = 40;
+/// The file is begun again when it is this long, so that it stays small.
+const BYTES_MAX: u64 = 4096 * RECORD_BYTES as u64;
+/// On a full disk it cannot be begun again, and goes on into the second half of this.
+const ALLOCATED_BYTES: u64 = 2 * BYTES_MAX;
 
-/// The writing end of the note.
-#[derive(Default)]
+/// One record of the note. The last that is intact counts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Synced {
+    /// The last entry that was synced, even if it has since been lost to damage.
+    pub last: Position,
+    /// The latest term and vote for which no ballot file could be written.
+    pub ballot: (u64, u64),
+}
+
+impl Synced {
+    /// What the note says, or the default if there is none.
+    pub fn read(disk: &Disk) -> Result<Self> {
+        let bytes = disk.read(FILE)?.unwrap_or_default();
+        let mut intact = bytes.as_chunks::<RECORD_BYTES>().0.iter().filter_map(|record| {
+            let field = |number: usize| u64::from_le_bytes(record.as_chunks().0[number]);
+            let synced =
+                Self { last: Position { term: field(0), index: field(1) }, ballot: (field(2), field(3)) };
+            (synced.encode() == record).then_some(synced)
+        });
+        Ok(intact.next_back().unwrap_or_default())
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let fields = [self.last.term, self.last.index, self.ballot.0, self.ballot.1];
+        let mut record = fields.map(u64::to_le_bytes).concat();
+        record.extend(xxh3_64(&record).to_le_bytes());
+        record
+    }
+}
+
+/// The writing end of the note. What a method writes is durable when it returns.
 pub(super) struct SyncedNote {
-    /// The file and the number of its records, once this process has made it.
-    open: Option<(File, usize)>,
+    disk: Disk,
+    current: Synced,
+    /// The file and its length, unless a write to it has failed.
+    open: Option<(File, u64)>,
 }
 
 impl SyncedNote {
-    /// The last entry that is known to have been synced, or the default position. Damaged records are passed over.
-    pub fn read(disk: &Disk) -> Result<Position> {
-        let bytes = disk.read(FILE)?.unwrap_or_default();
-        let positions = bytes.as_chunks::<RECORD_BYTES>().0.iter().filter_map(|record| {
-            let field = |number: usize| u64::from_le_bytes(record.as_chunks().0[number]);
-            let position = Position { term: field(0), index: field(1) };
-            (encode(position) == *record).then_some(position)
-        });
-        Ok(positions.max().unwrap_or_default())
-    }
-
-    /// Notes that the log is synced up to `last`. The entries are safe without the note, so a failure is no error.
-    pub fn write(&mut self, disk: &Disk, last: Position) {
-        let open = self.open.take().filter(|&(_, records)| records < RECORDS_MAX);
-        if let Some((file, records)) = open.or_else(|| Some((disk.create(FILE).ok()?, 0))) {
-            self.open = file.append(&encode(last)).is_ok().then_some((file, records + 1));
+    /// Goes on with a note, which is to say `current`. If it `is_shared` with a hard link, it is not changed in place.
+    pub fn open(disk: &Disk, current: Synced, is_shared: bool) -> Result<Self> {
+        let mut note = Self { disk: disk.clone(), current, open: None };
+        if !is_shared && disk.exists(FILE)? {
+            // A part of a record at its end would put all the later ones out of step.
+            note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(RECORD_BYTES as u64));
         }
+        note.write(current)?;
+        Ok(note)
     }
 
-    /// Removes the note for good. That must come before entries are removed on purpose, or they would count as lost.
-    pub fn remove(&mut self, disk: &Disk) -> Result<()> {
-        self.open = None;
-        disk.remove(FILE)?;
-        disk.sync_dir(FOLDER)
+    /// Notes that the log is synced up to `last`. An entry beyond it that was lost stays noted.
+    pub fn raise(&mut self, last: Position) -> Result<()> {
+        self.write(Synced { last: last.max(self.current.last), ..self.current })
     }
-}
 
-fn encode(position: Position) -> [u8; RECORD_BYTES] {
-    let mut record = [0; RECORD_BYTES];
-    record[..8].copy_from_slice(&position.term.to_le_bytes());
-    record[8..16].copy_from_slice(&position.index.to_le_bytes());
-    let checksum = xxh3_64(&record[..16]);
-    record[16..].copy_from_slice(&checksum.to_le_bytes());
-    record
+    /// Notes that the log ends at `last`. That must come before entries are removed, or they would count as lost.
+    pub fn lower(&mut self, last: Position) -> Result<()> {
+        self.write(Synced { last, ..self.current })
+    }
+
+    /// Notes a term and a vote, in place of a ballot file.
+    pub fn vote(&mut self, term: u64, vote: u64) -> Result<()> {
+        self.write(Synced { ballot: (term, vote), ..self.current })
+    }
+
+    fn write(&mut self, synced: Synced) -> Result<()> {
+        let record = synced.encode();
+        // Taken, since a failed sync may have dropped pages that a second sync would not write.
+        self.open = Some(match self.open.take() {
+            Some((file, len)) if len < BYTES_MAX || !self.has_room_to_begin_again() => {
+                file.append(&record)?;
+                file.sync()?;
+                (file, len + RECORD_BYTES as u64)
+            }
+            _ => {
+                self.disk.write_atomically(FILE, &record)?;
+                self.open_file()?
+            }
+        });
+        self.current = synced;
+        Ok(())
+    }
+
+    fn has_room_to_begin_again(&self) -> bool {
+        self.disk.free_bytes().is_ok_and(|free_bytes| free_bytes >= ALLOCATED_BYTES)
+    }
+
+    fn open_file(&self) -> Result<(File, u64)> {
+        let file = self.disk.open(FILE)?;
+        // Without the room it still works, for as long as the disk has any.
+        let _ = file.allocate(ALLOCATED_BYTES);
+        file.len().map(|len| (file, len))
+    }
 }

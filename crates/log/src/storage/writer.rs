@@ -1,4 +1,7 @@
 //! Putting what Raft asks for on the disk, in order, with one sync for all that has queued up.
+//!
+//! Reads need a leader, and an election needs to write. So the last segment has its room in advance, as does the
+//! [note](super::synced), where no other program can take it. Writes are refused before they have used that room up.
 
 use std::sync::Arc;
 
@@ -7,8 +10,10 @@ use hexad_runtime::File;
 use raft::prelude::Entry;
 
 use super::segment::{Segment, write_frame};
-use super::synced::SyncedNote;
 use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
+
+/// The room that the last segment holds beyond its end. It is taken again once half of it has been used.
+pub(super) const RESERVE_BYTES: u64 = 4 << 20;
 
 /// Doing it again does no harm, so a failed job is retried whole.
 #[derive(Default)]
@@ -18,6 +23,8 @@ pub(crate) struct Job {
     pub snapshot: Option<RaftSnapshot>,
     /// Consecutive. They replace any from the first one's index on.
     pub entries: Vec<Entry>,
+    /// The term of the entry before the first of them.
+    pub previous_term: u64,
     pub committed: Commit,
     /// Removes the segments that lie before the Raft snapshot, which is at this commit.
     pub trimmed_through: Commit,
@@ -40,6 +47,9 @@ impl Job {
         if let Some(first) = later.entries.first() {
             self.entries.retain(|entry| entry.index < first.index);
         }
+        if self.entries.is_empty() {
+            self.previous_term = later.previous_term;
+        }
         self.entries.extend(later.entries);
         self.committed = self.committed.max(later.committed);
         self.trimmed_through = self.trimmed_through.max(later.trimmed_through);
@@ -51,12 +61,15 @@ pub(crate) struct Writer {
     segment_bytes: u64,
     /// The last segment's file, unless it may hold more than the segment says.
     file: Option<File>,
-    note: SyncedNote,
+    /// The length for which the last segment's file is known to have its room.
+    allocated_bytes: u64,
+    /// Whether the last entries were written into the reserve, since the disk had no other room.
+    pub is_using_reserve: bool,
 }
 
 impl Writer {
     pub fn new(store: Arc<Store>, segment_bytes: u64) -> Self {
-        Self { store, segment_bytes, file: None, note: SyncedNote::default() }
+        Self { store, segment_bytes, file: None, allocated_bytes: 0, is_using_reserve: false }
     }
 
     /// Returns once all of the job is durable. This blocks.
@@ -70,7 +83,7 @@ impl Writer {
             store.segments.lock().pop_front();
         }
         if let Some(hard_state) = &job.hard_state {
-            hard_state.write(&store.disk)?;
+            self.write_hard_state(hard_state)?;
         }
         if let Some(snapshot) = &job.snapshot {
             let _replacing = store.snapshot_file.lock();
@@ -80,9 +93,22 @@ impl Writer {
         if let Some(first) = job.entries.first() {
             store.key_files.write()?;
             self.remove_from(first.index).map_err(|error| store.note_damage(error))?;
-            self.append(&job.entries, job.committed)?;
+            self.append(job)?;
         }
         Ok(())
+    }
+
+    fn write_hard_state(&self, hard_state: &HardState) -> Result<()> {
+        let Store { disk, note, .. } = &*self.store;
+        let Err(error) = hard_state.write(disk) else { return Ok(()) };
+        // The note has room for a term and a vote, and for nothing else.
+        let (term, vote) = (hard_state.term, hard_state.vote);
+        match HardState::read(disk) {
+            Ok(Some(saved)) if HardState { term, vote, ..saved } == *hard_state => {
+                note.lock().vote(term, vote)
+            }
+            _ => Err(error),
+        }
     }
 
     fn first_segment(&self) -> Option<Segment> {
@@ -96,9 +122,15 @@ impl Writer {
     /// Newest first, so that a crash leaves no gap.
     fn remove_from(&mut self, index: Commit) -> Result<()> {
         let disk = &self.store.disk;
-        while let Some(last) = self.last_segment().filter(|last| last.last >= index || last.first > index) {
+        let is_cut = |last: &Segment| last.last >= index || last.first > index;
+        if self.last_segment().is_some_and(|last| is_cut(&last)) {
+            let before = index.saturating_sub(1);
+            let kept = self.store.read(before, before)?.unwrap_or_default();
+            let end = kept.first().map(|entry| Position { term: entry.term, index: entry.index });
+            self.store.note.lock().lower(end.unwrap_or_default())?;
+        }
+        while let Some(last) = self.last_segment().filter(is_cut) {
             self.file = None;
-            self.note.remove(disk)?;
             if last.first >= index {
                 disk.remove(last.path())?;
                 disk.sync_dir(FOLDER)?;
@@ -111,23 +143,27 @@ impl Writer {
         Ok(())
     }
 
-    fn append(&mut self, entries: &[Entry], committed: Commit) -> Result<()> {
+    fn append(&mut self, job: &Job) -> Result<()> {
+        let (entries, mut previous_term) = (&job.entries, job.previous_term);
         // Taken, so that after a failure the file is cut back to what was synced and all the rest is written
         // again. A failed sync may have dropped pages that a second sync would not write.
         let (mut segment, file) = self.take_open_segment(entries[0].index)?;
         let mut bytes = Vec::new();
         for entry in entries {
             let start = bytes.len();
-            write_frame(&mut bytes, entry, committed);
+            write_frame(&mut bytes, entry, job.committed, std::mem::replace(&mut previous_term, entry.term));
             segment.push(bytes.len() - start);
+        }
+        if self.allocated_bytes < segment.bytes + RESERVE_BYTES / 2 {
+            self.is_using_reserve = file.allocate(segment.bytes + RESERVE_BYTES).is_err();
+            self.allocated_bytes = if self.is_using_reserve { 0 } else { segment.bytes + RESERVE_BYTES };
         }
         file.append(&bytes)?;
         file.sync()?;
         *self.store.segments.lock().back_mut().expect("a segment is open") = segment;
         self.file = Some(file);
         let last = entries.last().expect("there is a first entry");
-        self.note.write(&self.store.disk, Position { term: last.term, index: last.index });
-        Ok(())
+        self.store.note.lock().raise(Position { term: last.term, index: last.index })
     }
 
     fn take_open_segment(&mut self, next: Commit) -> Result<(Segment, File)> {
@@ -138,15 +174,23 @@ impl Writer {
                 Some(file) => file,
                 None => {
                     let file = disk.open(last.path())?;
-                    file.truncate(last.bytes)?;
+                    // Only if need be, since it gives up the reserve for a moment.
+                    if file.len()? != last.bytes {
+                        file.truncate(last.bytes)?;
+                    }
                     file.sync()?;
+                    self.allocated_bytes = 0;
                     file
                 }
             };
-            if last.bytes < self.segment_bytes {
+            // On a full disk, the only room is in the segment that has the reserve.
+            if last.bytes < self.segment_bytes || disk.free_bytes().is_ok_and(|free| free < RESERVE_BYTES) {
                 return Ok((last, file));
             }
+            // This changes no byte. It gives the reserve back.
+            file.truncate(last.bytes)?;
         }
+        self.allocated_bytes = 0;
         let segment = Segment::new(next);
         let file = disk.create(segment.path())?;
         if let Err(error) = disk.sync_dir(FOLDER) {

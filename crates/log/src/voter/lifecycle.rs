@@ -23,7 +23,7 @@ use super::messages::{
     Append, AppendReply, Canvass, DiskProblem, Pin, Probe, ProbeReply, RaftData, RaftSignal, ReportDurable,
     Seen, Survey, SurveyReply, Surveying, TimePassed,
 };
-use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, scrub, survey};
+use super::{Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, mending, scrub, survey};
 use crate::client::Shared;
 use crate::client::standing::Report;
 use crate::state::{FOUNDING_COMMIT, FOUNDING_TERM, State, voters};
@@ -40,6 +40,7 @@ const FAILED_STARTS_MAX: usize = 60;
 /// Fails if this node is the only voter, and its log cannot be read.
 pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
     serve(shared);
+    mending::serve(shared);
     let is_alone = shared.layouts.voters() == [shared.env.node];
     let open_alone = |disk: &Disk| storage::open(disk, OnDamage::Refuse);
     let opened = if is_alone { Some(shared.env.retry_io(open_alone).await?) } else { None };
@@ -86,6 +87,7 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
                 tracing::info!("no longer a voter");
                 Ok(())
             }
+            Stop::Mend(entries) => mending::mend(&shared, entries).await,
             Stop::Failed(error) => Err(error),
         };
         match result {
@@ -143,6 +145,7 @@ async fn run(shared: &Arc<Shared>, opened: Option<Opened>, failed_starts: &mut u
     let helpers = [
         shared.env.tasks.spawn(survey::run(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(watch_room(shared.clone(), voter.handle())),
+        shared.env.tasks.spawn(mending::watch(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(scrub::run(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(scrub::note_commit_index(shared.clone(), voter.handle())),
         shared.env.tasks.spawn(scrub::remove_set_aside(shared.clone(), voter.handle(), set_aside)),
@@ -282,7 +285,7 @@ async fn answer_probe(
     if probe.awaits_lead {
         let _ = timeout(PROBE_HOLD, shared.voter()?.view.wait_for(|view| view.leads.is_some())).await;
     }
-    let View { news, leads, is_fresh, has_surveyed, is_voting, problem, .. } =
+    let View { news, leads, is_fresh, has_surveyed, is_voting, problem, disk_problem, .. } =
         shared.voter()?.view.borrow().clone();
     if !has_surveyed {
         return Ok(Err(Surveying { problem }));
@@ -290,7 +293,7 @@ async fn answer_probe(
     // After the view, so that they include every incarnation which had been told of a term as old as the view's.
     let incarnations = shared.incarnations.vector();
     let caller = shared.incarnations.note_caller(from, probe.caller);
-    Ok(Ok(ProbeReply { news, leads, is_fresh, is_voting, incarnations, caller }))
+    Ok(Ok(ProbeReply { news, leads, is_fresh, is_voting, disk_problem, incarnations, caller }))
 }
 
 /// Counts a record from when it arrives until it is answered.

@@ -95,6 +95,8 @@ pub(crate) struct ProbeReply {
     pub leads: Option<Vec<NodeId>>,
     /// Whether it learns of commits promptly.
     pub is_fresh: bool,
+    /// Why it cannot write its log.
+    pub disk_problem: Option<String>,
     /// Whether it has caught up since it started.
     pub is_voting: bool,
     pub incarnations: CrashVector,

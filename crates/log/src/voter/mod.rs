@@ -8,6 +8,7 @@
 //! - `clock` keeps the time by which those keys expire.
 //! - `acknowledgement` answers a write only when two zones could each recover it, and `bases` tracks which could.
 //! - `scrub` looks for damage to its files, and removes those that were set aside.
+//! - `mending` fills the holes in its log from the other voters' files, if no leader can.
 //! - `trimming` decides how much of the log can go.
 //! - `removal` keeps a committed entry from losing a copy when a voter leaves.
 //! - `survey`, `quorum` and `abstention` keep a voter whose disk may be old from harming a committed entry.
@@ -22,6 +23,7 @@ mod election;
 mod keys;
 mod leader;
 mod lifecycle;
+mod mending;
 pub(crate) mod messages;
 mod quorum;
 mod removal;
@@ -47,6 +49,7 @@ use self::acknowledgement::Heard;
 use self::election::{ELECTION_TICKS_MAX, Elections};
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
+use self::mending::Mending;
 use self::messages::{DiskHealth, News, SurveyReply};
 pub(crate) use self::quorum::allows_stand_ins;
 use self::removal::Removal;
@@ -130,6 +133,7 @@ enum Input {
     /// The job that the writer was given last is done, or has failed and is being retried.
     Synced(Result<()>),
     HardStateDamaged,
+    Mend(Mending),
     FreeBytes(u64),
     /// This follower's disk is full or failing.
     DiskProblem(NodeId),
@@ -143,6 +147,8 @@ enum Stop {
     /// No voter has a log, and this one is to begin it.
     Found,
     Dismissed,
+    /// Its log is to be made longer.
+    Mend(Mending),
     Failed(Error),
 }
 
@@ -281,6 +287,7 @@ impl Voter {
             Input::HardStateDamaged => {
                 self.syncs.push(Job { hard_state: Some(self.hard_state), ..Job::default() })
             }
+            Input::Mend(mending) => return Err(Stop::Mend(mending)),
             Input::FreeBytes(bytes) => {
                 self.is_short_of_room = bytes < self.shared.config.free_bytes_min;
                 self.report_disk_problem();

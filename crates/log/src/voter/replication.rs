@@ -105,6 +105,10 @@ async fn write_jobs(
         let Some(job) = job else { return };
         let (result, job, returned) = env.tasks.urgent(move || (writer.run(&job), job, writer)).await;
         (writer, failed) = (returned, result.is_err().then_some(job));
+        if std::mem::take(&mut writer.is_using_reserve) {
+            // At once, so that the leader takes no more writes.
+            let _ = inputs.send(Input::FreeBytes(0)).await;
+        }
         let _ = inputs.send(Input::Synced(result)).await;
     }
 }
@@ -189,6 +193,9 @@ impl Voter {
             self.shared.layouts.adopt(snapshot.state.layout.clone());
             (self.state, self.applied) = (Some(snapshot.state.clone()), snapshot.position.index);
             job.snapshot = Some(snapshot);
+        }
+        if let Some(first) = job.entries.first() {
+            job.previous_term = self.raw.raft.raft_log.term(first.index - 1).unwrap_or(0);
         }
         self.store.append(&job.entries);
         self.removal.note(&job.entries);

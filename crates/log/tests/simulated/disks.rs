@@ -63,7 +63,8 @@ fn voters_that_have_all_lost_a_record_do_not_go_on_without_it() {
         let mut cluster = with_small_segments(world, 3).await;
         for node in 0..3 {
             cluster.world.kill(node);
-            cluster.world.disk(node).corrupt(first_segment(&cluster, node));
+            // The first record on each. Damage in different records is mended.
+            cluster.world.disk(node).edit(first_segment(&cluster, node), |bytes| bytes[20] ^= 1);
         }
         for node in [0, 1, 2, 0, 1, 2] {
             cluster.restart(node).await;
@@ -191,4 +192,35 @@ fn what_a_failed_sync_left_readable_is_written_again_after_a_restart() {
         cluster.restart(0).await;
         assert_eq!(cluster.inserted(0).await, [quad(1)]);
     });
+}
+
+#[test]
+fn voters_whose_disks_are_full_elect_one_leader_after_another() {
+    for seed in 0..10 {
+        sim::run(seed, async |world| {
+            let mut cluster = with_small_segments(world, 3).await;
+            // Whatever room a voter gives up is taken at once.
+            (0..3).for_each(|node| cluster.world.disk(node).set_capacity(Some(0)));
+            for _ in 0..5 {
+                let old = cluster.leader();
+                cluster.world.kill(old);
+                sleep(5 * SECOND).await;
+                assert_eq!(cluster.inserted((old + 1) % 3).await.len(), 50);
+                cluster.restart(old).await;
+                cluster.settle().await;
+            }
+
+            let term = cluster.log(0).status().term;
+            (0..3).for_each(|node| cluster.world.crash(node));
+            for node in 0..3 {
+                let disk = cluster.world.start(node).disk;
+                assert!(hexad_log::recovery::inspect(&disk).unwrap().term >= term, "a vote is durable");
+                cluster.world.disk(node).set_capacity(None);
+                cluster.restart(node).await;
+            }
+            cluster.settle().await;
+            cluster.write(0, insert(50)).await;
+            assert_eq!(cluster.inserted(0).await, (0..=50).map(quad).collect::<Vec<_>>());
+        });
+    }
 }

@@ -7,6 +7,7 @@ mod elections;
 mod faults;
 mod feeds;
 mod history;
+mod holes;
 mod keys;
 mod machines;
 mod records;

@@ -101,7 +101,11 @@ fn damaged_files_are_kept_for_as_long_as_there_is_no_good_copy() {
             for node in 0..3 {
                 // In the segment, this is the last frame, which could be taken for a write that was cut short.
                 let file = if is_snapshot { SNAPSHOT.into() } else { last_segment(&cluster, node) };
-                cluster.world.disk(node).edit(file, |bytes| *bytes.last_mut().unwrap() ^= 1);
+                cluster.world.disk(node).edit(file, |bytes| {
+                    *bytes.last_mut().unwrap() ^= 1;
+                    // The snapshot's file holds two copies.
+                    bytes[0] ^= u8::from(is_snapshot);
+                });
             }
             let mut before = cluster.world.disk(0).contents();
             for _ in 0..2 {
@@ -168,6 +172,24 @@ fn voters_stop_if_every_copy_of_an_entry_that_was_only_just_acknowledged_is_dama
 }
 
 #[test]
+fn a_power_cut_does_not_hide_damage_to_the_last_acknowledged_entry() {
+    for (seed, voters) in (0..20).zip([1, 1, 3, 3].into_iter().cycle()) {
+        sim::run(seed, async |world| {
+            let mut cluster = cluster_killed_in_mid_stride(world, voters).await;
+            for node in 0..voters {
+                cluster.world.crash(node);
+                cluster.world.disk(node).edit(last_segment(&cluster, node), DAMAGES[seed as usize % 2]);
+            }
+            if voters == 1 {
+                return assert!(matches!(cluster.try_restart(0).await, Err(Error::Corrupt(_))));
+            }
+            restart_all(&mut cluster).await;
+            assert_only_errors(&cluster, &[0]).await;
+        });
+    }
+}
+
+#[test]
 fn damage_to_an_entry_that_was_never_committed_stops_nothing() {
     sim::run(1, async |world| {
         let mut cluster = stopped_cluster(world, 3).await;
@@ -185,7 +207,7 @@ fn damage_to_an_entry_that_was_never_committed_stops_nothing() {
 }
 
 fn append_frame(segment: &mut Vec<u8>, entry: &[u8]) {
-    let body = [&[0; 8], entry].concat();
+    let body = [&[0; 16][..], entry].concat();
     segment.extend(b"\xF8hxl");
     segment.extend((body.len() as u32).to_le_bytes());
     segment.extend(xxh3_64(&body).to_le_bytes());

@@ -1,0 +1,13 @@
+# G10: a read of the log that raced a truncation was taken for damage
+
+Status: fixed
+
+**How it showed.** It was found by reading. A voter would have stopped and started again as if its log were corrupt.
+
+**Cause.** A read measured the segment, and then read a span that ran past the wanted entries. If the writer cut off a deposed leader's entries in between, the short read was reported as corruption.
+
+**Fix.** After a short read, the file is measured and read again. Only the wanted frames decide whether there is damage. Eight short reads in a row are an I/O error, which is tried again.
+
+**Cost.** None.
+
+**Test.** log: `a_read_that_races_a_cut_of_later_entries_finds_no_damage`, with two threads on a real file. There is no script.

@@ -1,0 +1,22 @@
+# L5: if the leader was lost while the voters' disks were full, reads stopped
+
+Status: fixed
+
+**How it showed.** Something else filled three disks, and the leader was killed. Every query got a 503 that did not mention the disks.
+
+**Cause.** A vote needed a new file, and a new leader's first entry lengthened a segment. The room for both was only looked at, never held.
+
+**Fix.** The voter owns the room, by `fallocate`, so no other program can take it.
+
+- The last segment holds 2 to 4 MiB beyond its end. On a full disk it is not closed for a new one. Writes that were under way may use that room, but the leader then hears at once that the disk is full, and takes no more.
+- The note of [A10](bug-a10-last-entry-after-a-power-cut.md) holds 320 KiB. If the ballot cannot be written, the term and the vote go there. That lasts for over a thousand elections.
+- A voter whose note shows that its whole log was synced no longer writes its last segment again when it starts.
+- The 503 names each voter that cannot write its log, and why.
+
+On a file system that cannot allocate in advance, or that copies on write, an election still needs free room. So it does if more than 2 MiB of writes were under way when the disks filled.
+
+**Cost.** About 4 MiB on each voter, and a field in the answer to a probe.
+
+**Test.** log: `voters_whose_disks_are_full_elect_one_leader_after_another`, on disks that give no freed byte back.
+
+**Script.** It exits with 1 on 3cbfda1, and with 0 now.
