@@ -88,6 +88,13 @@ struct Loan {
     last_read: Instant,
 }
 
+impl Loan {
+    /// A borrower that waits for the lender's pace is not idle. Its call holds the checkpoint meanwhile.
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.checkpoint) == 1 && self.last_read.elapsed() >= LOAN_IDLE_MAX
+    }
+}
+
 pub(super) fn serve(shared: &Arc<Shared>) {
     let pace = Pace::new(shared.settings.copy_bytes_per_second);
     let lender = Arc::new(Lender { shared: shared.clone(), pace, loans: Mutex::default() });
@@ -173,15 +180,19 @@ impl Lender {
         };
         // Once as read, and once as sent.
         let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
-        let chunk = env.tasks.blocking(move || checkpoint.read_at(&name, offset, CHUNK_BYTES)).await?;
+        let read = checkpoint.clone();
+        let chunk = env.tasks.blocking(move || read.read_at(&name, offset, CHUNK_BYTES)).await?;
         self.pace.spend(chunk.len() as u64).await;
+        if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
+            loan.last_read = Instant::now();
+        }
         Ok(chunk.into())
     }
 
     async fn end_when_idle(self: Arc<Self>, key: (NodeId, ShardId), id: u64) {
         loop {
             sleep(LOAN_IDLE_MAX).await;
-            if self.end_if(key, id, |loan| loan.last_read.elapsed() >= LOAN_IDLE_MAX) {
+            if self.end_if(key, id, Loan::is_idle) {
                 return;
             }
         }
