@@ -2,14 +2,18 @@
 
 Status: fixed
 
-**How it showed.** With `threads = 64`, nested queries took a node of 128 MiB to 174 MiB, and it kept most of that.
+**How it showed.** With `threads = 64`, nested queries took a node of 128 MiB to 174 MiB, and it kept most of that. Chains of
+1,150 `OPTIONAL`s did the same with 8 threads: planning one takes 4 MiB of stack, on any of the threads for blocking work.
 
 **Cause.** A stack's pages stay resident once touched, nobody reserved them, and a configured number of threads was not checked.
 
-**Fix.** `threads` is lowered, with a warning, to one for each 16 MiB of the budget. A query that goes deeper than 512 KiB
-reserves the stack that it is measured to use from the query memory, and gives those pages back with `madvise` whenever it pauses.
+**Fix.** `threads` is lowered, with a warning, to one for each 16 MiB of the budget. A thread gives back the pages below its first
+512 KiB with `madvise` after any piece of work that took 100 µs or more. While they are in use they are reserved: the parser
+counts 4 KiB for each level of a tree beyond 128, and the coordinator what it is measured to use.
 
-**Cost.** Many deep queries at once get a 429 on a small node, and a deep query touches its pages again after each pause.
+**Cost.** Many deep queries at once get a 429 on a small node, and a deep query touches its pages again after each pause. Every
+poll of a task reads the clock twice, and a long one makes a system call. Not timed.
 
-**Test.** memory: `many_threads_that_run_deep_queries_stay_within_the_budget`, which fails on 3cbfda1. `F9-threads-64.py` exited
-with 1 before, and with 0 now.
+**Test.** memory: `many_threads_that_run_deep_queries_stay_within_the_budget` and
+`many_threads_that_plan_long_chains_stay_within_the_budget`, which fail on 3cbfda1. `F9-threads-64.py` exited with 1 before, and
+with 0 now.

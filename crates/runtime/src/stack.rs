@@ -5,9 +5,10 @@
 //! can recurse deeply measures the stack itself.
 //!
 //! A page of a stack stays resident once it has been touched. The budget allows each thread [`KEPT_BYTES`] of them.
-//! Whoever goes deeper reserves that memory, and calls [`release_deep_pages`] on the way out.
+//! Whoever goes deeper reserves that memory. The pages are given back when the task pauses, or the blocking work ends.
 
 use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 /// The size of each thread's stack. Pages that are never touched cost nothing.
 pub const SIZE_BYTES: usize = 16 << 20;
@@ -15,6 +16,8 @@ pub const SIZE_BYTES: usize = 16 << 20;
 pub const KEPT_BYTES: usize = 512 << 10;
 /// A multiple of every size of page, and far more than one call of the C library puts on the stack.
 const MARGIN_BYTES: usize = 64 << 10;
+/// Work that is done sooner than this has not had the time to touch many new pages, and is spared the system call.
+const BRIEF: Duration = Duration::from_micros(100);
 
 thread_local! {
     /// An address near the top of the stack, on the threads that [`note_top`] was called on.
@@ -37,9 +40,20 @@ pub fn used_bytes() -> usize {
     TOP.get().map_or(0, |top| top.saturating_sub(here()))
 }
 
+/// Runs `work`, and then gives back the deep pages that it may have touched. Parsing, planning, evaluating, copying and
+/// dropping a query all recurse on its depth, so this is done for all work alike.
+pub(crate) fn release_after<T>(work: impl FnOnce() -> T) -> T {
+    let Some(top) = TOP.get() else { return work() };
+    let began = Instant::now();
+    let output = work();
+    if began.elapsed() >= BRIEF {
+        release_deep_pages(top);
+    }
+    output
+}
+
 /// Gives back the pages of this thread's stack that are below both the caller and [`KEPT_BYTES`].
-pub fn release_deep_pages() {
-    let Some(top) = TOP.get() else { return };
+fn release_deep_pages(top: usize) {
     // The C library keeps the thread's own variables above `top`, so the stack ends a little short of its size.
     let start = (top - (SIZE_BYTES - KEPT_BYTES)).next_multiple_of(MARGIN_BYTES);
     let end = (top - KEPT_BYTES).min(here() - MARGIN_BYTES) / MARGIN_BYTES * MARGIN_BYTES;

@@ -20,6 +20,7 @@ use tokio::task::{JoinError, JoinHandle};
 use tracing::Span;
 
 use crate::sim::Delays;
+use crate::stack;
 use crate::threads::{ThreadPool, Threads};
 
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
@@ -153,7 +154,7 @@ impl Tasks {
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
                 let work = move || {
                     let _permit = permit;
-                    work()
+                    stack::release_after(work)
                 };
                 let thread = match &self.0.threads {
                     Some(threads) if urgency == Urgency::Background => {
@@ -226,7 +227,8 @@ async fn while_node_runs<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) ->
             return Poll::Pending;
         }
         let _entered = shared.span.enter();
-        catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(context).map(Some))).unwrap_or_else(|panic| {
+        let poll = || stack::release_after(|| future.as_mut().poll(context).map(Some));
+        catch_unwind(AssertUnwindSafe(poll)).unwrap_or_else(|panic| {
             shared.panics.fetch_add(1, Relaxed);
             resume_unwind(panic)
         })

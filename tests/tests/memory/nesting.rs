@@ -51,3 +51,15 @@ fn many_threads_that_run_deep_queries_stay_within_the_budget() {
     assert_eq!(cluster.select(1, &query).len(), 1);
     assert_within_budget(&cluster, 1);
 }
+
+/// Planning recurses along the chain, on whichever thread for blocking work is free.
+#[test]
+fn many_threads_that_plan_long_chains_stay_within_the_budget() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").set("threads", "8").start();
+    cluster.update(1, "INSERT DATA { <a> <p> <a> }").ok();
+    let query = format!("SELECT ?s {{ ?s <p> ?o {} }}", "OPTIONAL { ?s <p> ?o } ".repeat(1_150));
+    let statuses = at_once(48, || [(); 3].map(|()| cluster.query(1, &query).status)).concat();
+    assert!(statuses.iter().all(|status| [200, 429].contains(status)), "{statuses:?}");
+    assert_eq!(cluster.select(1, &query).len(), 1);
+    assert_within_budget(&cluster, 1);
+}

@@ -4,8 +4,6 @@
 //! would have bound that variable itself. [`Coordinator::join`] passes whole rows in where that is safe,
 //! and otherwise only the keys that are.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use hexad_model::{Error, Id, Result};
@@ -89,8 +87,8 @@ impl Coordinator<'_> {
             let why = format!("evaluating it takes more than {} nested steps", self.nesting - 1);
             return Err(Error::Invalid(format!("the request is too complex: {why}")));
         }
-        if stack_bytes > stack::KEPT_BYTES && stack_bytes > self.deep_stack_bytes.load(Relaxed) {
-            self.deep_stack_bytes.store(stack_bytes, Relaxed);
+        if stack_bytes > stack::KEPT_BYTES.max(self.deep_stack_bytes) {
+            self.deep_stack_bytes = stack_bytes;
             self.deep_stack.reserve_required(stack_bytes, "its nesting")?;
         }
         Ok(())

@@ -34,15 +34,11 @@ mod statistics;
 mod summary;
 mod triple;
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{AnswerRows, Commit, Id, Layout, Member, NodeId, Result};
 use hexad_plan::{Program, Slot, Var};
-use hexad_runtime::{Env, stack};
+use hexad_runtime::Env;
 use hexad_scheduler::Job;
 use rustc_hash::FxHashSet;
 
@@ -116,27 +112,8 @@ impl Engine {
     /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
     pub async fn run(
         self: &Arc<Self>,
-        attempt: Attempt<'_>,
-        sink: &mut impl AnswerSink,
-    ) -> Result<Option<serde_json::Value>> {
-        let deep_stack_bytes = AtomicUsize::new(0);
-        let mut work = pin!(self.coordinate(attempt, sink, &deep_stack_bytes));
-        // Each poll goes all the way down again, and the next may be on another thread.
-        poll_fn(|context| {
-            let outcome = work.as_mut().poll(context);
-            if deep_stack_bytes.load(Relaxed) > 0 {
-                stack::release_deep_pages();
-            }
-            outcome
-        })
-        .await
-    }
-
-    async fn coordinate(
-        self: &Arc<Self>,
         mut attempt: Attempt<'_>,
         sink: &mut impl AnswerSink,
-        deep_stack_bytes: &AtomicUsize,
     ) -> Result<Option<serde_json::Value>> {
         let shards = attempt.layout.placement.shards().iter().map(|shard| shard.id);
         let header = Arc::new(Header {
@@ -161,7 +138,6 @@ impl Engine {
             Context::new(self.clone(), attempt.job.clone(), header, ENTRY, 0, ids_per_row)?,
             attempt,
             ending,
-            deep_stack_bytes,
         );
         coordinator.resolve_constants().await?;
         coordinator.choose_graphs(union_default_graph);
@@ -218,18 +194,13 @@ struct Coordinator<'a> {
     /// How deep evaluation has recursed.
     nesting: usize,
     /// The most stack that it has used, once that is more than a thread keeps anyway, and the memory for it.
-    deep_stack_bytes: &'a AtomicUsize,
+    deep_stack_bytes: usize,
     deep_stack: Grant,
     silent_failures: service::SilentFailures,
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(
-        context: Context,
-        attempt: Attempt<'a>,
-        ending: Ending,
-        deep_stack_bytes: &'a AtomicUsize,
-    ) -> Self {
+    fn new(context: Context, attempt: Attempt<'a>, ending: Ending) -> Self {
         // The attempts that read one overlay have one share, which has counted their request already.
         if attempt.overlay.is_none() {
             context.state.share.add_request_bytes(attempt.request_bytes);
@@ -241,7 +212,7 @@ impl<'a> Coordinator<'a> {
         Self {
             near_shard: own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize)
                 as ShardIndex,
-            deep_stack_bytes,
+            deep_stack_bytes: 0,
             deep_stack: context.grant(),
             explanation: context.grant(),
             context,

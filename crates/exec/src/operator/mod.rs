@@ -239,11 +239,10 @@ pub(crate) fn pipeline<'a>(
         Op::Graph(op) => op.apply(context, input),
         Op::Instantiate { triples, output } => reshape::instantiate(context, triples, *output, input),
     };
-    let rows = ops.iter().enumerate().fold(input, |input, (position, op)| {
+    ops.iter().enumerate().fold(input, |input, (position, op)| {
         let is_guarded = position % UNGUARDED_OPS_MAX == UNGUARDED_OPS_MAX - 1;
         apply(if is_guarded { guard_stack(context, input) } else { input }, position, op)
-    });
-    if ops.len() < UNGUARDED_OPS_MAX { rows } else { release_stack(rows) }
+    })
 }
 
 /// Each operator polls the one before it, so a long pipeline is a deep recursion. This reserves the stack that it has
@@ -262,14 +261,6 @@ fn guard_stack<'a>(context: &'a Context, mut input: Rows<'a>) -> Rows<'a> {
             return Poll::Ready(Some(Err(error)));
         }
         input.poll_next_unpin(waker)
-    }))
-}
-
-fn release_stack(mut rows: Rows<'_>) -> Rows<'_> {
-    Box::pin(futures::stream::poll_fn(move |waker| {
-        let next = rows.poll_next_unpin(waker);
-        stack::release_deep_pages();
-        next
     }))
 }
 

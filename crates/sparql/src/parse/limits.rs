@@ -4,7 +4,7 @@
 //!   larger than its text. Memory is reserved as the tree grows.
 //! - **Stack.** The parser recurses on brackets. Everything that later walks, clones or drops the tree recurses on
 //!   its depth, which also grows along a chain such as `OPTIONAL { } OPTIONAL { } …`. Chains of an associative
-//!   operator are built as balanced trees, so they may be much longer.
+//!   operator are built as balanced trees, so they may be much longer. That stack is reserved too.
 
 use hexad_model::{Error, Result};
 
@@ -20,6 +20,9 @@ const OPERATORS_MAX: usize = 4096;
 
 /// A triple or a node of the tree without its text, in a vector that may be half empty, with its allocations.
 pub(super) const NODE_BYTES: usize = 320;
+/// Walking the tree takes up to this much stack for each level. A thread keeps enough for the first levels anyway.
+const LEVEL_STACK_BYTES: usize = 4 << 10;
+const UNCOUNTED_LEVELS: usize = 128;
 const RESERVE_STEP_BYTES: usize = 64 << 10;
 
 /// Is told, as parsing goes, how many bytes the parsed request needs in all, and may refuse.
@@ -32,6 +35,8 @@ pub(super) struct Limits<'a> {
     pub operators: usize,
     /// The depth of the part of the innermost [`Parser::subtree`] that has been built so far.
     depth: usize,
+    /// The depth up to which the stack has been counted.
+    counted_depth: usize,
     open_brackets: usize,
 }
 
@@ -41,7 +46,15 @@ fn too_complex(why: String) -> Error {
 
 impl<'a> Limits<'a> {
     pub fn new(reserve: Reserve<'a>) -> Self {
-        Self { reserve, reserved_bytes: 0, spent_bytes: 0, operators: 0, depth: 0, open_brackets: 0 }
+        Self {
+            reserve,
+            reserved_bytes: 0,
+            spent_bytes: 0,
+            operators: 0,
+            depth: 0,
+            counted_depth: UNCOUNTED_LEVELS,
+            open_brackets: 0,
+        }
     }
 
     pub fn spend(&mut self, bytes: usize) -> Result<()> {
@@ -71,7 +84,9 @@ impl<'a> Limits<'a> {
                 "operators and clauses are nested or chained more than {DEPTH_MAX} deep"
             )));
         }
-        self.spend(NODE_BYTES)
+        let new_levels = self.depth.saturating_sub(self.counted_depth);
+        self.counted_depth += new_levels;
+        self.spend(NODE_BYTES + new_levels * LEVEL_STACK_BYTES)
     }
 
     /// Counts an operator that goes on top of what the current subtree holds so far.
