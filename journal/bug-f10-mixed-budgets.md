@@ -16,6 +16,10 @@ says what to do. Shards that would together overdraw the memory for memtables tw
 **What is left.** A voter whose own budget is lowered still gets, or reads from its disk, the whole entries that were made before.
 If one of them is large, it can pass its budget for that moment.
 
+Nodes of 128 MiB with 32 shards each are at their limit under a stream of the largest commits that they allow. In four runs of a
+build for development on a busy machine, with eight writers of 48,400 triples each, they peaked at 115 to 153 MiB; 3cbfda1 took 130
+in one. Making flushes take turns, which two of those runs did, did not lower that and was dropped. With two shards the peak was 102 MiB.
+
 **Cost.** One small node limits the updates of the whole cluster. `Member` and a feed's question each have a new field.
 
 **Test.** memory: `a_large_node_takes_no_write_that_a_small_one_could_not_hold`, which fails on 3cbfda1, and
