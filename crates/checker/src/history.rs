@@ -248,7 +248,7 @@ pub enum Failure {
         code: u16,
         body: String,
     },
-    /// A bulk load said that nothing changed.
+    /// A bulk load, a `LOAD` or another command said that nothing changed.
     LoadRefused(String),
     /// A reply that the interface does not allow.
     Malformed(String),
@@ -282,6 +282,8 @@ pub enum Due {
     /// Every node, struck or not, reads and writes before the fault ends.
     Detour,
     OnlyErrors,
+    /// Only one zone runs, so nothing new may be acknowledged.
+    OnlyReads,
     /// As `Service`, while another cluster's nodes stand in for the struck ones. Those must answer nothing.
     Shunned,
     /// The struck nodes would be a majority only if replaced processes counted. They must answer nothing.

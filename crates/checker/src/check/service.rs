@@ -75,6 +75,15 @@ pub fn check(history: &History, timed: bool, verdict: &mut Verdict) {
                     );
                 }
             }
+            Due::OnlyReads => {
+                // A write that was first sent earlier may have been made earlier, and is only confirmed now.
+                let is_new = |change| history.fates[change].possible_from_us >= Some(window.start_us);
+                for (write, _) in history.acknowledgements() {
+                    if is_within(window, &write.call) && is_new(&write.change) {
+                        verdict.broken(Promise::Durable, format!("one zone alone acknowledged {write:?}"));
+                    }
+                }
+            }
             Due::Without(shards) | Due::WithoutQuorum(shards) => {
                 check_without(history, window, shards, timed, verdict)
             }

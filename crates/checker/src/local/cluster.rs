@@ -48,7 +48,7 @@ impl Node {
         Endpoint { node: self.id, url: self.http.clone() }
     }
 
-    fn http_host(&self) -> &str {
+    pub fn http_host(&self) -> &str {
         self.http.trim_start_matches("http://").split(':').next().unwrap_or_default()
     }
 }
@@ -115,17 +115,15 @@ impl Cluster {
 
     /// As `start`, for nodes that may refuse to run.
     pub fn launch(&self, nodes: &[Node]) -> Result<()> {
-        let ids: Vec<String> = nodes.iter().map(|node| node.id.to_string()).collect();
-        self.manage("up", &["--only", &ids.join(",")]).map(drop)
+        self.manage("up", &["--only", &ids(nodes)]).map(drop)
     }
 
     /// As `launch`, but without root's right to open any file.
     pub fn launch_subject_to_permissions(&self, nodes: &[Node]) -> Result<()> {
-        let ids: Vec<String> = nodes.iter().map(|node| node.id.to_string()).collect();
         let dropped = "-dac_override,-dac_read_search";
         let mut command = Command::new("setpriv");
         command.args(["--bounding-set", dropped, "--inh-caps", dropped]).arg(&self.binary);
-        run(command.args(["cluster", "up", "--only", &ids.join(","), "--dir"]).arg(&self.dir)).map(drop)
+        run(command.args(["cluster", "up", "--only", &ids(nodes), "--dir"]).arg(&self.dir)).map(drop)
     }
 
     /// Plans a second process for each of these nodes, as if on a new machine: at other addresses, and on the folder that
@@ -258,8 +256,13 @@ impl Cluster {
     }
 }
 
+/// As `--only` takes them.
+pub fn ids(nodes: &[Node]) -> String {
+    nodes.iter().map(|node| node.id.to_string()).collect::<Vec<_>>().join(",")
+}
+
 /// Another loopback address, which no local node has.
-fn elsewhere(address: &str) -> Result<String> {
+pub fn elsewhere(address: &str) -> Result<String> {
     let [a, b, c, d] = address.parse::<Ipv4Addr>()?.octets();
     Ok(Ipv4Addr::new(a, b + 64, c, d).to_string())
 }

@@ -135,10 +135,21 @@ pub struct Damage {
 
 impl Damage {
     /// Inverts a few bytes, anywhere. None if the file has gone or is too short.
-    fn inflict(path: &Path, random: &mut StdRng) -> Option<Self> {
+    pub fn inflict(path: &Path, random: &mut StdRng) -> Option<Self> {
+        let last = fs::metadata(path).ok()?.len().checked_sub(DAMAGE_BYTES as u64)?;
+        Self::inflict_at(path, random.random_range(0..=last))
+    }
+
+    /// The same, where the file first holds `text`. None if it does not.
+    pub fn inflict_on_text(path: &Path, text: &str) -> Option<Self> {
+        let offset = fs::read(path).ok()?.windows(text.len()).position(|bytes| bytes == text.as_bytes())?;
+        Self::inflict_at(path, offset as u64)
+    }
+
+    /// The same, at a given place.
+    pub fn inflict_at(path: &Path, offset: u64) -> Option<Self> {
         let file = fs::File::options().read(true).write(true).open(path).ok()?;
-        let last = file.metadata().ok()?.len().checked_sub(DAMAGE_BYTES as u64)?;
-        let (offset, mut bytes) = (random.random_range(0..=last), [0; DAMAGE_BYTES]);
+        let mut bytes = [0; DAMAGE_BYTES];
         file.read_exact_at(&mut bytes, offset).ok()?;
         bytes = bytes.map(|byte| !byte);
         file.write_all_at(&bytes, offset).ok()?;

@@ -20,7 +20,7 @@ use self::cluster::{Cluster, Node, SETTINGS};
 use self::faults::Nemesis;
 use crate::history::{Promise, Recorder};
 use crate::main_job::MainJob;
-use crate::record::{self, Clients, PATIENCE, eventually};
+use crate::record::{self, Clients, PATIENCE, eventually, stand_in};
 
 const INSIDE: &str = "HEXAD_CHECKER_INSIDE";
 
@@ -31,7 +31,7 @@ pub struct Options {
     /// A new folder, for the history and the nodes' logs
     #[arg(long)]
     pub dir: PathBuf,
-    /// Sets (short, outages, disks, changes, all, operations, takeovers, large) or single faults (kill:leader, hard-case …), with commas
+    /// Sets (short, outages, disks, changes, all, operations, takeovers, disasters, requests, large) or single faults (kill:leader, hard-case …), with commas
     #[arg(long, default_value = "all")]
     pub faults: String,
     #[arg(long, default_value_t = 6)]
@@ -78,7 +78,8 @@ pub fn record(options: &Options) -> Result<()> {
     let mut cluster =
         Cluster::new(&options.clients.binary, dir.clone(), options.memory_mib, recorder.clone());
     let memory = format!("--memory={}MiB", options.memory_mib);
-    let own: Vec<_> = [memory].into_iter().chain(options.clients.token_setting()?).collect();
+    let own: Vec<_> =
+        [memory].into_iter().chain(options.clients.token_setting()?).chain(stand_in::settings()).collect();
     let flags = SETTINGS.into_iter().chain(own.iter().chain(&options.flags).map(String::as_str));
     cluster.grow(options.nodes, &flags.collect::<Vec<_>>())?;
     let clients = Clients::new(

@@ -9,6 +9,7 @@ use super::cluster::Node;
 use super::run;
 
 const HEAL: &str = "add table ip checker; delete table ip checker";
+const LONG: &str = "meta length > 2000";
 
 #[derive(Debug, Clone, Copy)]
 pub enum Cut {
@@ -18,6 +19,8 @@ pub enum Cut {
     Calls,
     /// One packet in five.
     Lossy,
+    /// Those that carry more than a few small messages.
+    LongPackets,
 }
 
 pub fn cut(from: &[Node], to: &[Node], how: Cut) -> Result<()> {
@@ -26,6 +29,7 @@ pub fn cut(from: &[Node], to: &[Node], how: Cut) -> Result<()> {
         Cut::Packets => String::new(),
         Cut::Calls => format!("tcp dport {}", node.http.rsplit(':').next().unwrap_or_default()),
         Cut::Lossy => "numgen random mod 5 == 0".into(),
+        Cut::LongPackets => LONG.into(),
     };
     let rule =
         format!("ip saddr {{ {} }} ip daddr {{ {} }} {condition} drop", addresses(from), addresses(to));
@@ -40,6 +44,7 @@ pub fn cut_machine(peer_ports: RangeInclusive<u32>, how: Cut) -> Result<()> {
         Cut::Packets => format!("{calls} drop; {replies} drop"),
         Cut::Calls => format!("{calls} drop"),
         Cut::Lossy => format!("{calls} numgen random mod 5 == 0 drop"),
+        Cut::LongPackets => format!("{calls} {LONG} drop"),
     };
     nft(&format!("table ip checker {{ chain cuts {{ type filter hook input priority 0; {rules}; }}; }}"))
 }

@@ -88,6 +88,36 @@ pub enum Kind {
     RecoverLagging,
     /// Each zone gets a second copy and gives it up again, both during storms.
     Copies,
+    /// Three of the four voters that have some writes go back to before them, and the fourth is away.
+    LastCopy,
+    /// Each half of the voters starts with empty folders in place of the other half.
+    StandIns,
+    /// The folders of a copy of the cluster that has taken a write of its own.
+    Fork,
+    /// A copy of the cluster starts beside it, at other addresses.
+    Drill,
+    /// Two zones are lost for good while the third refills its empty disks.
+    RecoverCopying,
+    /// Two zones are lost for good while the third copies a load that it missed.
+    RecoverMissedLoad,
+    /// Two zones are lost for good, and the third runs alone for a while.
+    RecoverAlone,
+    /// Two zones are lost for good, and one ordering is damaged in each replica of the third.
+    RecoverDamagedOrdering,
+    /// Every voter's log, each in another entry.
+    DamageEveryLog,
+    /// Every replica, each in another ordering than its peers.
+    DamageEveryReplica,
+    /// The file that says who a node is.
+    DamageIdentity,
+    /// Short queries that are very deep or wide.
+    HostileQueries,
+    /// An update that is valid on every state, beside a writer.
+    RaceRefusals,
+    /// A `SERVICE SILENT` whose endpoint fails after one request.
+    FailingService,
+    /// A dump that is cut off, and a backup's folder, as inputs of a load.
+    CutCopies,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -124,12 +154,18 @@ const OPERATIONS: &str = "cold-start:node,cold-start:leader,restart-in-outage:zo
 /// Voters that are replaced or left behind. It needs six voters.
 const TAKEOVERS: &str = "replace:leader,replace:zone,replace:leader-zone,lose-half:zone,lose-half:leader-zone,\
     recover-lagging:node,recover-lagging:leader";
+/// Harm to more than one zone at a time. It needs six voters.
+const DISASTERS: &str = "last-copy:zone,stand-ins,fork:node,fork:zone,drill,recover-copying:zone,\
+    recover-missed-load:zone,recover-alone,recover-damaged-ordering,damage-every-log,damage-every-replica,\
+    damage-identity:all";
+/// No machine fails.
+const REQUESTS: &str = "hostile-queries,race-refusals,failing-service,cut-copies";
 /// Some of each, for clusters so large that all of them would take too long.
 const LARGE: &str = "kill:leader-zone,pause:node,pause:zone,cut:leader,cut:leader-zone,no-calls-in:zone,mute:node,\
     kill:all,wipe:zone,corrupt:node,hard-case,lose-shard,stormy-split,stormy-move,disk-storm:zone,storm";
 
-/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all`, `operations`, `takeovers` and `large`.
-/// The seed shuffles them.
+/// `names` are faults, or the sets `short`, `outages`, `disks`, `changes`, `all`, `operations`, `takeovers`, `disasters`,
+/// `requests` and `large`. The seed shuffles them.
 pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
     let sets = names.split(',').flat_map(|name| match name {
         "short" => vec![SHORT],
@@ -138,6 +174,8 @@ pub fn plan(names: &str, random: &mut StdRng) -> Result<Vec<Fault>> {
         "changes" => vec![CHANGES],
         "operations" => vec![OPERATIONS],
         "takeovers" => vec![TAKEOVERS],
+        "disasters" => vec![DISASTERS],
+        "requests" => vec![REQUESTS],
         "large" => vec![LARGE],
         "all" => vec![OUTAGES, DISKS, CHANGES],
         _ => vec![name],

@@ -177,7 +177,7 @@ impl Contents {
         match (graph.strip_prefix(NAMESPACE), name) {
             (Some("draws"), Some("drew")) => self.tickets.push(numbered()?),
             (Some("draws"), Some("value")) => self.sum_of_counters += numbered()?.1,
-            (Some("notes" | "register"), _) => {}
+            (Some("notes" | "register" | "scratch"), _) => {}
             (Some(graph_name), _) if graph_name.starts_with("shelf-") => shelf::add_line(
                 self.shelves.entry(Shelf::from_iri(graph)?).or_default(),
                 &format!("{front} ."),

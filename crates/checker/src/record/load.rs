@@ -10,7 +10,7 @@ use super::Clients;
 use super::client::Endpoint;
 use crate::history::{Call, Change, Event, Failure, Write};
 use crate::lane::turtle;
-use crate::shelf::Deed;
+use crate::shelf::{Deed, Shelf};
 
 /// The command is killed if it has not ended after `allowed`. A `token` takes the place of the administrator's.
 pub fn load(
@@ -22,13 +22,10 @@ pub fn load(
 ) -> Result<Result<u64, Failure>> {
     let (text, flags) = match change {
         Change::Step { lane, version } => (turtle(&lane.step(version).inserts), Vec::new()),
-        Change::Shelve { shelf, version } => {
-            let mut flags = vec![format!("--graph={}", shelf.iri())];
-            flags.extend((shelf.deed(version) == Deed::Replace).then(|| "--replace".into()));
-            (shelf.filling(version), flags)
-        }
+        Change::Shelve { shelf, version } => (shelf.filling(version), flags_of(shelf, version)),
         _ => unreachable!("nothing else is loaded in bulk"),
     };
+    let _permit = clients.load_permits.read();
     let recorder = clients.recorder;
     let start_us = recorder.now_us();
     let mut child = Command::new(&clients.options.binary)
@@ -53,6 +50,13 @@ pub fn load(
     let call = Call { node: to.node, start_us, end_us: recorder.now_us() };
     recorder.add(&Event::Write(Write { call, change, reply: reply.clone() }));
     Ok(reply)
+}
+
+/// What makes `hexad load` take a shelf to this version.
+pub fn flags_of(shelf: Shelf, version: u64) -> Vec<String> {
+    let mut flags = vec![format!("--graph={}", shelf.iri())];
+    flags.extend((shelf.deed(version) == Deed::Replace).then(|| "--replace".into()));
+    flags
 }
 
 pub fn outcome(output: &Output) -> Result<u64, Failure> {

@@ -10,10 +10,12 @@ pub mod client;
 mod clocks;
 pub mod copies;
 mod cycles;
+mod documents;
 pub mod load;
 pub mod memory;
 mod rivals;
 mod shelves;
+pub mod stand_in;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +26,7 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::prelude::*;
 use sha2::{Digest as _, Sha256};
 
@@ -96,6 +98,8 @@ pub enum Also {
     Releases,
     /// Cyclic joins and closures of links that keep changing
     Cycles,
+    /// JSON-LD, --lenient and LOAD, and pipes, files, downloads and proxies that fail. For one machine only
+    Documents,
 }
 
 impl Also {
@@ -112,6 +116,7 @@ impl Also {
             Self::Rivals => vec![swap, swap, swap, |user| user.reuse_keys()],
             Self::Releases => vec![|user| user.publish_releases(), |user| user.read_releases()],
             Self::Cycles => vec![|user| user.ask_about_cycles()],
+            Self::Documents => vec![|user| user.send_documents()],
         }
     }
 }
@@ -140,6 +145,8 @@ pub struct Clients<'a> {
     pub dir: &'a Path,
     pub endpoints: Mutex<Vec<Endpoint>>,
     pub is_job_loaded: AtomicBool,
+    /// Each bulk load holds it for reading, so a fault can keep loads out by holding it for writing.
+    pub load_permits: RwLock<()>,
     /// Roaming clients mostly keep away from a node that has just failed them, or the load would collapse.
     failed_at: Mutex<BTreeMap<NodeId, Instant>>,
     busy_lanes: Mutex<Vec<Lane>>,
@@ -164,6 +171,7 @@ impl<'a> Clients<'a> {
             dir,
             endpoints: Mutex::new(endpoints),
             is_job_loaded: AtomicBool::new(options.main_job.triples.is_none()),
+            load_permits: RwLock::default(),
             failed_at: Mutex::default(),
             busy_lanes: Mutex::new(vec![Lane::BASE]),
             shelves: Mutex::default(),
@@ -229,9 +237,27 @@ impl<'a> Clients<'a> {
 
     /// Waits until writes that began after this call have been acknowledged, and says whether they were.
     pub fn wait_for_writes(&self) -> bool {
+        self.are_writes_acknowledged_within(PATIENCE)
+    }
+
+    /// As `wait_for_writes`, for when they may rightly be refused.
+    pub fn are_writes_acknowledged_within(&self, limit: Duration) -> bool {
         let in_flight_max = self.options.writers + DRAWERS + 2 * self.endpoints.lock().len();
         let enough = self.acknowledged.load(Relaxed) + in_flight_max as u64 + 10;
-        eventually(PATIENCE, || self.acknowledged.load(Relaxed) >= enough)
+        eventually(limit, || self.acknowledged.load(Relaxed) >= enough)
+    }
+
+    /// Waits until a node gives the whole graph, and says whether it did.
+    pub fn wait_for_answers(&self, from: &Endpoint) -> bool {
+        eventually(PATIENCE, || self.client().read(from, Question::Everything, true, PATIENCE).is_ok())
+    }
+
+    /// Sends bulk loads until one has committed, and says whether one did.
+    pub fn load_one_lane(&self, to: &Endpoint) -> bool {
+        eventually(PATIENCE, || {
+            let lane = Lane::new(self.serial.fetch_add(1, Relaxed), Style::Bulk);
+            load::load(self, to, Change::Step { lane, version: 1 }, None, PATIENCE).is_ok_and(|it| it.is_ok())
+        })
     }
 
     /// Asks all at once, each question of a node in turn. Says how many were answered.

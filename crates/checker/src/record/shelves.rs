@@ -23,7 +23,7 @@ impl Clients<'_> {
         shelf
     }
 
-    fn new_twins(&self) -> [Shelf; 2] {
+    pub(super) fn new_twins(&self) -> [Shelf; 2] {
         let even = self.serial.fetch_add(3, Relaxed).next_multiple_of(2);
         let twins = [even, even + 1].map(|serial| Shelf { serial, items: RELEASE_ITEMS, has_releases: true });
         self.shelves.lock().extend(twins);
@@ -31,7 +31,7 @@ impl Clients<'_> {
     }
 
     /// Says whether the node gave the graph, or said that there is none.
-    fn fetch_shelf(&self, from: &Endpoint, shelf: Shelf) -> bool {
+    pub(super) fn fetch_shelf(&self, from: &Endpoint, shelf: Shelf) -> bool {
         let outcome = self.client().read(from, Question::Shelf(shelf), shelf.is_large(), PATIENCE);
         matches!(outcome, Ok(()) | Err(Failure::Status { code: 404, .. }))
     }
@@ -118,7 +118,7 @@ impl User<'_> {
     }
 
     /// Says whether the step was acknowledged. One load in ten is killed if it takes long, which leaves it in doubt.
-    fn publish(&mut self, shelf: Shelf, version: u64, token: Option<&str>) -> bool {
+    pub(super) fn publish(&mut self, shelf: Shelf, version: u64, token: Option<&str>) -> bool {
         let change = Change::Shelve { shelf, version };
         if !shelf.deed(version).is_load() {
             return self.settle(change, true);

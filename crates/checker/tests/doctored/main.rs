@@ -322,6 +322,14 @@ fn any_success_in_the_hard_case_is_caught() {
 }
 
 #[test]
+fn a_zone_that_is_alone_may_answer_but_acknowledge_nothing_new() {
+    let read = |store: &mut Store| store.during(Due::OnlyReads, |store| store.read(Question::Tally));
+    assert_eq!(broken(read), []);
+    let write = |store: &mut Store| store.during(Due::OnlyReads, |store| store.step(LANE));
+    assert_eq!(broken(write), [Promise::Durable]);
+}
+
+#[test]
 fn a_lost_shard_must_be_named_and_the_others_served() {
     let without = |body: &str, is_served: bool| {
         broken(|store| {

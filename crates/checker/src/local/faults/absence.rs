@@ -60,7 +60,7 @@ impl Nemesis<'_> {
     /// Starts the `returning` nodes. No request may succeed while the others are `away`, and the status must name those
     /// that vote. Then they are woken or started, and writes must go on unaided.
     pub(super) fn wait_for_absent(&self, blow: &Blow, away: &[Node], returning: &[Node]) -> Result<()> {
-        let blow = Blow { struck: away.to_vec(), spared: Vec::new(), all: Vec::new(), fault: blow.fault };
+        let blow = blow.sparing_none(away);
         let names_them = |said: String| {
             let mut voters = away.iter().filter(|node| node.voter);
             voters.all(|node| said.contains(&format!("node {} (zone ", node.id)))

@@ -8,9 +8,9 @@ use rand::prelude::*;
 use rustix::process::Signal;
 
 use super::{Blow, HOLD, Nemesis, isolate};
-use crate::history::{Due, Promise};
+use crate::history::Due;
 use crate::local::cluster::Node;
-use crate::local::disk::{self, Damage, ThinDisk};
+use crate::local::disk::{self, ThinDisk};
 use crate::local::plan::Kind;
 use crate::local::{network, run};
 use crate::record::{PATIENCE, eventually};
@@ -49,13 +49,7 @@ impl Nemesis<'_> {
         self.cluster.start(&blow.struck)?;
         self.window(blow, Due::Service, || {
             sleep(HOLD);
-            let is_repaired = eventually(PATIENCE, || !damage.iter().any(Damage::remains));
-            damage.retain(Damage::remains);
-            self.recorder.observe(
-                Promise::Repairs,
-                format!("corrupt files are replaced: {damage:?}"),
-                is_repaired,
-            );
+            self.wait_for_repair(damage);
             Ok(())
         })
     }
@@ -117,7 +111,7 @@ impl Nemesis<'_> {
         self.cluster.kill(&a_and_b)?;
         let name = if blow.fault.kind == Kind::HardCase { "hard" } else { "none" };
         b.iter().try_for_each(|node| self.restore(node, name))?;
-        let blow = Blow { struck: a.clone(), spared: Vec::new(), all: Vec::new(), fault: blow.fault };
+        let blow = blow.sparing_none(&a);
         self.window(&blow, Due::OnlyErrors, || {
             network::heal()?;
             self.cluster.start(&b)?;
@@ -129,14 +123,11 @@ impl Nemesis<'_> {
     /// C is cut off first, so every later commit is acknowledged from A and B, and B holds them all.
     pub(super) fn lose_two_zones(&mut self, blow: &Blow) -> Result<()> {
         let [b, a, c] = blow.zones(&mut self.random)?;
-        isolate(&c, &[&a[..], &b].concat())?;
-        ensure!(self.clients.wait_for_writes(), "two zones commit");
-        self.cluster.kill(&blow.all)?;
-        network::heal()?;
+        self.stop_all_while_only_two_zones_commit(&blow.all, &[&a[..], &b].concat(), &c)?;
         let lost = [a, c].concat();
         if blow.fault.kind == Kind::EmptyMajority {
             lost.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
-            let blow = Blow { struck: b.clone(), spared: Vec::new(), all: Vec::new(), fault: blow.fault };
+            let blow = blow.sparing_none(&b);
             self.window(&blow, Due::OnlyErrors, || {
                 self.cluster.start(&lost).and(self.hold(&blow, 2 * HOLD))
             })?;
@@ -153,12 +144,22 @@ impl Nemesis<'_> {
 
     /// Recovers a stopped cluster from one zone's folders, and starts the other zones on empty ones.
     pub(super) fn recover_from(&self, zone: &str, all: &[Node]) -> Result<()> {
+        self.recover_folders(zone, all)?;
+        self.start_recovered(all)
+    }
+
+    /// Afterwards the other zones' folders are empty, whether or not the command succeeded.
+    pub(super) fn recover_folders(&self, zone: &str, all: &[Node]) -> Result<()> {
         let lost: Vec<_> = all.iter().filter(|node| node.zone != zone).collect();
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
         let said =
             run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(self.cluster.dir()));
         lost.iter().try_for_each(|node| disk::mount(&node.data_dir))?;
         eprint!("{}", said?);
+        Ok(())
+    }
+
+    pub(super) fn start_recovered(&self, all: &[Node]) -> Result<()> {
         self.cluster.start(all)?;
         // The cluster is in a new epoch, and would rightly refuse the old images.
         self.take_images(&self.settle()?, "first")

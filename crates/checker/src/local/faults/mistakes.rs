@@ -10,10 +10,10 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Blow, HOLD, Nemesis, isolate};
+use super::{Blow, HOLD, Nemesis};
 use crate::history::Due;
 use crate::local::cluster::Node;
-use crate::local::{disk, network, run};
+use crate::local::{disk, run};
 use crate::record::{PATIENCE, eventually};
 
 impl Nemesis<'_> {
@@ -24,7 +24,7 @@ impl Nemesis<'_> {
         init.args(["cluster", "init", "--endpoint", &blow.struck[0].http]);
         self.cluster.kill(&blow.all)?;
         blow.struck.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
-        let alone = Blow { struck: blow.all.clone(), spared: Vec::new(), all: Vec::new(), fault: blow.fault };
+        let alone = blow.sparing_none(&blow.all);
         self.window(&alone, Due::OnlyErrors, || {
             self.cluster.start(&blow.struck)?;
             self.hold(&alone, 2 * HOLD)?;
@@ -91,10 +91,7 @@ impl Nemesis<'_> {
     /// and change nothing, or else keep every write. Afterwards a lost zone returns with its old folders, and must stop.
     pub(super) fn recover_damaged(&mut self, blow: &Blow) -> Result<()> {
         let [b, a, c] = blow.zones(&mut self.random)?;
-        isolate(&c, &[&a[..], &b].concat())?;
-        ensure!(self.clients.wait_for_writes(), "two zones commit");
-        self.cluster.kill(&blow.all)?;
-        network::heal()?;
+        self.stop_all_while_only_two_zones_commit(&blow.all, &[&a[..], &b].concat(), &c)?;
         self.take_images(&blow.all, "whole")?;
         let lost = [&a[..], &c].concat();
         lost.iter().try_for_each(|node| disk::unmount(&node.data_dir))?;
@@ -133,7 +130,7 @@ impl Nemesis<'_> {
     }
 
     /// Starts nodes that must stop by themselves.
-    fn start_in_vain(&self, nodes: &[Node]) -> Result<()> {
+    pub(super) fn start_in_vain(&self, nodes: &[Node]) -> Result<()> {
         self.cluster.launch(nodes).ok();
         let runs = |now: &Node| now.pid.is_some() && nodes.iter().any(|node| node.id == now.id);
         let have_stopped = || self.cluster.nodes().is_ok_and(|all| !all.iter().any(runs));
@@ -143,7 +140,7 @@ impl Nemesis<'_> {
 }
 
 /// A hash of every file in the nodes' folders.
-fn contents(nodes: &[Node]) -> Result<BTreeMap<PathBuf, u64>> {
+pub(super) fn contents(nodes: &[Node]) -> Result<BTreeMap<PathBuf, u64>> {
     let files = nodes.iter().flat_map(|node| disk::files(&node.data_dir));
     files.map(|path| Ok((path.clone(), xxh3_64(&fs::read(path)?)))).collect()
 }

@@ -5,9 +5,13 @@
 
 mod absence;
 mod access;
+mod damage;
 mod disks;
 mod flood;
+mod lost_zones;
 mod mistakes;
+mod old_disks;
+mod requests;
 mod storm;
 mod takeovers;
 
@@ -58,6 +62,11 @@ impl Blow {
         let (second, third) = split(&rest, |node| node.zone == rest[0].zone);
         ensure!(!third.is_empty(), "there are three zones");
         Ok([first, second, third])
+    }
+
+    /// The same fault on other nodes, at a time when no node is expected to serve.
+    fn sparing_none(&self, struck: &[Node]) -> Self {
+        Self { struck: struck.to_vec(), spared: Vec::new(), all: Vec::new(), fault: self.fault }
     }
 
     fn due(&self) -> Due {
@@ -188,6 +197,20 @@ impl Nemesis<'_> {
             Kind::LoseHalf => self.lose_half(blow),
             Kind::RecoverLagging => self.recover_lagging(blow),
             Kind::Copies => self.change_copies(blow),
+            Kind::LastCopy => self.last_copy(blow),
+            Kind::StandIns => self.stand_ins(blow),
+            Kind::Fork => self.fork(blow),
+            Kind::Drill => self.drill(blow),
+            Kind::RecoverCopying | Kind::RecoverMissedLoad => self.recover_while_copying(blow),
+            Kind::RecoverAlone => self.recover_alone(blow),
+            Kind::RecoverDamagedOrdering => self.recover_damaged_ordering(blow),
+            Kind::DamageEveryLog => self.damage_every_log(blow),
+            Kind::DamageEveryReplica => self.damage_every_replica(blow),
+            Kind::DamageIdentity => self.damage_identity(blow),
+            Kind::HostileQueries => self.hostile_queries(blow),
+            Kind::RaceRefusals => self.race_refusals(blow),
+            Kind::FailingService => self.failing_service(blow),
+            Kind::CutCopies => self.cut_copies(blow),
         }
     }
 

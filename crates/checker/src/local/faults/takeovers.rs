@@ -50,7 +50,7 @@ impl Nemesis<'_> {
             sleep(HOLD);
 
             network::repartition(&new_side, &old_side)?;
-            let sides = Blow { struck: old_side, spared: Vec::new(), all: Vec::new(), fault: blow.fault };
+            let sides = blow.sparing_none(&old_side);
             self.window(&sides, if is_seen_by_all { Due::Replaced } else { Due::Nothing }, || {
                 self.cluster.signal(&old, Signal::CONT);
                 sleep(2 * HOLD);

@@ -1,0 +1,84 @@
+//! Two zones that are lost at a bad moment, and what the third may do while it is alone.
+
+use std::thread::sleep;
+
+use anyhow::{Result, ensure};
+
+use super::{Blow, HOLD, Nemesis, isolate};
+use crate::history::Due;
+use crate::local::cluster::{Node, ids};
+use crate::local::plan::Kind;
+use crate::local::{disk, network};
+
+/// So slow that even the first load's data is still being copied when the fault ends.
+const SLOW_COPIES: &str = "--set=copy_bytes_per_second=5000";
+const USUAL_COPIES: &str = "--set=copy_bytes_per_second=50000000";
+
+impl Nemesis<'_> {
+    /// Zone C comes back with empty disks, or from an outage in which it missed a load, and begins to copy. Zone B stops.
+    /// Writes may now be refused. But if they are acknowledged, C is one of their two zones: A is then lost too, and
+    /// C must be recovered with every write.
+    pub(super) fn recover_while_copying(&mut self, blow: &Blow) -> Result<()> {
+        let [c, _, b] = blow.zones(&mut self.random)?;
+        self.restart_all_with(&blow.all, SLOW_COPIES)?;
+        self.settle()?;
+        self.cluster.kill(&c)?;
+        if blow.fault.kind == Kind::RecoverCopying {
+            c.iter().try_for_each(|node| disk::wipe(&node.data_dir))?;
+        } else {
+            ensure!(self.clients.load_one_lane(&b[0].endpoint()), "two zones commit a load");
+        }
+        self.cluster.start(&c)?;
+        sleep(HOLD);
+        ensure!(self.clients.wait_for_writes(), "writes go on while a zone copies");
+
+        self.cluster.kill(&b)?;
+        let mut do_writes_go_on = false;
+        self.window(&blow.sparing_none(&b), Due::Nothing, || {
+            do_writes_go_on = self.clients.are_writes_acknowledged_within(4 * HOLD);
+            Ok(())
+        })?;
+        if do_writes_go_on {
+            self.cluster.kill(&blow.all)?;
+            self.recover_from(&c[0].zone, &blow.all)?;
+        }
+        self.restart_all_with(&blow.all, USUAL_COPIES)
+    }
+
+    /// Two zones are lost, as in `lose_two_zones`. The third is recovered, and runs alone, also after a restart.
+    /// It must answer with every write, and acknowledge no new one until the others have joined.
+    pub(super) fn recover_alone(&mut self, blow: &Blow) -> Result<()> {
+        let [b, a, c] = blow.zones(&mut self.random)?;
+        self.stop_all_while_only_two_zones_commit(&blow.all, &[&a[..], &b].concat(), &c)?;
+        self.recover_folders(&b[0].zone, &blow.all)?;
+        let alone = Blow { struck: [a, c].concat(), spared: b.clone(), all: Vec::new(), fault: blow.fault };
+        for _ in 0..2 {
+            self.window(&alone, Due::OnlyReads, || {
+                self.cluster.start(&b)?;
+                ensure!(self.clients.wait_for_answers(&b[0].endpoint()), "a recovered zone answers alone");
+                sleep(2 * HOLD);
+                self.cluster.kill(&b)
+            })?;
+        }
+        self.start_recovered(&blow.all)
+    }
+
+    /// Afterwards each of the two zones holds every acknowledged write.
+    pub(super) fn stop_all_while_only_two_zones_commit(
+        &self,
+        all: &[Node],
+        two: &[Node],
+        third: &[Node],
+    ) -> Result<()> {
+        isolate(third, two)?;
+        ensure!(self.clients.wait_for_writes(), "two zones commit");
+        self.cluster.kill(all)?;
+        network::heal()
+    }
+
+    fn restart_all_with(&self, all: &[Node], setting: &str) -> Result<()> {
+        self.cluster.kill(all)?;
+        self.cluster.manage("up", &[setting, "--only", &ids(all)])?;
+        self.cluster.watch_new_processes()
+    }
+}
