@@ -1,6 +1,7 @@
 //! What happened, as one JSON event on each line. Times are microseconds on the recorder's monotonic clock,
 //! so the nodes' clocks play no part.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write as _};
 use std::path::Path;
@@ -38,6 +39,11 @@ pub enum Event {
         promise: Promise,
         what: String,
         held: bool,
+    },
+    /// The commit that each zone's folders were recovered to, alone, after every node had stopped. 0 if they were refused.
+    Recoverable {
+        at_us: u64,
+        reached: BTreeMap<String, u64>,
     },
     /// How long `hexad cluster status` took during a fault.
     Status {

@@ -109,6 +109,7 @@ pub fn check(events: &[Event], timed: bool) -> Verdict {
     rivals::check(events, &mut verdict);
     service::check(&history, timed, &mut verdict);
     check_failures(&history, &mut verdict);
+    check_recoverable(&history, events, &mut verdict);
     check_memory(events, &mut verdict);
     check_evidence(&history, &mut verdict);
     verdict
@@ -173,6 +174,21 @@ fn check_failures(history: &History, verdict: &mut Verdict) {
         }
     }
     verdict.notes.extend(counts.iter().map(|(kind, counts)| format!("{kind}: {counts:?}")));
+}
+
+/// Whenever all nodes stop, two zones must each hold every write that has been acknowledged.
+fn check_recoverable(history: &History, events: &[Event], verdict: &mut Verdict) {
+    for event in events {
+        let Event::Recoverable { at_us, reached } = event else { continue };
+        let earlier = history.acknowledgements().filter(|(write, _)| write.call.end_us <= *at_us);
+        let acknowledged = earlier.map(|(_, commit)| commit).max().unwrap_or(0);
+        let what = format!("with commit {acknowledged} acknowledged, the zones can recover {reached:?}");
+        if reached.values().filter(|&&commit| commit >= acknowledged).count() < 2 {
+            verdict.broken(Promise::Durable, what);
+        } else {
+            verdict.notes.push(what);
+        }
+    }
 }
 
 fn check_memory(events: &[Event], verdict: &mut Verdict) {

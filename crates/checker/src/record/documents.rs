@@ -23,6 +23,10 @@ use crate::shelf::{Deed, Shelf};
 
 /// More than a pipe holds, so that whoever has written it knows that the command is reading.
 const PADDING_BYTES: usize = 1 << 20;
+/// Faults can fail a few tries in a row. A sound source that fails this many, and never works, is being refused.
+const SOUND_TRIES_MAX: u64 = 20;
+/// Keys are written in their order, and this one comes before `@value`: a reader meets it first.
+const UNMAPPED_KEY: &str = "1st-remark";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
@@ -54,7 +58,7 @@ impl Source {
         match deed {
             Deed::Replace => &[EmptyPipe, ErrorPage, Interrupted, ShrinkingFile, JsonLd, OneBadLine],
             Deed::Load => &[OddJsonLd, DamagedTurtle, JsonLd, OneBadLine],
-            Deed::Post => &[CutDownload, Proxy, Download],
+            Deed::Post => &[Download, Proxy, CutDownload],
             _ => &[],
         }
     }
@@ -83,13 +87,15 @@ impl User<'_> {
                 }
             }
         }
-        let is_enough = tallies.iter().all(|(source, tally)| tally.committed > 0 || !source.is_sound());
+        let is_always_refused = |tally: &Tally| tally.committed == 0 && tally.sent >= SOUND_TRIES_MAX;
+        let is_enough = tallies.values().any(|tally| tally.committed > 0)
+            && !tallies.iter().any(|(source, tally)| source.is_sound() && is_always_refused(tally));
         let counts: Vec<_> = tallies
             .iter()
             .map(|(source, tally)| format!("{source:?} {} of {}", tally.committed, tally.sent))
             .collect();
         let what = format!("documents committed: {}", counts.join(", "));
-        self.all.recorder.observe(Promise::Evidence, what, is_enough && !tallies.is_empty());
+        self.all.recorder.observe(Promise::Evidence, what, is_enough);
     }
 
     /// Says whether the step was acknowledged.
@@ -209,7 +215,7 @@ impl User<'_> {
             thread::scope(|scope| {
                 scope.spawn(|| io::copy(&mut &client, &mut &node));
                 // Whatever the node answers, or if it does not, the client is told the same.
-                (&node).read(&mut [0]).ok();
+                (&node).read_exact(&mut [0]).ok();
                 (&client).write_all(b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n").ok();
                 client.shutdown(Shutdown::Both)
             })
@@ -241,9 +247,9 @@ fn json_ld(triples: &str, has_unmapped_keys: bool) -> Result<String> {
         let mut value = json!({ if object.starts_with('"') { "@value" } else { "@id" }: bare(object) });
         let mut node = json!({ "@id": bare(subject) });
         if has_unmapped_keys && nodes.is_empty() {
-            node["@context"] = json!({ "remark": "urn:x:remark" });
+            node["@context"] = json!({ UNMAPPED_KEY: "urn:x:remark" });
         } else if has_unmapped_keys {
-            value["remark"] = "means nothing".into();
+            value[UNMAPPED_KEY] = "means nothing".into();
         }
         node[bare(predicate)] = value;
         nodes.push(node);

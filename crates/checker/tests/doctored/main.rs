@@ -330,6 +330,21 @@ fn a_zone_that_is_alone_may_answer_but_acknowledge_nothing_new() {
 }
 
 #[test]
+fn a_write_that_only_one_zone_could_recover_is_caught() {
+    let with_lags = |lags: [u64; 3]| {
+        broken(|store| {
+            store.step(LANE);
+            let reached =
+                ["a", "b", "c"].map(String::from).into_iter().zip(lags.map(|lag| store.commit - lag));
+            let event = Event::Recoverable { reached: reached.collect(), at_us: u64::MAX };
+            store.events.push(event);
+        })
+    };
+    assert_eq!(with_lags([0, 1, 0]), []);
+    assert_eq!(with_lags([0, 1, 1]), [Promise::Durable]);
+}
+
+#[test]
 fn a_lost_shard_must_be_named_and_the_others_served() {
     let without = |body: &str, is_served: bool| {
         broken(|store| {

@@ -1,14 +1,15 @@
 //! Two zones that are lost at a bad moment, and what the third may do while it is alone.
 
-use std::thread::sleep;
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread::{self, sleep};
 
 use anyhow::{Result, ensure};
 
-use super::{Blow, HOLD, Nemesis, isolate};
-use crate::history::Due;
+use super::{Blow, HOLD, Nemesis, isolate, split};
+use crate::history::{Due, Event};
 use crate::local::cluster::{Node, ids};
 use crate::local::plan::Kind;
-use crate::local::{disk, network};
+use crate::local::{disk, network, run};
 
 /// So slow that even the first load's data is still being copied when the fault ends.
 const SLOW_COPIES: &str = "--set=copy_bytes_per_second=5000";
@@ -61,6 +62,56 @@ impl Nemesis<'_> {
             })?;
         }
         self.start_recovered(&blow.all)
+    }
+
+    /// Every node stops in the middle of a storm, in which a shard was to split.
+    pub(super) fn stormy_power_cut(&mut self, blow: &Blow) -> Result<()> {
+        let mut command = self.split_command(blow)?;
+        thread::scope(|scope| {
+            // The command may lose its node. The split then happens or not, and either is right.
+            scope.spawn(|| run(&mut command).ok());
+            self.deal_blows(blow, &blow.all, &blow.all)?;
+            self.try_recovery_of_each_zone(&blow.all)
+        })
+    }
+
+    /// One zone is cut off while a node of another retires. Its folder is deleted, and every node stops at once.
+    pub(super) fn retire_and_power_cut(&mut self, blow: &Blow) -> Result<()> {
+        self.cluster.grow(3, &[])?;
+        let all = self.settle()?;
+        let [_, _, c] = blow.zones(&mut self.random)?;
+        let (c, rest) = split(&all, |node| node.zone == c[0].zone);
+        let (leaving, staying) = split(&all, |node| node.id == blow.struck[0].id);
+        isolate(&c, &rest)?;
+        self.cluster.excuse(&leaving);
+        self.cluster.manage("retire", &[&leaving[0].id.to_string()])?;
+        disk::wipe(&leaving[0].data_dir)?;
+        self.try_recovery_of_each_zone(&staying)
+    }
+
+    /// Stops every node, and records how far each zone gets when a copy of it is recovered alone. Then all start again.
+    fn try_recovery_of_each_zone(&self, all: &[Node]) -> Result<()> {
+        self.cluster.kill(all)?;
+        network::heal()?;
+        let (at_us, mut reached) = (self.recorder.now_us(), BTreeMap::new());
+        for zone in all.iter().map(|node| node.zone.clone()).collect::<BTreeSet<_>>() {
+            let copy = self.copy_cluster(&split(all, |node| node.zone == zone).0)?;
+            // The end of a zone's log may be of no use to it. That is no loss unless it was acknowledged.
+            let said = run(self
+                .cluster
+                .hexad()
+                .args(["recover", "--roll-back", "--zone", &zone, "--dir"])
+                .arg(&copy));
+            let said = said.unwrap_or_else(|refusal| refusal.to_string());
+            eprintln!("zone {zone}: {said}");
+            let commit = said
+                .split_once("Recovered up to commit ")
+                .and_then(|(_, rest)| rest.split('.').next()?.parse().ok());
+            reached.insert(zone, commit.unwrap_or(0));
+            std::fs::remove_dir_all(copy)?;
+        }
+        self.recorder.add(&Event::Recoverable { at_us, reached });
+        self.cluster.start(all)
     }
 
     /// Afterwards each of the two zones holds every acknowledged write.

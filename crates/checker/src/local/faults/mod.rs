@@ -16,6 +16,7 @@ mod storm;
 mod takeovers;
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -203,6 +204,8 @@ impl Nemesis<'_> {
             Kind::Drill => self.drill(blow),
             Kind::RecoverCopying | Kind::RecoverMissedLoad => self.recover_while_copying(blow),
             Kind::RecoverAlone => self.recover_alone(blow),
+            Kind::StormyPowerCut => self.stormy_power_cut(blow),
+            Kind::RetirePowerCut => self.retire_and_power_cut(blow),
             Kind::RecoverDamagedOrdering => self.recover_damaged_ordering(blow),
             Kind::DamageEveryLog => self.damage_every_log(blow),
             Kind::DamageEveryReplica => self.damage_every_replica(blow),
@@ -323,11 +326,16 @@ impl Nemesis<'_> {
         self.cluster.start(&blow.struck)
     }
 
-    fn split_shard(&mut self, blow: &Blow) -> Result<()> {
+    fn split_command(&mut self, blow: &Blow) -> Result<Command> {
         let shards = self.cluster.shards(&blow.all[0])?;
         let (name, _) = shards.choose(&mut self.random).context("there are shards")?;
         let mut command = self.cluster.hexad();
         command.args(["cluster", "split", name, "--endpoint", &blow.struck[0].http]);
+        Ok(command)
+    }
+
+    fn split_shard(&mut self, blow: &Blow) -> Result<()> {
+        let mut command = self.split_command(blow)?;
         if blow.fault.kind == Kind::Split {
             return self.window(blow, Due::Service, || run(&mut command).map(drop));
         }

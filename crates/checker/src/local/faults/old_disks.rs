@@ -144,8 +144,8 @@ impl Nemesis<'_> {
         Ok(fs::remove_dir_all(copy)?)
     }
 
-    /// Stops every node, and gives a cluster's folder with copies of theirs.
-    fn copy_cluster(&self, all: &[Node]) -> Result<PathBuf> {
+    /// Stops these nodes, and gives a cluster's folder with copies of theirs.
+    pub(super) fn copy_cluster(&self, all: &[Node]) -> Result<PathBuf> {
         let copy = self.images.join("copy");
         fs::create_dir(&copy)?;
         self.cluster.kill(all)?;

@@ -32,8 +32,9 @@ impl Nemesis<'_> {
             )
         };
         let graphs: String = (0..20_000).map(|number| format!("FROM :g{number} ")).collect();
-        let optionals = "OPTIONAL { ?s :a ?a ; :b ?b ; :c ?c ; :d ?d ; :e ?e } ".repeat(250);
-        let wide = format!("SELECT ?s {graphs} {{ ?s :version ?o {optionals} }}");
+        let level =
+            format!("?s :value ?o {} OPTIONAL {{", "OPTIONAL { ?s :value 0,1,2,3,4,5,6,7 } ".repeat(3));
+        let wide = format!("SELECT ?s FROM :draws {graphs} {{ {} {} }}", level.repeat(50), "}".repeat(50));
         for text in [nested(110, 3_700), nested(60, 3_950), nested(124, 3_000), wide] {
             let request = Request::sparql("query", format!("PREFIX : <{NAMESPACE}> {text}"));
             let reply = self.clients.client().send(&blow.struck[0].endpoint(), &request, 2 * HOLD);

@@ -38,8 +38,13 @@ impl Nemesis<'_> {
         self.cluster.start(&blow.struck)
     }
 
-    /// Each blow hits up to three of the `victims`, or a quarter of them if that is more.
     fn storm_among(&mut self, blow: &Blow, all: &[Node], victims: &[Node]) -> Result<()> {
+        self.deal_blows(blow, all, victims)?;
+        self.end_storm(all)
+    }
+
+    /// Each blow hits up to three of the `victims`, or a quarter of them if that is more. The last ones stay in force.
+    pub(super) fn deal_blows(&mut self, blow: &Blow, all: &[Node], victims: &[Node]) -> Result<()> {
         let has_disks = blow.fault.kind == Kind::DiskStorm;
         if has_disks {
             self.take_images(&blow.struck, "storm")?;
@@ -62,7 +67,7 @@ impl Nemesis<'_> {
             }
             sleep(Duration::from_millis(self.random.random_range(50..1500)));
         }
-        self.end_storm(all)
+        Ok(())
     }
 
     fn harm_disk(&mut self, among: &[Node]) -> Result<()> {
