@@ -103,6 +103,8 @@ impl Delivery<'_> {
                         if !self.is_astray && Instant::now() + LAST_TRY_MARGIN >= self.deadline {
                             return Err(Error::Unavailable(reason));
                         }
+                        // Every try carries the whole record, and a copy may take minutes.
+                        sleep((started.elapsed() / 4).min(LAST_TRY_MARGIN / 2)).await;
                     }
                     Err(NotSent(error)) => {
                         refusal = Some(Error::Unavailable(format!("the commit log's leader: {error}")));

@@ -20,12 +20,16 @@ use crate::state::{Condition, State, Zone, ZoneChange, zones_needed};
 
 /// How long a zone's replicas have to flush for a node that is short of room, before they count as lagging.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
+/// A node that has not reported for this long is silent. It reports every second.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 /// What a leader has been told, and what it waits for. A new leader starts afresh.
 #[derive(Default)]
 pub(super) struct Bases {
     /// The latest of each node.
     reports: BTreeMap<NodeId, Report>,
+    /// When each member last reported, or was first missed.
+    heard_at: BTreeMap<NodeId, Instant>,
     /// The nodes whose latest report has not been acted on.
     unread: BTreeSet<NodeId>,
     /// How far the log could be trimmed if the bases allowed it.
@@ -69,6 +73,29 @@ impl Bases {
             }
         });
         changes.collect()
+    }
+
+    /// Marks the replicas of the silent nodes whose places are being taken. Such a node has been retired or taken for
+    /// dead, so its disk may be gone for good, and its zone is copying like one whose disk came back empty.
+    fn marks_of_abandoned(&mut self, state: &State) -> Vec<ZoneChange> {
+        let placement = &state.layout.placement;
+        let mut abandoned = BTreeSet::new();
+        for shard in placement.shards() {
+            for builder in shard.replicas.iter().filter(|replica| !replica.serving) {
+                abandoned.extend(
+                    shard.serving().filter(|&it| placement.copy_of(it) == placement.copy_of(builder.node)),
+                );
+            }
+        }
+        self.heard_at.retain(|&node, _| placement.member(node).is_some());
+        placement.members().iter().for_each(|it| _ = self.heard_at.entry(it.id).or_insert_with(Instant::now));
+        abandoned.retain(|node| self.heard_at[node].elapsed() > SILENCE_MAX);
+        let marks = abandoned.into_iter().flat_map(|node| {
+            let replicas = state.zones.node(node).into_iter().flat_map(|record| &record.replicas);
+            let sound = replicas.filter(|(_, replica)| matches!(replica.condition, Condition::Sound(_)));
+            sound.map(move |(&shard, _)| ZoneChange::Marked { node, shard })
+        });
+        marks.collect()
     }
 
     /// The reports of the members of a zone.
@@ -154,6 +181,7 @@ impl Voter {
         });
         leader.bases.reports.insert(node, report);
         leader.bases.unread.insert(node);
+        leader.bases.heard_at.insert(node, Instant::now());
         Some(Standing {
             is_recorded,
             sound: sound.collect(),
@@ -175,7 +203,10 @@ impl Voter {
         }
         let marks =
             unread.into_iter().flat_map(|node| leader.bases.marks_from(leader.sequencer.state(), node));
-        let marks = marks.collect();
+        let mut marks: Vec<ZoneChange> = marks.collect();
+        if is_housekeeping {
+            marks.extend(leader.bases.marks_of_abandoned(leader.sequencer.state()));
+        }
         // In an entry of their own, so that the bases are worked out over the replicas that this clears.
         self.propose_zone_changes(marks);
         self.review_waiters();

@@ -157,6 +157,28 @@ fn a_zone_that_is_copying_counts_for_no_write_however_it_came_to_lack_the_data()
     }
 }
 
+/// Node 6 has no vote, and never comes back to say that its disk is gone.
+#[test]
+fn a_zone_that_is_replacing_a_lost_machine_counts_for_no_write() {
+    for is_retired in [true, false] {
+        for_each_seed(async |world| {
+            let mut config = with_slow_copies(TestConfig::with_three_voters(6));
+            if !is_retired {
+                config.settings.dead_after = Duration::from_secs(10);
+            }
+            let cluster = TestCluster::start_with(world, config).await;
+            write(&cluster, 0..100).await;
+            world.kill(6);
+            world.disk(6).wipe();
+            if is_retired {
+                retire(&cluster, 6).await;
+            }
+            sleep(Duration::from_secs(12)).await;
+            assert_refused_without_b(&cluster, "zone3 has no complete replica of shard 2048-4096").await;
+        });
+    }
+}
+
 /// Node 6 lags, and has no vote. Node 3 has lost the log that it kept for it, although its own replica is sound again.
 #[test]
 fn a_voter_whose_log_does_not_reach_back_to_a_lagging_neighbour_counts_for_no_write() {
