@@ -18,5 +18,7 @@ once another is built in the place of one, which happens when it is retired or a
 `a_zone_that_is_replacing_a_lost_machine_counts_for_no_write`, `a_voter_whose_log_does_not_reach_back_to_a_lagging_neighbour_counts_for_no_write`; simulation: `two_zones_could_each_recover_every_acknowledged_write_and_load`. The reproduction script showed the bug before, and holds now.
 
 **A test that was replaced.** `after_a_recovery_writes_are_in_two_zones_before_any_replica_has_been_copied` demanded a write while both new zones copied. It is now
-`after_a_recovery_writes_wait_until_a_second_zone_has_copied_every_shard`: that write is refused and leaves nothing, one is taken after the copy, and two zones each recover it. Its pace of copying is so slow that no copy ends, so the
-test raises it after the refusal.
+`after_a_recovery_writes_wait_until_a_second_zone_has_copied_every_shard`: that write is refused and leaves nothing, one is taken after the copy, and two zones each recover it. At its pace the copy would take many minutes, so the
+test raises the pace after the refusal.
+
+These tests also found that a slow `copy_bytes_per_second` could make one chunk outlast its call, so that a copy never ended. Writes now wait for copies, so a chunk holds at most one second's worth.

@@ -180,8 +180,10 @@ impl Lender {
         };
         // Once as read, and once as sent.
         let _memory = env.memory.reserve(Pool::Background, 2 * CHUNK_BYTES).await?;
+        // At a slow pace a whole chunk would outlast the borrower's patience, and the copy would start again for ever.
+        let bytes = self.shared.settings.copy_bytes_per_second.clamp(1, CHUNK_BYTES as u64) as usize;
         let read = checkpoint.clone();
-        let chunk = env.tasks.blocking(move || read.read_at(&name, offset, CHUNK_BYTES)).await?;
+        let chunk = env.tasks.blocking(move || read.read_at(&name, offset, bytes)).await?;
         self.pace.spend(chunk.len() as u64).await;
         if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
             loan.last_read = Instant::now();
