@@ -260,3 +260,53 @@ fn a_folder_in_another_nodes_place_is_refused_and_changes_nothing() {
     cluster.up();
     assert_eq!(writes(&cluster, 1), [0]);
 }
+
+#[test]
+fn a_recovery_is_refused_while_the_other_machines_run_and_names_them_when_they_are_silent() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    cluster.kill(1);
+    write(&cluster, 2, 1);
+    let (file, report) = (cluster.dir().join("cluster.toml"), cluster.dir().join("report.json"));
+    let on_machine_1 = |last: &Path| {
+        let [dir, file, last] = [cluster.data_dir(1), &file, last].map(|path| path.to_str().unwrap());
+        cluster.hexad(&["recover", "--dir", dir, "--config", file, last])
+    };
+    fs::write(&report, on_machine_1(Path::new("--report")).stdout).unwrap();
+
+    let before = contents(cluster.data_dir(1));
+    let refusal = String::from_utf8(on_machine_1(&report).stderr).unwrap();
+    assert!(refusal.contains("these still run") && refusal.contains("node 3"), "{refusal}");
+    assert!(contents(cluster.data_dir(1)) == before);
+
+    cluster.kill_all(&[2, 3]);
+    let said = String::from_utf8(on_machine_1(&report).stdout).unwrap();
+    assert!(said.contains("These do not answer: node 2") && said.contains("node 3"), "{said}");
+}
+
+#[test]
+fn undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_told_to() {
+    let cluster = Cluster::builder().nodes(3).set("review_interval", "200ms").start();
+    write(&cluster, 1, 0);
+    let zone = cluster.status().remove(0).zone;
+    cluster.kill(1);
+    write(&cluster, 2, 1);
+    cluster.down();
+    recover(&cluster, &["--zone", &zone]).unwrap();
+    cluster.up();
+    write(&cluster, 1, 2);
+    cluster.down();
+
+    let before = contents(cluster.dir());
+    assert!(recover(&cluster, &["--undo"]).unwrap_err().contains("--roll-back"));
+    assert!(contents(cluster.dir()) == before);
+    for _ in 0..2 {
+        recover(&cluster, &["--undo", "--roll-back"]).unwrap();
+    }
+    cluster.up();
+    write(&cluster, 1, 3);
+    for node in cluster.ids() {
+        assert_eq!(writes(&cluster, node), [0, 1, 3]);
+    }
+    assert!(cluster.data_dir(1).join("undone-recovery/1/log").is_dir());
+}

@@ -1,14 +1,16 @@
 //! `hexad recover`: a working cluster from the folders that are left. See [`hexad_node::recovery`].
 
+mod undo;
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hexad_model::{Epoch, Member, NodeId};
+use hexad_model::{Member, NodeId};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_runtime::{Disk, Env};
 
-use crate::cluster::Folder;
+use crate::cluster::{Folder, Prober};
 use crate::config::{Config, Entry};
 
 const MEMORY_BYTES: usize = 512 << 20;
@@ -30,7 +32,9 @@ cut short, run it again.
 
 Then `hexad cluster up --dir D`. The cluster is in a new epoch, which keeps the lost nodes out until they are
 emptied. Writes that only their folders hold are dropped. A zone that is recovered alone serves reads, and refuses
-writes until a second zone has joined and holds every shard.")]
+writes until a second zone has joined and holds every shard.
+
+If the lost zones turn up after all, stop every node and run `hexad recover --dir D --undo` on every machine.")]
 pub struct Args {
     /// The cluster's folder, or with --config, one node's
     #[arg(long)]
@@ -44,6 +48,10 @@ pub struct Args {
     /// Only print a report on this machine's folders, and change nothing
     #[arg(long, conflicts_with = "reports")]
     report: bool,
+    /// Go back to the folders from before the recovery that began this epoch. The number is needed from the second
+    /// recovery on
+    #[arg(long, value_name = "EPOCH", conflicts_with_all = ["zone", "report", "single_copy", "log_from", "reports"])]
+    undo: Option<Option<u32>>,
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
@@ -71,6 +79,10 @@ pub fn run(args: Args) -> Result<()> {
     let config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
     let _launcher = (args.config.is_none() && !args.report).then(|| folder.lock()).transpose()?;
     let (paths, lost) = sort_folders(&args, &folder, &config)?;
+    if let Some(number) = args.undo {
+        let all: Vec<PathBuf> = config.entries().iter().map(|it| folder.data_dir(it.member.id)).collect();
+        return undo::run(&args, if args.config.is_some() { &paths } else { &all }, number);
+    }
     let mut survivors = Vec::new();
     for path in paths {
         survivors.extend(
@@ -106,6 +118,9 @@ pub fn run(args: Args) -> Result<()> {
         losses(&plan)
     );
 
+    let given_up = listed.iter().filter(|member| !plan.survivors().contains(&member.id));
+    let silent = check_stopped(&config, given_up.collect(), &plan)?;
+
     let mut logs: Vec<Disk> = survivors.iter().map(|survivor| survivor.env.disk.read_only()).collect();
     for path in &args.log_from {
         ensure!(path.join("log").is_dir(), "there is no folder `log` in {}", path.display());
@@ -122,9 +137,12 @@ pub fn run(args: Args) -> Result<()> {
         let kept = plan
             .apply_with_logs(env, report, &logs)
             .with_context(|| format!("in {}; run this again", path.display()))?;
-        eprintln!("The former files are in {}, which can be deleted.", path.join(kept).display());
+        eprintln!(
+            "The former files are in {}. Without them this cannot be undone.",
+            path.join(kept).display()
+        );
     }
-    lost.iter().try_for_each(|path| set_aside(path, plan.epoch))?;
+    lost.iter().try_for_each(|path| set_aside(path, &format!("before-epoch-{}", plan.epoch.number)))?;
     if !plan.replays_log() {
         eprintln!(
             "warning: no commit log could be used, so any writes that the shards had yet to sync are lost."
@@ -133,6 +151,12 @@ pub fn run(args: Args) -> Result<()> {
     println!("Recovered up to commit {}. Node {} holds the commit log.", plan.commit, plan.voter());
     println!("It is now {}.", plan.epoch);
     println!("Writes that only the absent folders hold are dropped, even if they were acknowledged.");
+    if !silent.is_empty() {
+        println!(
+            "These do not answer: {}. If they still run, stop them: whatever they acknowledge is dropped too.",
+            name_machines(&silent)
+        );
+    }
     if plan.awaits_second_zone() {
         println!(
             "It serves reads, and refuses writes until a second zone holds every shard. To write to one zone \
@@ -140,6 +164,32 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Fails if a node that the plan gives up still runs in the cluster. Gives those that do not answer.
+fn check_stopped<'a>(config: &Config, given_up: Vec<&'a Member>, plan: &Plan) -> Result<Vec<&'a Member>> {
+    let answers =
+        crate::block_on(async { anyhow::Ok(Prober::new(config)?.ask(given_up.iter().copied()).await) })?;
+    let (mut running, mut silent) = (Vec::new(), Vec::new());
+    for (member, answer) in given_up.into_iter().zip(answers) {
+        match answer.map(|answer| answer.epoch) {
+            Some(Some(epoch)) if epoch.cluster_id == plan.epoch.cluster_id => running.push(member),
+            Some(_) => {}
+            None => silent.push(member),
+        }
+    }
+    ensure!(
+        running.is_empty(),
+        "these still run, and may hold writes that the recovery would drop: {}. If the cluster answers there, it needs \
+         no recovery. Otherwise stop them, and bring their reports too. Nothing was changed",
+        name_machines(&running)
+    );
+    Ok(silent)
+}
+
+fn name_machines(members: &[&Member]) -> String {
+    let name = |member: &&Member| format!("node {} (zone {}, {})", member.id, member.zone, member.host());
+    members.iter().map(name).collect::<Vec<_>>().join(", ")
 }
 
 /// Fails unless the survivor's folder is in the place of the node that it belongs to.
@@ -181,14 +231,14 @@ fn losses(plan: &Plan) -> String {
     later.iter().chain(&plan.doubts).map(|loss| format!("\n  {loss}")).collect()
 }
 
-/// Moves a folder that takes no part in the recovery out of its node's way.
-fn set_aside(path: &Path, epoch: Epoch) -> Result<()> {
-    let mut aside = path.with_extension(format!("before-epoch-{}", epoch.number));
+/// Moves a folder out of its node's way, by giving it this extension.
+fn set_aside(path: &Path, extension: &str) -> Result<()> {
+    let mut aside = path.with_extension(extension);
     while aside.try_exists()? {
         aside.add_extension("again");
     }
     std::fs::rename(path, &aside).with_context(|| format!("cannot set {} aside", path.display()))?;
-    eprintln!("Set aside as {}, which can be deleted.", aside.display());
+    eprintln!("Set aside as {}. It may hold writes that no other folder has.", aside.display());
     Ok(())
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct Effect {
     /// No replica needs the log up to this commit. Only a recovery lowers it.
     pub trimmable: Option<Commit>,
     pub zones: Vec<ZoneChange>,
+    /// Whether it is a client's write, or the commit of a load.
+    pub is_write: bool,
 }
 
 /// One shard's event of one commit, still encoded.

@@ -26,6 +26,7 @@ mod config;
 mod entry;
 mod feed;
 mod incarnation;
+mod last_write;
 mod loads;
 mod packed;
 mod record;
@@ -39,6 +40,7 @@ pub use client::standing::{Standing, StoreProgress};
 pub use client::{Log, LogStatus, saved_layout};
 pub use config::LogConfig;
 pub use feed::Feed;
+pub use last_write::LastWrite;
 pub use loads::{
     Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, ReservedIds, ShardCounters,
     Staged,

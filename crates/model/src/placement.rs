@@ -222,8 +222,18 @@ pub struct Layout {
     /// Whether a recovery left all members in one zone, and nobody asked for a single copy. The cluster then takes no
     /// writes. This ends when a second zone joins.
     pub awaits_second_zone: bool,
+    pub departures: Departures,
     /// `None` while the policy that the cluster was founded with is in force.
     pub access: Option<Arc<AccessPolicy>>,
+}
+
+/// The nodes that have ever left a role. They may be gone for good, so no start of the cluster waits for them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departures {
+    /// Those that were retired. A cluster's file may still list them.
+    pub members: BTreeSet<NodeId>,
+    /// Those that lost their vote.
+    pub voters: BTreeSet<NodeId>,
 }
 
 impl Layout {
@@ -236,8 +246,22 @@ impl Layout {
             loads: Vec::new(),
             tokens: Arc::default(),
             awaits_second_zone: false,
+            departures: Departures::default(),
             access: None,
         }
+    }
+
+    /// For each zone that votes, the member that is next in line for a vote there, if it has one.
+    ///
+    /// A member that has long been dead has lost its replicas or its vote, so it is passed over, like one that is being
+    /// retired.
+    pub fn heirs(&self) -> Vec<NodeId> {
+        let placement = &self.placement;
+        let mut fit: BTreeSet<NodeId> = placement.shards.iter().flat_map(Shard::serving).collect();
+        fit.retain(|node| !placement.draining.contains(node) && !self.departures.voters.contains(node));
+        let mut zones: BTreeSet<&str> = placement.voters().map(|voter| voter.zone.as_str()).collect();
+        let candidates = placement.members.iter().filter(|it| !it.voter && fit.contains(&it.id));
+        candidates.filter(|it| zones.remove(it.zone.as_str())).map(|it| it.id).collect()
     }
 
     /// A split assumes that entries stay where they are, which they do not while a hub spreads or a load is open.

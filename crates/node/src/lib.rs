@@ -31,7 +31,7 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use hexad_exec::{AnswerSink, Explain, Federation};
-pub use membership::{Bootstrap, Founding, Identity};
+pub use membership::{Bootstrap, Founding, Identity, Recovery};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement};
 pub use query::{Answer, QueryRequest};

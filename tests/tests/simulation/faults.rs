@@ -219,9 +219,7 @@ impl<'a> Faults<'a> {
             Fault::OldDiskBesideLaggard => self.old_disk_beside_laggard().await?,
             Fault::Corruption => {
                 let id = self.may_lose_data(victims, true)?[0];
-                // A node that cannot tell whose folder it has must refuse it, and that takes an operator.
-                let files: Vec<_> =
-                    world.disk(id).files().into_iter().filter(|file| file != "identity.json").collect();
+                let files = world.disk(id).files();
                 world.disk(id).corrupt(random.choose(&files)?).then_some(())?;
                 if random.chance(0.5) {
                     self.cut_power(&[id]).await;

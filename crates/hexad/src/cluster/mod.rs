@@ -19,6 +19,7 @@ pub use folder::Folder;
 use hexad_model::NodeId;
 pub use pid_file::PidFile;
 use rustix::process::{Signal, kill_process};
+pub use status::Prober;
 
 const STOP_TIME_MAX: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -271,11 +271,12 @@ fn check_epochs(folder: &Folder, here: &[&Entry<'_>], starting: &[&Member]) -> R
     for (id, own) in starting.iter().filter_map(|member| epochs.get_key_value(&member.id)) {
         if let Some((other, later)) = epochs.iter().find(|(_, epoch)| epoch.supersedes(*own)) {
             bail!(
-                "{} belongs to {own}, and node {other} has since been recovered into epoch {}. If that \
-                 recovery was cut short, run `hexad recover` again. Otherwise move the folder aside, and the node \
-                 joins again",
+                "{} belongs to {own}, and node {other} has since been recovered into epoch {number}. If that \
+                 recovery was cut short, run `hexad recover` again. Otherwise this folder may hold writes that the \
+                 recovery lacks. To drop them, move the folder aside, and the node joins again. To keep them, stop \
+                 every node and run `hexad recover --undo {number}` on every machine",
                 folder.data_dir(*id).display(),
-                later.number
+                number = later.number
             );
         }
     }

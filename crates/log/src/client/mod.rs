@@ -240,6 +240,11 @@ impl Log {
         self.0.voter.lock().as_ref()?.view.borrow().disk_problem.clone()
     }
 
+    /// The last write in this node's log. `None` unless it runs a voter that has one.
+    pub fn last_write(&self) -> Option<crate::LastWrite> {
+        crate::LastWrite::of_running(&self.0.voter().ok()?)
+    }
+
     pub fn status(&self) -> LogStatus {
         let (leader, voter) = (self.0.leader(), self.0.voter().ok());
         let is_in_touch = self.0.contact.lock().is_in_touch();

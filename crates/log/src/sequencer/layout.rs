@@ -146,6 +146,7 @@ impl Sequencer {
         let (outcome, effects) = self.state.apply_load(draft.commit, record.clone());
         draft.effect.load = Some(record.clone());
         if effects.changes_quads {
+            draft.effect.is_write = true;
             self.window.record_unknown(draft.commit);
         }
         let (hubs, open) = (self.new_hubs(&effects.hubs, draft.commit), self.state.loads.open());

@@ -144,6 +144,7 @@ impl Sequencer {
                     return Err(Error::Exhausted(reason.into()));
                 }
                 write::check(write)?;
+                draft.effect.is_write = !is_idempotent(record);
                 self.write(write, &mut draft)
             }
             Record::MoveHubEntries { read_at, quads } => self.move_hub_entries(*read_at, quads, &mut draft),

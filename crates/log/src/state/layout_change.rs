@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Commit, Copies, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token,
+    AccessPolicy, Commit, Copies, Departures, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId,
+    Token,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ pub(crate) struct LayoutChange {
     /// Names, each with its token unless that is revoked.
     tokens: Vec<(String, Option<Token>)>,
     awaits_second_zone: bool,
+    departures: Departures,
     /// Set only if it has changed.
     access: Option<Arc<AccessPolicy>>,
 }
@@ -48,6 +50,7 @@ impl LayoutChange {
             loads: from.loads.clone(),
             tokens: Vec::new(),
             awaits_second_zone: from.awaits_second_zone,
+            departures: from.departures.clone(),
             access: None,
         }
     }
@@ -64,6 +67,10 @@ impl LayoutChange {
         Self { awaits_second_zone, ..self }
     }
 
+    pub fn with_departures(self, departures: Departures) -> Self {
+        Self { departures, ..self }
+    }
+
     pub fn with_token(mut self, name: &str, token: Option<Token>) -> Self {
         self.tokens.push((name.to_owned(), token));
         self
@@ -73,7 +80,7 @@ impl LayoutChange {
         Self { access, ..self }
     }
 
-    pub fn with_placement(self, old: &Placement, new: &Placement) -> Self {
+    pub fn with_placement(mut self, old: &Placement, new: &Placement) -> Self {
         let change = PlacementChange {
             members: new.members().iter().filter(|it| old.member(it.id) != Some(it)).cloned().collect(),
             departed: old.members().iter().map(|it| it.id).filter(|&id| new.member(id).is_none()).collect(),
@@ -82,6 +89,9 @@ impl LayoutChange {
             splitting: new.splitting.clone(),
             copies: (new.copies != old.copies).then(|| new.copies.clone()),
         };
+        self.departures.members.extend(&change.departed);
+        let keeps_vote = |node: &NodeId| new.member(*node).is_some_and(|member| member.voter);
+        self.departures.voters.extend(old.voters().map(|voter| voter.id).filter(|node| !keeps_vote(node)));
         let awaits_second_zone = self.awaits_second_zone && new.is_one_zone();
         Self { placement: Some(change), awaits_second_zone, ..self }
     }
@@ -90,6 +100,7 @@ impl LayoutChange {
         assert_eq!(from.version, self.from_version, "a change applies to the layout that it was made from");
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         layout.awaits_second_zone = self.awaits_second_zone;
+        layout.departures.clone_from(&self.departures);
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }

@@ -43,6 +43,8 @@ pub(crate) struct State {
     pub heir: Option<NodeId>,
     pub trimmable: Commit,
     pub zones: Zones,
+    /// The last commit that was a write or a load's, or 0.
+    pub last_write: Commit,
 }
 
 impl State {
@@ -57,6 +59,7 @@ impl State {
             heir: None,
             trimmable: 0,
             zones: Zones::founding(placement),
+            last_write: 0,
         }
     }
 
@@ -84,6 +87,9 @@ impl State {
         }
         if !effect.zones.is_empty() {
             self.zones.apply(commit, &self.layout.placement, &effect.zones);
+        }
+        if effect.is_write {
+            self.last_write = commit;
         }
         self.trimmable = effect.trimmable.unwrap_or(self.trimmable);
 

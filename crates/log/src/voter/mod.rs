@@ -100,6 +100,8 @@ pub(crate) struct View {
     pub trimmable: Commit,
     /// If it leads: the retiring nodes whose folders nothing depends on any more.
     pub free_to_leave: Vec<NodeId>,
+    /// The last write that it has applied. `None` if it has no log yet.
+    pub last_write: Option<Commit>,
     /// Whether its log makes it the only voter.
     pub is_alone: bool,
     /// Whether it learns of commits promptly.
@@ -377,6 +379,7 @@ impl Voter {
             is_voting: self.abstention.is_over() && self.state.is_some(),
             trimmable: self.state.as_ref().map_or(0, |state| state.trimmable),
             free_to_leave: self.leader.as_ref().map(|it| it.bases.free_to_leave.clone()).unwrap_or_default(),
+            last_write: self.state.as_ref().map(|state| state.last_write),
             is_alone: self.raft_voters() == [self.shared.env.node],
             is_fresh: self.abstention.is_over()
                 && (hears_leader || self.leader.is_some())

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::{Commit, NodeId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Canvass, Seen, Survey, SurveyReply};
 use super::quorum::{
@@ -39,6 +39,9 @@ const PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_LOST: Duration = Duration::from_secs(2);
 /// A voter that believes itself alone listens this long for a leader: its disk may be from before the others.
 const ALONE_PAUSE: Duration = Duration::from_millis(250);
+
+/// For this long, a silent heir is taken to be starting like the voters, and is not reported.
+const HEIR_GRACE: Duration = Duration::from_secs(3);
 
 type Replies = BTreeMap<NodeId, SurveyReply>;
 
@@ -60,8 +63,9 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     if shared.layouts.voters().len() == 1 {
         sleep(ALONE_PAUSE).await;
     }
+    let started = Instant::now();
     while !voter.view.borrow().is_voting {
-        let finding = survey(&shared).await;
+        let finding = survey(&shared, started).await;
         let mut pause = PAUSE;
         if let Some(Finding::Lost(problem)) = &finding {
             tracing::error!("{problem}");
@@ -75,7 +79,7 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
 }
 
 /// `None` if it is not conclusive.
-async fn survey(shared: &Shared) -> Option<Finding> {
+async fn survey(shared: &Shared, started: Instant) -> Option<Finding> {
     let (layout, incarnation) = (shared.layouts.current(), shared.incarnations.own());
     let (placement, voters) = (&layout.placement, crate::state::voters(&layout));
 
@@ -139,6 +143,21 @@ async fn survey(shared: &Shared) -> Option<Finding> {
         )));
     }
 
+    // If all of these voters are old copies, their votes may have moved since. Their heirs would know.
+    let is_vouched_for = has_admitted_majority(&second, voters.len());
+    let mut heirs = if is_vouched_for || has_leader { Vec::new() } else { layout.heirs() };
+    heirs.retain(|heir| !members.contains_key(heir));
+    if !heirs.is_empty() {
+        return (started.elapsed() > HEIR_GRACE).then(|| {
+            Finding::Lost(format!(
+                "the log waits for {}, to which votes may have moved if the voters' disks are old copies. Start what \
+                 is down; or if a disk is gone for good, start an empty node in its place, or stop every node and run \
+                 `hexad recover`",
+                name_machines(placement, &heirs)
+            ))
+        });
+    }
+
     if floor.index == 0 && voters.first() == Some(&shared.env.node) {
         // Empty voters are no proof that the cluster is new: a silent member may hold its data.
         let (seen, layout) = (ask_members(shared).await, shared.layouts.current());
@@ -147,7 +166,6 @@ async fn survey(shared: &Shared) -> Option<Finding> {
         return is_new.then_some(Finding::NoLog);
     }
     let term = replies().map(|reply| reply.term).max().unwrap_or_default();
-    let is_vouched_for = has_admitted_majority(&second, voters.len());
     Some(Finding::Floor { floor, term, is_vouched_for })
 }
 

@@ -3,25 +3,25 @@
 //! The configuration only says where to look. Its seeds may be down, empty, retired or strangers, and it need not
 //! list every member. So a node that is not listed, but calls on this one, counts as a seed too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Commit, Epoch, Error, Layout, Member, NodeId, Result};
+use hexad_model::{Commit, Epoch, Error, NodeId, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Bootstrap, Founding, Identity};
+use super::{Bootstrap, Founding, Identity, Recovery};
 use crate::Node;
 
 /// If every node of a large cluster asked all the others, that would be most of its connections.
-const SAMPLE_SIZE: usize = 8;
+pub(super) const SAMPLE_SIZE: usize = 8;
 /// How long a silent seed holds up a node's start.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough to try a seed's second address after its first has timed out.
-const FULL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const FULL_TIMEOUT: Duration = Duration::from_secs(3);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_PER_SEED: Duration = Duration::from_millis(2);
 
@@ -57,7 +57,7 @@ pub(super) struct AskFounding;
 impl Message for AskFounding {
     const NAME: &'static str = "node.founding";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
-    type Reply = Option<(Epoch, Founding)>;
+    type Reply = Option<(Epoch, Founding, Option<Recovery>)>;
 }
 
 /// Asks a running node for another address than the caller's own, at which it reaches a process with the caller's number.
@@ -80,13 +80,12 @@ pub(super) struct Census {
 impl Census {
     /// Asks every seed.
     pub async fn of_all(bootstrap: &Bootstrap) -> Self {
-        Self::take(bootstrap, &bootstrap.other_seeds(), FULL_TIMEOUT, |_| false).await
+        Self::of(bootstrap, &bootstrap.other_seeds()).await
     }
 
-    /// Asks every seed, but waits only until the answers [vouch](Census::vouches_for) for `epoch`, if they do.
-    pub async fn until_vouched(bootstrap: &Bootstrap, epoch: Epoch, witnesses: &[NodeId]) -> Self {
-        let is_enough = |census: &Self| census.vouches_for(epoch, witnesses);
-        Self::take(bootstrap, &bootstrap.other_seeds(), FULL_TIMEOUT, is_enough).await
+    /// Asks these seeds.
+    pub async fn of(bootstrap: &Bootstrap, seeds: &[NodeId]) -> Self {
+        Self::take(bootstrap, seeds, FULL_TIMEOUT, |_| false).await
     }
 
     /// Asks a few seeds at random, or all of them if those few are not of one history.
@@ -184,16 +183,6 @@ impl Census {
         self.layouts(node.identity().epoch)
             .for_each(|(version, seed)| node.log().hear_of_layout(version, seed));
     }
-
-    /// Whether one of `witnesses` runs in `epoch`, and so says how far that has come, or none has ever joined.
-    pub fn vouches_for(&self, epoch: Epoch, witnesses: &[NodeId]) -> bool {
-        let answers = || witnesses.iter().map(|witness| self.answers.get(witness));
-        let runs = |answer| match answer {
-            Some(&Presence::Member { epoch: theirs, layout_version: Some(_), .. }) => theirs == epoch,
-            _ => false,
-        };
-        answers().any(runs) || answers().all(|answer| matches!(answer, Some(Presence::Empty { .. })))
-    }
 }
 
 impl Bootstrap {
@@ -212,14 +201,18 @@ impl Bootstrap {
     }
 
     /// A node that is still starting passes nothing on, since its own folder may yet be refused.
-    pub(super) fn founding_for_joiner(&self) -> Option<(Epoch, Founding)> {
+    pub(super) fn founding_for_joiner(&self) -> Option<(Epoch, Founding, Option<Recovery>)> {
         let identity = self.0.identity.get().filter(|_| self.0.log.get().is_some())?;
-        Some((identity.epoch, identity.founding.clone()))
+        Some((identity.epoch, identity.founding.clone(), identity.recovery.clone()))
     }
 
-    pub(super) async fn ask_founding(&self, member: NodeId, epoch: Epoch) -> Result<Founding> {
+    pub(super) async fn ask_founding(
+        &self,
+        member: NodeId,
+        epoch: Epoch,
+    ) -> Result<(Founding, Option<Recovery>)> {
         match timeout(FULL_TIMEOUT, self.env().net.call(member, AskFounding)).await {
-            Ok(Ok(Some((theirs, founding)))) if theirs == epoch => Ok(founding),
+            Ok(Ok(Some((theirs, founding, recovery)))) if theirs == epoch => Ok((founding, recovery)),
             _ => Err(Error::Unavailable(format!(
                 "this node's folder is empty, and it waits for node {member} to lead it to the commit log"
             ))),
@@ -261,28 +254,20 @@ impl Bootstrap {
         self.env().random.duration(pause / 2, pause)
     }
 
-    /// The seeds that must be heard before this node may start.
-    ///
-    /// A cluster that was founded in one zone, or shrank to one, needed no other for a majority. Old folders of that
-    /// zone still say so, and would go on from where they were. Once the cluster has grown, it needs another zone anyway.
-    pub(super) fn witnesses(&self, identity: &Identity, saved: Option<&Layout>) -> Vec<NodeId> {
-        let zone = &identity.zone;
-        let are_all_here = |members: &[Member]| members.iter().all(|member| member.zone == *zone);
-        let was_alone = (!identity.epoch.is_recovered() && are_all_here(&identity.founding.members))
-            || saved.is_some_and(|layout| are_all_here(layout.placement.members()));
-        // The nodes that a recovery gave up may be gone for good, and one zone then has to work by itself.
-        let is_witness =
-            |seed: &&Member| was_alone && seed.zone != *zone && !identity.given_up.contains(&seed.id);
-        self.0.config.seeds.iter().filter(is_witness).map(|seed| seed.id).collect()
+    /// Meets the other epochs of this node's cluster that the seeds are in. Fails if this node is to stop.
+    pub(super) async fn check_epochs(&self, own: Epoch, census: &Census) -> Result<()> {
+        let epochs: BTreeSet<Epoch> = census.members().map(|(_, epoch)| epoch).collect();
+        for other in epochs.into_iter().rev().filter(|it| it.supersedes(own) || own.supersedes(*it)) {
+            self.meet(other).await?;
+        }
+        Ok(())
     }
 
     /// Fails if the seeds show that this node's folder holds another history than the cluster's.
     pub(super) async fn check_belongs(&self, identity: &Identity, census: &Census) -> Result<()> {
         let own = identity.epoch;
+        self.check_epochs(own, census).await?;
         for (node, theirs) in census.members().filter(|&(_, theirs)| theirs != own) {
-            if theirs.supersedes(own) {
-                return Err(self.give_way_to(identity, theirs).await);
-            }
             let is_same_cluster = theirs.cluster_id == own.cluster_id;
             if is_same_cluster && theirs.number == own.number {
                 return Err(Error::Invalid(format!(
@@ -299,15 +284,5 @@ impl Bootstrap {
             }
         }
         Ok(())
-    }
-
-    /// Notes in the folder that a later epoch exists, and gives the error that stops the node.
-    pub(super) async fn give_way_to(&self, identity: &Identity, later: Epoch) -> Error {
-        self.env().net.stop_handling();
-        let disk = self.env().disk.clone();
-        if let Err(error) = self.env().tasks.blocking(move || Identity::mark_superseded(&disk, later)).await {
-            tracing::warn!(%error, "cannot note that the cluster has been recovered");
-        }
-        identity.superseded_error(later)
     }
 }

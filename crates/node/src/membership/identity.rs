@@ -4,19 +4,23 @@
 //! it. The file is JSON, so that an operator can read it too.
 
 use hexad_model::{
-    AccessPolicy, Commit, CopyCount, Epoch, Error, Member, NodeId, Placement, RandomId, Result,
+    AccessPolicy, Commit, CopyCount, Epoch, Error, Layout, Member, NodeId, Placement, RandomId, Result,
 };
 use hexad_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::Recovery;
 use crate::{NodeConfig, initial_placement};
 
 pub(crate) const FILE: &str = "identity.json";
-/// The same bytes, and then a checksum of them all. Only a recovery reads it, when no peer is left to rebuild the folder.
+/// The same bytes, and then a checksum of them all. It stands in for a damaged file.
+///
+/// It is written second, so it may be one step behind. That is safe: nothing acts on a new identity before both are
+/// written, and a recovery that has not got that far keeps the node from starting.
 pub(crate) const COPY_FILE: &str = "identity.copy";
-/// Holds the later epoch that this folder's node has met, so that it stays stopped when that one is out of reach.
-const SUPERSEDED_FILE: &str = "superseded.json";
+/// The version of a cluster's first layout.
+pub(crate) const FOUNDING_VERSION: Commit = 1;
 /// The version of everything in the folder. A node reads only its own.
 const FORMAT: u32 = 8;
 
@@ -37,6 +41,11 @@ impl Founding {
     /// The cluster's first placement.
     pub fn placement(&self) -> Result<Placement> {
         initial_placement(&self.members, Some(self.shards), self.copies)
+    }
+
+    /// The cluster's first layout. No node saves it, since it follows from this.
+    pub(crate) fn layout(&self) -> Result<Layout> {
+        Ok(Layout::new(FOUNDING_VERSION, self.placement()?))
     }
 }
 
@@ -61,6 +70,8 @@ pub struct Identity {
     /// wait to hear from them.
     pub given_up: Vec<NodeId>,
     pub founding: Founding,
+    /// Where this epoch began, unless it is the first.
+    pub recovery: Option<Recovery>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,15 +95,16 @@ impl Identity {
             is_original: false,
             given_up: Vec::new(),
             founding,
+            recovery: None,
         }
     }
 
     /// `None` if no node has used the folder.
     pub fn read(disk: &Disk) -> Result<Option<Self>> {
-        disk.read(FILE)?.map(|bytes| Ok(Self::parse(&bytes)?.identity)).transpose()
+        Ok(Self::read_or_copy(disk)?.map(|(identity, _)| identity))
     }
 
-    /// As [`Identity::read`], but if the file is damaged and its copy is not, this gives the copy and `true`.
+    /// As [`Identity::read`], and also says whether the file is damaged, so that its copy was read.
     pub(crate) fn read_or_copy(disk: &Disk) -> Result<Option<(Self, bool)>> {
         let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
         let (read, sealed) = (Self::parse(&bytes), disk.read(COPY_FILE)?.unwrap_or_default());
@@ -158,6 +170,7 @@ impl Identity {
             self.is_original,
             &self.given_up,
             &self.founding,
+            &self.recovery,
         );
         format!("{:032x}", xxh3_128(&serde_json::to_vec(&fields).expect("it is plain data")))
     }
@@ -175,10 +188,7 @@ impl Identity {
         } else if found.zone != config.me.zone {
             format!("zone {}, not {}", found.zone, config.me.zone)
         } else {
-            return match found.superseded_by(disk)? {
-                Some(later) => Err(found.superseded_error(later)),
-                None => Ok(Some(found)),
-            };
+            return found.check_may_start(disk).map(|()| Some(found));
         };
         Err(Error::Invalid(format!("this folder belongs to {difference}")))
     }
@@ -196,27 +206,6 @@ impl Identity {
                  folder of its own"
             ))),
         }
-    }
-
-    /// The later epoch that this folder's node has met, if any.
-    pub(crate) fn superseded_by(&self, disk: &Disk) -> Result<Option<Epoch>> {
-        let later =
-            disk.read(SUPERSEDED_FILE)?.map(|bytes| serde_json::from_slice::<Epoch>(&bytes)).transpose();
-        let later = later.map_err(|error| Error::Corrupt(format!("{SUPERSEDED_FILE}: {error}")))?;
-        Ok(later.filter(|later| later.supersedes(self.epoch)))
-    }
-
-    /// Records that a later epoch exists. The folder's own files stay as they are.
-    pub(super) fn mark_superseded(disk: &Disk, later: Epoch) -> Result<()> {
-        disk.write_atomically(SUPERSEDED_FILE, &serde_json::to_vec_pretty(&later).expect("it is plain data"))
-    }
-
-    pub(super) fn superseded_error(&self, later: Epoch) -> Error {
-        Error::Invalid(format!(
-            "this folder belongs to {}, and the cluster has since been recovered into epoch {}. Move the folder \
-             aside, and the node joins again",
-            self.epoch, later.number
-        ))
     }
 
     /// The epoch that a recovery from these folders begins, given the random number in each one's report.
@@ -237,8 +226,15 @@ impl Identity {
     }
 
     /// What the folder's identity becomes when a recovery has rewritten it.
-    pub(crate) fn recovered_into(self, epoch: Epoch) -> Self {
-        Self { epoch, known_commit: 0, has_joined: false, is_original: false, ..self }
+    pub(crate) fn recovered_into(self, epoch: Epoch, recovery: Recovery) -> Self {
+        Self {
+            epoch,
+            recovery: Some(recovery),
+            known_commit: 0,
+            has_joined: false,
+            is_original: false,
+            ..self
+        }
     }
 }
 
@@ -255,6 +251,7 @@ fn unseal(sealed: &[u8]) -> Option<&[u8]> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::membership::epochs::Superseded;
     use crate::testing::TestConfig;
 
     fn identity(node: NodeId, epoch: Epoch, known_commit: Commit) -> Identity {
@@ -285,9 +282,10 @@ mod tests {
         assert!(refusal(&NodeConfig { cluster: "b".into(), ..config.clone() }).ends_with(", not b"));
         assert!(refusal(&TestConfig::new(3).node(2)).ends_with("node 1, not 2"));
 
-        Identity::mark_superseded(&disk, epoch.next(RandomId(1))).unwrap();
+        Superseded { by: epoch.next(RandomId(1)), lacks: None }.write(&disk).unwrap();
         assert!(refusal(&config).contains("recovered into epoch 2"));
 
+        disk.remove(COPY_FILE).unwrap();
         let text = String::from_utf8(disk.read(FILE).unwrap().unwrap()).unwrap();
         disk.write_atomically(FILE, text.replace(r#""number": 1"#, r#""number": 3"#).as_bytes()).unwrap();
         assert!(refusal(&config).contains("checksum"));
@@ -308,7 +306,24 @@ mod tests {
             identity(1, Epoch::first(RandomId(7)), 5).write(&disk).unwrap();
             let text = String::from_utf8(disk.read(FILE).unwrap().unwrap()).unwrap();
             disk.write_atomically(FILE, text.replacen(sound, damaged, 1).as_bytes()).unwrap();
+            assert_eq!(Identity::read(&disk), Ok(Some(identity(1, Epoch::first(RandomId(7)), 5))));
+            disk.remove(COPY_FILE).unwrap();
             assert!(matches!(Identity::read(&disk), Err(Error::Corrupt(_))), "{damaged}");
+        }
+    }
+
+    #[test]
+    fn no_changed_bit_of_the_file_changes_what_is_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::new(folder.path()).unwrap();
+        let (config, sound) = (TestConfig::new(3).node(1), identity(1, Epoch::first(RandomId(7)), 5));
+        sound.write(&disk).unwrap();
+        let bytes = disk.read(FILE).unwrap().unwrap();
+        for place in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[place] ^= 1 << (place % 8);
+            std::fs::write(folder.path().join(FILE), damaged).unwrap();
+            assert_eq!(Identity::read_own(&disk, &config), Ok(Some(sound.clone())), "byte {place}");
         }
     }
 

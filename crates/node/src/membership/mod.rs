@@ -8,6 +8,8 @@
 //! - `identity` is the file in each folder.
 //! - `access` keeps a node's file from changing who may use the cluster by accident.
 //! - `discovery` asks the nodes that the configuration lists what they belong to.
+//! - `witnesses` holds a voter back whose folder may be from before the cluster grew.
+//! - `epochs` decides which side stops when a recovered cluster meets older nodes.
 //! - `founding` is `hexad cluster init`.
 //! - `survivors` holds a recovered folder back until the recovery has reached every machine.
 //! - `supervision` registers a running node in the commit log, and stops one that turns out not to belong.
@@ -15,24 +17,31 @@
 
 mod access;
 mod discovery;
+mod epochs;
 mod founding;
 mod identity;
+pub(crate) mod notes;
 mod supervision;
 mod survivors;
+mod witnesses;
 
 use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
-use hexad_log::Log;
+use hexad_log::{LastWrite, Log};
 use hexad_model::{Epoch, Error, Layout, Result};
 use hexad_runtime::Env;
-use tokio::sync::{Mutex, SetOnce, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
+use tokio::time::{Instant, timeout};
 
 use self::discovery::{AskFounding, AskPresence, AskTwin, Census};
+pub use self::epochs::Recovery;
+use self::epochs::Standing;
+pub(crate) use self::epochs::{CONTESTED_FILE, SUPERSEDED_FILE};
 use self::founding::{Announce, Found};
-pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE};
+pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE, FOUNDING_VERSION};
 pub use self::identity::{Founding, Identity};
+use self::witnesses::AskRoster;
 use crate::{Node, NodeConfig};
 
 /// A node's process from its first moment, when it may not yet belong to any cluster.
@@ -51,6 +60,11 @@ struct Shared {
     announced: parking_lot::Mutex<Option<Epoch>>,
     /// Set once the node runs.
     log: OnceLock<Log>,
+    /// What the folder held at the start. They stand in for the log until the node runs.
+    saved_layout: OnceLock<Option<Arc<Layout>>>,
+    saved_last_write: OnceCell<Option<LastWrite>>,
+    /// The last node from before a recovery that has called on this one.
+    earlier_caller: watch::Sender<Option<Standing>>,
     /// Why the node cannot start yet.
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
@@ -72,6 +86,9 @@ impl Bootstrap {
             claiming: Mutex::default(),
             announced: parking_lot::Mutex::default(),
             log: OnceLock::new(),
+            saved_layout: OnceLock::new(),
+            saved_last_write: OnceCell::new(),
+            earlier_caller: watch::Sender::default(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
         }))
@@ -93,22 +110,28 @@ impl Bootstrap {
         let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
         self.answer_survivors(found.as_ref().map(|identity| identity.epoch));
         if let Some(identity) = found {
+            self.repair_identity(identity.clone()).await;
             self.wait_for_survivors(identity.epoch, &survivors).await;
             self.adopt(identity);
         }
+        let saved = env.retry_io(hexad_log::saved_layout).await?;
+        self.0.saved_layout.get_or_init(|| saved.clone());
         // Not before the folder has been read: a node must never say that it is empty when it is not.
         self.answer_peers();
         let mut identity = self.join().await.clone();
         if identity.epoch.is_recovered() && !identity.has_joined {
             identity.given_up = self.other_seeds();
         }
-        let saved = env.retry_io(hexad_log::saved_layout).await?;
         config.access.check_against(identity.access_policy(saved.as_deref()))?;
-        let census = self.check_against_peers(&identity, saved.as_deref()).await?;
+        let (census, roster) = self.check_against_peers(&identity).await?;
         identity.known_commit = identity.known_commit.max(census.newest_commit(identity.epoch));
+        if roster.node != identity.node {
+            identity.known_commit = identity.known_commit.max(roster.version);
+        }
         self.check_is_not_running(identity.epoch, &census).await?;
 
         let node = Node::open(env.clone(), config.clone(), identity).await?;
+        node.log().hear_of_layout(roster.version, roster.node);
         census.tell_layouts(&node);
         self.0.log.get_or_init(|| node.log().clone());
         env.tasks.spawn(self.clone().supervise(node.clone())).detach();
@@ -127,8 +150,22 @@ impl Bootstrap {
         self.0.expulsion.wait().await.clone()
     }
 
+    /// The newest layout that this process has. `None` while the folder is empty.
+    fn layout(&self) -> Option<Arc<Layout>> {
+        let saved = || self.0.saved_layout.get()?.clone();
+        let founding = || Some(Arc::new(self.0.identity.get()?.founding.layout().ok()?));
+        self.0.log.get().map(Log::layout).or_else(saved).or_else(founding)
+    }
+
     fn answer_peers(&self) {
         let net = &self.0.env.net;
+        let this = self.clone();
+        net.handle(move |_, AskRoster| ready(Ok(this.roster())));
+        let this = self.clone();
+        net.handle(move |_, theirs: Standing| {
+            let this = this.clone();
+            async move { Ok(this.answer_standing(theirs).await) }
+        });
         let this = self.clone();
         net.handle(move |_, AskPresence| ready(Ok(this.presence())));
         let this = self.clone();
@@ -172,12 +209,12 @@ impl Bootstrap {
                     .into(),
             ));
         };
-        let founding = self.ask_founding(member, epoch).await?;
+        let (founding, recovery) = self.ask_founding(member, epoch).await?;
         let _claiming = self.0.claiming.lock().await;
         if self.0.identity.get().is_none() {
             let identity = Identity::new(&self.0.config, epoch, founding, census.newest_commit(epoch));
             let is_original = *self.0.announced.lock() == Some(epoch);
-            self.claim(Identity { is_original, ..identity }).await?;
+            self.claim(Identity { is_original, recovery, ..identity }).await?;
             tracing::info!(through = member, "joining {epoch}");
         }
         Ok(())
@@ -202,25 +239,11 @@ impl Bootstrap {
         self.0.identity.set(identity).expect("a folder is given one identity");
     }
 
-    /// Asks the listed nodes whether this folder belongs among them, before anything in it is opened.
-    async fn check_against_peers(&self, identity: &Identity, saved: Option<&Layout>) -> Result<Census> {
-        loop {
-            let witnesses = self.witnesses(identity, saved);
-            let census = match witnesses.is_empty() {
-                true => Census::of_sample(self).await,
-                false => Census::until_vouched(self, identity.epoch, &witnesses).await,
-            };
-            self.check_belongs(identity, &census).await?;
-            if census.vouches_for(identity.epoch, &witnesses) {
-                return Ok(census);
-            }
-            self.report_obstacle(format!(
-                "the cluster was once in this zone alone, and this folder may be from before other zones \
-                 joined. It waits for nodes {witnesses:?}: start them, or if they are gone for good, list them \
-                 as `retired` in the cluster's file. If their addresses have changed, restart this node with \
-                 the new file"
-            ));
-            sleep(self.discovery_pause()).await;
+    /// Writes the identity again if its file or the copy is damaged.
+    async fn repair_identity(&self, identity: Identity) {
+        let disk = self.env().disk.clone();
+        if let Err(error) = self.env().tasks.blocking(move || identity.repair(&disk)).await {
+            tracing::debug!(%error, "cannot check this folder's identity");
         }
     }
 

@@ -50,7 +50,7 @@ impl Bootstrap {
         self.env().net.handle(move |_, request: Introduce| request.answer(this.clone()));
         let Err(reason) = tokio::select! {
             biased;
-            later = self.env().net.superseded() => Err(self.give_way_to(node.identity(), later).await),
+            outcome = self.watch_epochs() => outcome,
             outcome = self.register(&node) => outcome,
             outcome = self.watch_seeds(&node) => outcome,
             never = self.seek_introduction(&node) => Ok(never),
@@ -117,10 +117,7 @@ impl Bootstrap {
     async fn scrub_identity(&self, identity: Identity) -> ! {
         loop {
             sleep(self.0.config.settings.review_interval).await;
-            let (disk, identity) = (self.env().disk.clone(), identity.clone());
-            if let Err(error) = self.env().tasks.blocking(move || identity.repair(&disk)).await {
-                tracing::debug!(%error, "cannot check this folder's identity");
-            }
+            self.repair_identity(identity.clone()).await;
         }
     }
 

@@ -21,17 +21,19 @@ use serde::{Deserialize, Serialize};
 use super::holders::Holder;
 use super::{Plan, Report};
 use crate::load;
-use crate::membership::{IDENTITY_COPY_FILE, IDENTITY_FILE};
+use crate::membership::{CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, notes};
 use crate::replicas::apply_tick;
 use crate::replicas::folders::{self, Folder};
 
-const KEPT_FOLDER: &str = "before-recovery";
-const WORK_FOLDER: &str = "recovery.part";
-const PROGRESS_FILE: &str = "recovery.json";
+pub(super) const KEPT_FOLDER: &str = "before-recovery";
+pub(super) const WORK_FOLDER: &str = "recovery.part";
+pub(super) const PROGRESS_FILE: &str = "recovery.json";
 /// The folders that a recovery replaces.
-const REPLACED: [&str; 2] = [log::FOLDER, folders::FOLDER];
+pub(super) const REPLACED: [&str; 2] = [log::FOLDER, folders::FOLDER];
+/// The files that keep a node stopped. They are about the epoch that the folder leaves.
+pub(super) const STOP_NOTES: [&str; 2] = [SUPERSEDED_FILE, CONTESTED_FILE];
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Progress {
     /// The folder that holds the files from before the recovery.
     original: String,
@@ -44,13 +46,17 @@ struct Progress {
 
 impl Progress {
     fn read(disk: &Disk) -> Result<Option<Self>> {
-        let Some(bytes) = disk.read(PROGRESS_FILE)? else { return Ok(None) };
-        serde_json::from_slice(&bytes).map_err(|error| Error::Corrupt(format!("{PROGRESS_FILE}: {error}")))
+        notes::read(disk, PROGRESS_FILE)
     }
 
     fn write(&self, disk: &Disk) -> Result<()> {
-        disk.write_atomically(PROGRESS_FILE, &serde_json::to_vec(self).expect("plain data serialises"))
+        notes::write(disk, PROGRESS_FILE, self)
     }
+}
+
+/// Keeps the node from starting, until the folder has been rebuilt from the files in `original`.
+pub(super) fn note_unfinished(disk: &Disk, original: &str) -> Result<()> {
+    Progress { original: original.into(), ..Progress::default() }.write(disk)
 }
 
 /// Where the folder's files from before a recovery are, unless its node has started since.
@@ -71,7 +77,8 @@ pub(crate) fn check_finished(disk: &Disk) -> Result<Vec<NodeId>> {
     let Some(progress) = Progress::read(disk)? else { return Ok(Vec::new()) };
     if !progress.is_finished {
         return Err(Error::Invalid(
-            "a recovery of this folder was cut short; run `hexad recover` again".into(),
+            "a recovery of this folder was cut short, or its undoing; run `hexad recover` again, as before"
+                .into(),
         ));
     }
     Ok(progress.survivors)
@@ -129,12 +136,12 @@ impl Plan {
         disk.create_dir(WORK_FOLDER)?;
         let original = original_files(disk)?;
         self.build(env, current, original.as_deref().unwrap_or("."), other_folders)?;
-        let original = original.map_or_else(|| keep_original(disk), Ok)?;
+        let original = original.map_or_else(|| keep_contents(disk, KEPT_FOLDER), Ok)?;
 
         let progress = Progress {
             original,
             is_finished: false,
-            survivors: self.reports.keys().copied().collect(),
+            survivors: self.recovery.survivors.clone(),
             kept_loads: self.kept_loads[&current.identity.node].clone(),
         };
         progress.write(disk)?;
@@ -143,8 +150,9 @@ impl Plan {
             disk.rename(format!("{WORK_FOLDER}/{name}"), name)?;
         }
         disk.remove_dir(WORK_FOLDER)?;
+        STOP_NOTES.into_iter().try_for_each(|name| disk.remove(name))?;
         disk.sync_dir("")?;
-        current.identity.clone().recovered_into(self.epoch).write(disk)?;
+        current.identity.clone().recovered_into(self.epoch, self.recovery.clone()).write(disk)?;
         let progress = Progress { is_finished: true, ..progress };
         progress.write(disk)?;
         Ok(progress.original)
@@ -235,20 +243,22 @@ fn repair(env: &Env, source: &str, folder: Folder) -> Result<()> {
     store.repair(&format!("{WORK_FOLDER}/{}", folder.path()), &[])
 }
 
-/// Makes a whole copy of the node's folder within it, and returns its path.
-fn keep_original(disk: &Disk) -> Result<String> {
+/// Makes a whole copy of the node's folder in a numbered folder within `parent`, and returns its path.
+pub(super) fn keep_contents(disk: &Disk, parent: &str) -> Result<String> {
     let unfinished = format!("{WORK_FOLDER}/original");
     disk.create_dir(&unfinished)?;
-    for name in REPLACED.into_iter().chain([load::FOLDER, IDENTITY_FILE, IDENTITY_COPY_FILE]) {
+    for name in
+        REPLACED.into_iter().chain(STOP_NOTES).chain([load::FOLDER, IDENTITY_FILE, IDENTITY_COPY_FILE])
+    {
         if disk.exists(name)? {
             disk.hard_link_all(name, format!("{unfinished}/{name}"))?;
         }
     }
     disk.sync_dir(&unfinished)?;
-    disk.create_dir(KEPT_FOLDER)?;
-    let numbers = disk.list(KEPT_FOLDER)?.into_iter().filter_map(|name| name.parse::<u32>().ok());
-    let original = format!("{KEPT_FOLDER}/{}", numbers.max().unwrap_or(0) + 1);
+    disk.create_dir(parent)?;
+    let numbers = disk.list(parent)?.into_iter().filter_map(|name| name.parse::<u32>().ok());
+    let original = format!("{parent}/{}", numbers.max().unwrap_or(0) + 1);
     disk.rename(unfinished, &original)?;
-    disk.sync_dir(KEPT_FOLDER)?;
+    disk.sync_dir(parent)?;
     Ok(original)
 }

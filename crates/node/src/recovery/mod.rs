@@ -8,12 +8,14 @@
 //!
 //! The result is a cluster of the survivors, with one voter, in a new epoch. That keeps out old nodes,
 //! whose later commits have numbers that are now used again. Empty nodes join it as they would any other.
+//! A recovery can be [undone](undo).
 
 mod apply;
 mod history;
 mod holders;
 mod plan;
 mod report;
+pub mod undo;
 
 pub(crate) use self::apply::{check_finished, make_final};
 pub use self::plan::Plan;

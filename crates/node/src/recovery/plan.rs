@@ -18,10 +18,7 @@ use hexad_model::{
 use super::history::{Usable, committed_histories, usable_part};
 use super::holders::{Holder, Target};
 use super::report::{Report, StoreReport};
-use crate::Identity;
-
-/// A cluster's first layout has this version. No node saves it, since it follows from the identity.
-pub(super) const FOUNDING_VERSION: Commit = 1;
+use crate::{Identity, Recovery};
 
 /// What a recovery does to each surviving folder.
 #[derive(Debug, Clone)]
@@ -34,6 +31,8 @@ pub struct Plan {
     pub doubts: Vec<String>,
     /// The epoch that the recovery begins.
     pub epoch: Epoch,
+    /// What every folder notes of the recovery.
+    pub(super) recovery: Recovery,
     pub(super) reports: BTreeMap<NodeId, Report>,
     /// The replicas that are kept.
     pub(super) holders: Vec<Holder>,
@@ -76,7 +75,7 @@ impl Plan {
         // A folder stays stopped while its epoch is lower than one that it has met.
         epoch.number =
             reports.iter().filter_map(|it| Some(it.superseded_by?.number)).fold(epoch.number, u32::max);
-        let founding = Layout::new(FOUNDING_VERSION, reports[0].identity.founding.placement()?);
+        let founding = reports[0].identity.founding.layout()?;
         let (reports, mut doubts) = (by_node(reports)?, Vec::new());
         let histories = committed_histories(reports.values())?;
         let logs = reports.iter().filter_map(|(&node, report)| {
@@ -133,7 +132,10 @@ impl Plan {
             report.staged.iter().map(|file| file.0).filter(|&load| load <= commit).collect()
         };
         let kept_loads = reports.iter().map(|(&node, report)| (node, loads_of(report))).collect();
-        Ok(Self { commit, newest_seen, doubts, epoch, reports, holders, kept_loads, restart })
+        let from = reports.values().next().expect("there is a report").identity.epoch;
+        let recovery =
+            Recovery { from, commit, term: cut.term, survivors: reports.keys().copied().collect() };
+        Ok(Self { commit, newest_seen, doubts, epoch, recovery, reports, holders, kept_loads, restart })
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.
@@ -159,6 +161,11 @@ impl Plan {
         // Each machine is told by itself. Those that were told differently must not take this for one recovery.
         self.epoch.recovery_id.0 ^= u128::from(awaits_second_zone != layout.awaits_second_zone);
         layout.awaits_second_zone = awaits_second_zone;
+    }
+
+    /// The nodes whose folders take part.
+    pub fn survivors(&self) -> &[NodeId] {
+        &self.recovery.survivors
     }
 
     /// The node whose folder holds the log from now on.

@@ -8,8 +8,8 @@ use hexad_store::{Cache, DamagedStore, Lineage, ShardStore, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
-use super::plan::FOUNDING_VERSION;
 use crate::Identity;
+use crate::membership::FOUNDING_VERSION;
 use crate::replicas::folders::{self, Folder};
 
 /// What one folder holds.
@@ -76,7 +76,6 @@ impl StoreReport {
 /// before it. That is why a recovery that was cut short comes to the same plan again.
 pub fn inspect(env: &Env) -> Result<Option<Report>> {
     let original = original_files(&env.disk)?.unwrap_or_default();
-    let root = &env.disk.read_only();
     let env = &Env { disk: env.disk.within(original).read_only(), ..env.clone() };
     let Some((identity, is_from_copy)) = Identity::read_or_copy(&env.disk)? else {
         if env.disk.exists(folders::FOLDER)? || env.disk.exists(log::VOTER_FOLDER)? {
@@ -99,7 +98,7 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
             store => stores.push(store?),
         }
     }
-    let later = identity.superseded_by(root)?;
+    let later = identity.superseded_by(&env.disk)?;
     damage.extend(later.map(|later| format!("the cluster has gone on without it, as {later}")));
     let (log, staged) = (log::inspect(&env.disk)?, crate::load::intact_files(&env.disk)?);
     Ok(Some(Report {

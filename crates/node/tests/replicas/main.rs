@@ -15,6 +15,7 @@ mod lagging_zone;
 mod leftovers;
 mod membership;
 mod moves;
+mod old_voters;
 mod parents;
 mod recovery;
 mod repair;

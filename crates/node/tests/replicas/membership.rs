@@ -13,11 +13,11 @@ use crate::for_each_seed;
 
 const LONG: Duration = Duration::from_secs(30);
 
-async fn write(cluster: &TestCluster, node: NodeId, name: &str) -> hexad_model::Result<u64> {
+pub async fn write(cluster: &TestCluster, node: NodeId, name: &str) -> hexad_model::Result<u64> {
     cluster.insert(node, &[[format!("<x:/{name}"), "<x:/p".into(), "<x:/o".into()]]).await
 }
 
-fn recover(world: &World, node: NodeId, is_single_copy: bool) {
+pub fn recover(world: &World, node: NodeId, is_single_copy: bool) {
     let env = world.start(node);
     let report = recovery::inspect(&env).unwrap().unwrap();
     let mut plan = recovery::Plan::new(std::slice::from_ref(&report)).unwrap();
@@ -219,9 +219,14 @@ fn a_folder_from_when_the_cluster_had_shrunk_to_one_zone_waits_for_the_zones_tha
         let first = cluster.boot(1);
         let mut starting = std::pin::pin!(cluster.start_node(&first));
         assert!(timeout(LONG, &mut starting).await.is_err(), "alone, it would answer from the old folder");
+        assert!(first.obstacle().await.contains("waits for nodes [4, 5, 6]"));
         for id in 5..=6 {
-            cluster.restart(id).await.unwrap();
+            cluster.launch(id).await.unwrap();
         }
+        // Node 4 has never run, but the folder cannot know that.
+        assert!(timeout(LONG, &mut starting).await.is_err());
+        assert!(first.obstacle().await.contains("waits for nodes [4]"));
+        cluster.launch(4).await.unwrap();
         let first = starting.await.unwrap();
         cluster.wait_ready().await;
         assert_eq!(count_rows(&first, "?s <p> ?o").await, 2);
@@ -712,6 +717,21 @@ fn a_running_node_repairs_its_identity_and_the_copy() {
         }
         world.crash(1);
         cluster.restart(1).await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_starts_from_the_copy_of_a_damaged_identity_and_writes_both_again() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 1, "kept").await.unwrap();
+        for file in ["identity.json", "identity.copy", "identity.json"] {
+            world.crash(1);
+            assert!(world.disk(1).corrupt(file));
+            cluster.restart(1).await.unwrap();
+        }
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s <p> ?o").await, 1);
     });
 }
 

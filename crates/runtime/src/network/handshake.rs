@@ -65,8 +65,7 @@ pub(super) async fn greet(
     if let (Some(theirs), Some(&ours)) = (refusal.epoch, network.epoch.get())
         && theirs.supersedes(ours)
     {
-        network.handlers.clear();
-        let _ = network.superseded_by.set(theirs);
+        network.later_epoch.send_replace(Some(theirs));
     }
     if is_hearsay {
         tokio::time::sleep(HEARSAY_PAUSE).await;

@@ -38,7 +38,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 
 use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
@@ -150,7 +150,7 @@ struct Shared {
     /// Unset until the node knows which cluster it belongs to.
     epoch: OnceLock<Epoch>,
     /// A later epoch of this cluster, in which a peer that was dialled turned out to be.
-    superseded_by: SetOnce<Epoch>,
+    later_epoch: watch::Sender<Option<Epoch>>,
     /// Set while [`Network::has_duplicate_at`] runs.
     seeks_duplicate: AtomicBool,
     tasks: Tasks,
@@ -189,7 +189,7 @@ impl Network {
             node,
             cluster: cluster.to_owned(),
             epoch: OnceLock::new(),
-            superseded_by: SetOnce::new(),
+            later_epoch: Default::default(),
             seeks_duplicate: AtomicBool::new(false),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
@@ -335,10 +335,9 @@ impl Network {
         assert_eq!(*self.0.epoch.get_or_init(|| epoch), epoch, "a process stays in one epoch");
     }
 
-    /// Waits until a peer that this node dials is in a later epoch of the same cluster, and gives that epoch. By
-    /// then this node has stopped handling messages.
-    pub async fn superseded(&self) -> Epoch {
-        *self.0.superseded_by.wait().await
+    /// Changes whenever a peer that this node dials turns out to be in a later epoch of the same cluster.
+    pub fn watch_later_epoch(&self) -> watch::Receiver<Option<Epoch>> {
+        self.0.later_epoch.subscribe()
     }
 
     /// Whether another process answers at `address` as this very node, of this very epoch.

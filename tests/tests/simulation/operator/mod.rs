@@ -287,13 +287,27 @@ impl Operator<'_> {
             && cluster.listed().iter().all(has_place)
     }
 
-    /// A node that has stopped on a folder from before a recovery gets an empty one, as its message says.
+    /// The operator keeps a recovery, and does as the messages say. A node that has stopped on a folder from before it
+    /// gets an empty one. If a recovered node has stopped instead, all such folders go, and then the note in its own.
     fn restart_if_stopped(&self, id: NodeId) {
         let world = &self.cluster.world;
-        if !world.is_running(id) && world.disk(id).files().iter().any(|file| file == "superseded.json") {
+        let has_stopped_for =
+            |note| !world.is_running(id) && world.disk(id).files().iter().any(|file| file == note);
+        let move_aside = |id| {
             self.cluster.count("superseded folders moved aside", 1);
             world.kill(id);
             world.disk(id).wipe();
+        };
+        if has_stopped_for("superseded.json") {
+            move_aside(id);
+        } else if has_stopped_for("contested.json") {
+            self.cluster.count("recoveries contested", 1);
+            let is_old =
+                |&id: &NodeId| self.identity(id).is_some_and(|it| Some(it.epoch) != self.epoch.get());
+            self.cluster.ids().into_iter().filter(is_old).for_each(move_aside);
+            let disk = world.start(id).disk;
+            disk.remove("contested.json").and_then(|()| disk.sync_dir("")).expect("the disk works");
+            world.kill(id);
         }
         self.cluster.start(id);
     }

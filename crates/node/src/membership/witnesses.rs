@@ -1,0 +1,128 @@
+//! Holding a voter's start back until the machines that may know of a later layout have answered.
+//!
+//! A folder does not know that it is an old copy. If the cluster has grown since, the old voters are a majority of all
+//! the voters that they know, and would go on without the rest. But the cluster's file lists the machines that were
+//! added. So a voter waits for each *witness*: a machine that its file lists, and that the layout knows nothing of.
+//!
+//! Any answer counts, also from a node that is empty or is waiting itself, so no two nodes wait for each other. The
+//! answer brings the version of that node's layout, and the commit log does not go on from less.
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hexad_model::{Commit, Epoch, Layout, NodeId, Result};
+use hexad_runtime::{Message, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::discovery::{Census, FULL_TIMEOUT, SAMPLE_SIZE};
+use super::{Bootstrap, Identity};
+
+/// In a large cluster, every node asking all of them would be too many connections.
+const GIVEN_UP_ASKED_MAX: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskRoster;
+
+impl Message for AskRoster {
+    const NAME: &'static str = "node.roster";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Discovery;
+    /// `None` from an empty folder.
+    type Reply = Option<Roster>;
+}
+
+/// Which nodes the layout of one node knows.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Roster {
+    /// The node whose layout it is.
+    pub node: NodeId,
+    epoch: Epoch,
+    pub version: Commit,
+    voters: Vec<NodeId>,
+    /// The members, and those that have been retired.
+    known: BTreeSet<NodeId>,
+    /// Whether that node is in touch with a leader. The cluster then runs, and says for itself how far it has come.
+    is_in_touch: bool,
+}
+
+impl Bootstrap {
+    pub(super) fn roster(&self) -> Option<Roster> {
+        let (identity, layout) = (self.0.identity.get()?, self.layout()?);
+        let Layout { version, placement, departures, .. } = &*layout;
+        Some(Roster {
+            node: identity.node,
+            epoch: identity.epoch,
+            version: *version,
+            voters: placement.voters().map(|voter| voter.id).collect(),
+            known: placement
+                .members()
+                .iter()
+                .map(|it| it.id)
+                .chain(departures.members.iter().copied())
+                .collect(),
+            is_in_touch: self.0.log.get().is_some_and(|log| log.status().is_in_touch),
+        })
+    }
+
+    /// Asks the listed nodes whether this folder belongs among them, before anything in it is opened. Gives their
+    /// answers, and the newest layout that any has.
+    pub(super) async fn check_against_peers(&self, identity: &Identity) -> Result<(Census, Roster)> {
+        let mut newest = self.roster().expect("the folder has an identity");
+        // The zones that a recovery gave up may still run. A sample could miss them, and this node would then serve.
+        let mut given_up = identity.given_up.clone();
+        given_up.retain(|&node| self.layout().is_some_and(|it| it.placement.member(node).is_none()));
+        given_up.truncate(GIVEN_UP_ASKED_MAX);
+        self.check_epochs(identity.epoch, &Census::of(self, &given_up).await).await?;
+
+        let mut heard = BTreeSet::from([identity.node]);
+        loop {
+            let census = Census::of_sample(self).await;
+            self.check_belongs(identity, &census).await?;
+            self.ask_witnesses(identity, &mut newest, &mut heard).await;
+            let awaited = self.witnesses(identity, &newest, &heard);
+            if awaited.is_empty() {
+                return Ok((census, newest));
+            }
+            self.report_obstacle(format!(
+                "the cluster's file lists machines that this folder knows nothing of, so it may be from before they \
+                 joined. It waits for nodes {awaited:?}: start them, or if they are gone for good, list them as \
+                 `retired` in the cluster's file. If their addresses have changed, restart this node with the new file"
+            ));
+            sleep(self.discovery_pause()).await;
+        }
+    }
+
+    /// Those that have not been `heard`. A node without a vote has none, since it serves nothing without the voters.
+    fn witnesses(&self, identity: &Identity, roster: &Roster, heard: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        if roster.is_in_touch || !roster.voters.contains(&identity.node) {
+            return Vec::new();
+        }
+        // The nodes that a recovery gave up may be gone for good, and one zone then has to work by itself.
+        let is_excused =
+            |id| roster.known.contains(&id) || heard.contains(&id) || identity.given_up.contains(&id);
+        self.0.config.seeds.iter().map(|seed| seed.id).filter(|&id| !is_excused(id)).collect()
+    }
+
+    /// Asks the witnesses once, and the nodes that might make them unnecessary: the voters, and a few others.
+    async fn ask_witnesses(&self, identity: &Identity, newest: &mut Roster, heard: &mut BTreeSet<NodeId>) {
+        let mut others = self.other_seeds();
+        self.env().random.shuffle(&mut others);
+        let mut asked = BTreeSet::from_iter(self.witnesses(identity, newest, heard));
+        asked.extend(newest.voters.iter().chain(others.iter().take(SAMPLE_SIZE)));
+        asked.remove(&identity.node);
+        let ask = async |node| (node, timeout(FULL_TIMEOUT, self.env().net.call(node, AskRoster)).await);
+        let mut calls: FuturesUnordered<_> = asked.into_iter().map(ask).collect();
+        while !self.witnesses(identity, newest, heard).is_empty()
+            && let Some((node, answer)) = calls.next().await
+        {
+            let Ok(Ok(roster)) = answer else { continue };
+            heard.insert(node);
+            let is_better =
+                |it: &Roster| it.epoch == identity.epoch && (it.is_in_touch || it.version > newest.version);
+            if let Some(roster) = roster.filter(is_better) {
+                *newest = roster;
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Taking a recovery back, one folder at a time.
+//!
+//! A survivor gets its files from `before-recovery` again, and keeps those of the recovered epoch in `undone-recovery`.
+//! As in a recovery, `recovery.json` keeps its node from starting meanwhile, so this too can be cut short and repeated.
+
+use hexad_log::LastWrite;
+use hexad_model::{Commit, Error, Result};
+use hexad_runtime::Disk;
+
+use super::apply::{
+    KEPT_FOLDER, PROGRESS_FILE, REPLACED, STOP_NOTES, WORK_FOLDER, keep_contents, note_unfinished,
+    original_files,
+};
+use crate::{Identity, load};
+
+const UNDONE_FOLDER: &str = "undone-recovery";
+
+/// What undoing a recovery means for one folder.
+pub enum Undo {
+    /// The folder is empty, or is from before the recovery. It only loses the note that keeps its node stopped.
+    Release,
+    /// The folder was recovered, and has its former files in this folder within it.
+    Restore(String),
+    /// The folder was empty until its node joined the recovered cluster, so all that it holds must go.
+    Discard,
+}
+
+/// The number of the latest epoch that the folder is in, was being recovered into, or has met. This blocks.
+pub fn latest_epoch(disk: &Disk) -> Result<u32> {
+    let Some(identity) = Identity::read(disk)? else { return Ok(0) };
+    let former = original_files(disk)?.map(|original| Identity::read(&disk.within(original))).transpose()?;
+    let begun = former.flatten().map_or(0, |former| former.epoch.number + 1);
+    let met = identity.superseded_by(disk)?.map_or(0, |later| later.number);
+    Ok(identity.epoch.number.max(begun).max(met))
+}
+
+/// The last write that the folder's log has taken since the recovery into epoch `number`, if any. This blocks.
+pub fn write_since(disk: &Disk, number: u32) -> Result<Option<Commit>> {
+    let identity = Identity::read(disk)?.filter(|identity| identity.epoch.number == number);
+    let Some(recovery) = identity.and_then(|identity| identity.recovery) else { return Ok(None) };
+    // With `recovery.json`, its node has not started since, or the operator has already agreed.
+    if original_files(disk)?.is_some() {
+        return Ok(None);
+    }
+    Ok(LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit))
+}
+
+impl Undo {
+    /// What it takes to undo the recovery into epoch `number`. It changes nothing. This blocks.
+    pub fn plan(disk: &Disk, number: u32) -> Result<Self> {
+        let latest = latest_epoch(disk)?;
+        if latest > number {
+            return Err(Error::Invalid(format!("it knows of epoch {latest}, which has to be undone first")));
+        }
+        if let Some(original) = original_files(disk)?.filter(|_| latest == number) {
+            return Ok(Self::Restore(original));
+        }
+        let identity = Identity::read(disk)?.filter(|identity| identity.epoch.number == number);
+        let Some((node, recovery)) = identity.and_then(|it| Some((it.node, it.recovery?))) else {
+            return Ok(Self::Release);
+        };
+        let mut kept: Vec<u32> =
+            disk.list(KEPT_FOLDER)?.iter().filter_map(|name| name.parse().ok()).collect();
+        kept.sort_unstable();
+        for original in kept.iter().rev().map(|name| format!("{KEPT_FOLDER}/{name}")) {
+            if Identity::read(&disk.within(&original))?.is_some_and(|former| former.epoch == recovery.from) {
+                return Ok(Self::Restore(original));
+            }
+        }
+        if recovery.survivors.contains(&node) {
+            return Err(Error::Invalid(format!(
+                "its files from before the recovery are no longer in {KEPT_FOLDER}. To go back without them, move the \
+                 folder aside"
+            )));
+        }
+        Ok(Self::Discard)
+    }
+
+    /// Changes the folder, unless it is to be discarded. Returns the folder within it that keeps what the recovered
+    /// epoch held, if it has made one. This blocks.
+    pub fn apply(&self, disk: &Disk) -> Result<Option<String>> {
+        match self {
+            Self::Release => remove_notes(disk).map(|()| None),
+            Self::Restore(original) => restore(disk, original),
+            Self::Discard => Ok(None),
+        }
+    }
+}
+
+fn remove_notes(disk: &Disk) -> Result<()> {
+    STOP_NOTES.into_iter().try_for_each(|name| disk.remove(name))?;
+    disk.sync_dir("")
+}
+
+fn restore(disk: &Disk, original: &str) -> Result<Option<String>> {
+    let identity = Identity::read(&disk.within(original))?
+        .ok_or_else(|| Error::Corrupt(format!("{original} does not say whose it is")))?;
+    disk.remove_dir(WORK_FOLDER)?;
+    let has_run = original_files(disk)?.is_none();
+    let kept = has_run.then(|| keep_contents(disk, UNDONE_FOLDER)).transpose()?;
+    note_unfinished(disk, original)?;
+    for name in REPLACED.into_iter().chain([load::FOLDER]) {
+        disk.remove_dir(name)?;
+        if disk.exists(format!("{original}/{name}"))? {
+            disk.hard_link_all(format!("{original}/{name}"), name)?;
+        }
+    }
+    identity.write(disk)?;
+    disk.remove_dir(WORK_FOLDER)?;
+    remove_notes(disk)?;
+    disk.remove(PROGRESS_FILE)?;
+    disk.sync_dir("")?;
+    // The node will append to these files, so they are no longer a copy of anything.
+    disk.remove_dir(original)?;
+    disk.sync_dir(KEPT_FOLDER)?;
+    Ok(kept)
+}

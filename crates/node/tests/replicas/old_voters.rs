@@ -1,0 +1,174 @@
+//! Starts on folders from before the cluster grew, moved its votes, or was recovered.
+
+use std::time::Duration;
+
+use hexad_model::{Error, NodeId};
+use hexad_node::recovery::undo::{Undo, write_since};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
+use hexad_node::{PlacementOrder, recovery};
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::membership::{recover, write};
+
+const LONG: Duration = Duration::from_secs(30);
+
+async fn launch(cluster: &TestCluster, ids: impl IntoIterator<Item = NodeId>) {
+    for id in ids {
+        cluster.launch(id).await.unwrap();
+    }
+}
+
+async fn assert_nothing_is_served(cluster: &TestCluster) {
+    sleep(LONG).await;
+    for node in cluster.running() {
+        assert!(try_count_rows(&node, "?s <p> ?o").await.is_err(), "old folders have answered");
+        assert!(matches!(write(cluster, node.env().node, "stray").await, Err(Error::Unavailable(_))));
+    }
+}
+
+async fn assert_all_have(cluster: &TestCluster, writes: usize) {
+    cluster.wait_ready().await;
+    for node in cluster.running() {
+        assert_eq!(count_rows(&node, "?s <p> ?o").await, writes);
+    }
+}
+
+async fn retire(cluster: &TestCluster, nodes: &[NodeId]) {
+    let order = PlacementOrder::DrainAll { nodes: nodes.to_vec(), allows_fewer_zones: true };
+    cluster.node(nodes[0]).order(&order, Instant::now() + LONG).await.unwrap();
+    let have_left = || nodes.iter().all(|&id| cluster.layout().placement.member(id).is_none());
+    cluster.wait_until("they have left", have_left).await;
+}
+
+#[test]
+fn old_disks_of_the_founders_wait_for_the_machines_that_joined_since() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
+        launch(&cluster, 4..=6).await;
+        cluster.wait_until("six vote", || cluster.layout().placement.voters().count() == 6).await;
+        write(&cluster, 1, "late").await.unwrap();
+        sleep(LONG).await;
+        (1..=6).for_each(|id| world.crash(id));
+        images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+
+        launch(&cluster, 1..=3).await;
+        assert_nothing_is_served(&cluster).await;
+        launch(&cluster, 4..=6).await;
+        assert_all_have(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn old_disks_of_former_voters_wait_for_the_members_that_their_votes_went_to() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
+        retire(&cluster, &[1, 2, 3]).await;
+        write(&cluster, 4, "late").await.unwrap();
+        (1..=6).for_each(|id| world.crash(id));
+        images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+
+        launch(&cluster, 1..=3).await;
+        assert_nothing_is_served(&cluster).await;
+        let refusal = cluster.node(1).log().read_commit().await.unwrap_err().to_string();
+        assert!(refusal.contains("waits for node 4"), "{refusal}");
+        launch(&cluster, 4..=6).await;
+        assert_all_have(&cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_cluster_that_has_left_its_first_zone_starts_with_or_without_the_retired_founder() {
+    for ids in [&[1, 2][..], &[2, 1], &[2]] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, TestConfig { zones: 2, ..TestConfig::new(1) }).await;
+            launch(&cluster, [2]).await;
+            cluster.wait_ready().await;
+            write(&cluster, 1, "kept").await.unwrap();
+            retire(&cluster, &[1]).await;
+            sleep(LONG).await;
+            (1..=2).for_each(|id| world.crash(id));
+
+            launch(&cluster, ids.iter().copied()).await;
+            sleep(LONG).await;
+            assert_eq!(count_rows(&cluster.node(2), "?s <p> ?o").await, 1);
+        });
+    }
+}
+
+/// Node 1 is recovered behind a cut, while the other two go on and take a second write.
+async fn recovered_behind_a_cut(world: &hexad_runtime::sim::World, is_single_copy: bool) -> TestCluster {
+    let cluster = TestCluster::start(world, 3).await;
+    write(&cluster, 1, "early").await.unwrap();
+    sleep(LONG).await;
+    world.isolate(1);
+    recover(world, 1, is_single_copy);
+    cluster.restart(1).await.unwrap();
+    sleep(LONG).await;
+    write(&cluster, 2, "late").await.unwrap();
+    cluster
+}
+
+#[test]
+fn a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_undone() {
+    for case in 0..8 {
+        let (is_single_copy, stopped) = (case & 1 > 0, [&[][..], &[1], &[2, 3], &[1, 2, 3]][case / 2]);
+        for_each_seed(async |world| {
+            let cluster = recovered_behind_a_cut(world, is_single_copy).await;
+            stopped.iter().for_each(|&id| world.crash(id));
+            world.heal();
+            for &id in stopped.iter().rev() {
+                assert_eq!(cluster.launch(id).await.is_err(), id == 1);
+            }
+            sleep(LONG).await;
+            assert_eq!([1, 2, 3].map(|id| world.is_running(id)), [false, true, true]);
+            world.isolate(1);
+            let refusal = cluster.restart(1).await.err().expect("it remembers").to_string();
+            assert!(refusal.contains("hexad recover --undo 2"), "{refusal}");
+            world.heal();
+
+            // The undoing is cut short at one write after another, until it gets through.
+            for writes in 0.. {
+                let disk = world.start(1).disk;
+                assert_eq!(write_since(&disk, 2), Ok(None));
+                world.disk(1).stop_process_after(writes);
+                let outcome = Undo::plan(&disk, 2).and_then(|undo| undo.apply(&disk));
+                world.crash(1);
+                if outcome.is_ok() {
+                    break;
+                }
+            }
+            cluster.restart(1).await.unwrap();
+            assert_all_have(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_recovered_zone_that_has_taken_a_write_goes_on_and_the_old_nodes_name_what_it_lacks() {
+    for_each_seed(async |world| {
+        let cluster = recovered_behind_a_cut(world, true).await;
+        write(&cluster, 1, "new").await.unwrap();
+        world.heal();
+        sleep(LONG).await;
+        assert_eq!([1, 2, 3].map(|id| world.is_running(id)), [true, false, false]);
+        let refusal = cluster.restart(2).await.err().expect("it remembers").to_string();
+        assert!(
+            refusal.contains("lacks the writes among commits") && refusal.contains("superseded.json"),
+            "{refusal}"
+        );
+
+        // The note is the only thing that keeps it stopped, so damage must not let it go.
+        world.crash(1);
+        assert!(world.disk(2).edit("superseded.json", |bytes| {
+            let digit = bytes.windows(9).position(|it| it == b"number\":2").unwrap() + 8;
+            bytes[digit] = b'0';
+        }));
+        assert_eq!(cluster.restart(2).await.err().map(|error| error.to_string()), Some(refusal));
+        assert!(recovery::inspect(&world.start(2)).is_ok());
+    });
+}

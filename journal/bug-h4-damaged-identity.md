@@ -1,0 +1,16 @@
+# H4: one changed bit in `identity.json` kept a node from starting
+
+Status: fixed
+
+**How it showed.** The node stopped with advice that was misleading, or that threw a replica and a vote away, although an intact `identity.copy` lay beside the file.
+
+**Cause.** Only `hexad recover` read the copy.
+
+**Fix.** Every reader falls back on the copy, and a start writes both again at once. The copy may be one step behind, which is safe because nothing acts on a new identity before both are written. `recovery.json`, `superseded.json` and the
+new `contested.json` hold their line twice, each with a checksum (`membership/notes.rs`), so one damaged place costs nothing and two are never misread. If the identity and its copy are both damaged while the node is stopped, nothing says whose
+the folder is, and it is still refused.
+
+**Cost.** Those notes have a new format.
+
+**Tests.** node: `no_changed_bit_of_the_file_changes_what_is_read`, `a_note_outlasts_any_changed_bit_and_is_never_misread`; replicas: `a_node_starts_from_the_copy_of_a_damaged_identity_and_writes_both_again`.
+The simulation's corruption no longer spares `identity.json`. Two unit tests of the identity that expected a refusal now remove the copy first. The reproduction script showed the bug before, and holds now.

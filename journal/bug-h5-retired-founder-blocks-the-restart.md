@@ -1,0 +1,13 @@
+# H5: a cluster that had left its first zone could wait for itself after a restart
+
+Status: fixed
+
+**How it showed.** One node in zone a grew by one in zone b, and was retired over HTTP, so the file still listed it. After a restart each waited for the other for ever.
+
+**Cause.** Each needed a witness in the other zone, and only a node that had got past the same wait counted as one.
+
+**Fix.** The wait of [B3](bug-b3-old-disks-of-former-voters.md) replaces it. A node that is waiting answers too, and the layout records who has been retired, so the retired founder need not run at all.
+
+**Cost.** None beyond B3's.
+
+**Test.** replicas: `a_cluster_that_has_left_its_first_zone_starts_with_or_without_the_retired_founder`. The reproduction script showed the bug before, and holds now.
