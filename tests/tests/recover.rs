@@ -310,3 +310,40 @@ fn undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_
     }
     assert!(cluster.data_dir(1).join("undone-recovery/1/log").is_dir());
 }
+
+#[test]
+fn logs_that_are_damaged_in_different_places_are_joined_unless_the_recovery_is_refused() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
+    (0..10).for_each(|number| _ = write(&cluster, 1, number));
+    let nodes = cluster.status();
+    let logs_hold = |text: &[u8]| nodes.iter().all(|node| find_in_log(&node.data_dir, text).is_some());
+    wait_until("every log has every write", || logs_hold(b"urn:s9-0"));
+    cluster.kill_all(&cluster.ids());
+    let flip = |node: &NodeStatus, write: usize| {
+        let (path, at) = find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        // Just before the text, so that it can be found again.
+        bytes[at - 1] ^= 1;
+        fs::write(path, bytes).unwrap();
+    };
+    nodes.iter().zip([2, 4, 6]).for_each(|(node, write)| flip(node, write));
+
+    nodes.iter().for_each(|node| flip(node, 8));
+    let before = contents(cluster.dir());
+    assert!(recover(&cluster, &[]).unwrap_err().contains("othing was changed"));
+    assert!(contents(cluster.dir()) == before);
+
+    flip(&nodes[0], 8);
+    recover(&cluster, &[]).unwrap();
+    cluster.up();
+    assert_eq!(writes(&cluster, 2), Vec::from_iter(0..10));
+}
+
+/// The segment of a node's log that holds `text`, and the offset of that.
+fn find_in_log(data_dir: &Path, text: &[u8]) -> Option<(PathBuf, usize)> {
+    let paths = fs::read_dir(data_dir.join("log/voter")).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "segment")).find_map(|path| {
+        let at = fs::read(&path).unwrap().windows(text.len()).position(|window| window == text)?;
+        Some((path, at))
+    })
+}

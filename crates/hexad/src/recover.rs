@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hexad_model::{Member, NodeId};
-use hexad_node::recovery::{Plan, Report, inspect};
+use hexad_node::recovery::{Plan, Report, inspect, join_logs};
 use hexad_runtime::{Disk, Env};
 
 use crate::cluster::{Folder, Prober};
@@ -100,9 +100,17 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(&reports)?)?);
     }
 
-    let reports = all_reports(&args, &folder, &config, &survivors)?;
+    let mut reports = all_reports(&args, &folder, &config, &survivors)?;
     let is_ours = |report: &Report| report.identity.cluster == config.cluster;
     ensure!(reports.iter().all(is_ours), "not every report is about the cluster {}", config.cluster);
+    // Other machines make their plans from the reports as they were written, so those must stay true.
+    if args.reports.is_empty() {
+        let mut folders = Vec::from_iter(survivors.iter_mut().map(|it| (&it.env.disk, &mut it.report)));
+        if join_logs(&mut folders, |plan| args.roll_back || plan.keeps_everything())? {
+            eprintln!("The commit logs were damaged, and have been mended from each other.");
+            reports = all_reports(&args, &folder, &config, &survivors)?;
+        }
+    }
     let mut plan = Plan::new(&reports).context("nothing was changed")?;
     let listed: Vec<Member> = config.entries().into_iter().map(|entry| entry.member).collect();
     // A cluster of one zone stays one that keeps a single copy, unless its folders may be from before it grew.

@@ -9,6 +9,9 @@ use crate::storage::FILTER_BITS_PER_KEY;
 /// An entry holds a quad up to three times, and an encoded id may take ten bytes.
 const ENTRY_BYTES_PER_RECORD_BYTE: usize = 4;
 
+/// The default of [`LogConfig::segment_bytes`].
+pub(crate) const SEGMENT_BYTES: u64 = 8 << 20;
+
 #[derive(Debug, Clone)]
 pub struct LogConfig {
     /// The placement that the cluster was founded with; the same on every node, for ever.
@@ -39,7 +42,7 @@ impl LogConfig {
             founding,
             known_commit: 0,
             is_folder_new: false,
-            segment_bytes: 8 << 20,
+            segment_bytes: SEGMENT_BYTES,
             retained_bytes: 512 << 20,
             has_replicas: false,
             full_bytes: 8 << 30,

@@ -12,6 +12,7 @@ use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::client::LAYOUT_FILE;
+use crate::config::SEGMENT_BYTES;
 use crate::entry::{Effect, effect_of, encode_payload, slices_of};
 use crate::feed::narrow::events_for;
 use crate::loads::{LoadId, LoadRecord};
@@ -123,6 +124,33 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         layouts,
         damage: scan.damage,
     })
+}
+
+/// Carries each of the logs in `folders` on, as far as the intact entries in all of them lead. This blocks.
+///
+/// It is what running voters do when they have no leader. Damaged files are set aside, and none is changed in place.
+pub fn join(folders: &[Disk]) -> Result<()> {
+    let continuation = |end: Position| {
+        let mut held = Vec::new();
+        for folder in folders {
+            held.extend(storage::list_stretches(folder, end.index, true)?.into_iter().map(|it| (folder, it)));
+        }
+        Ok::<_, Error>(storage::continuation(end, held))
+    };
+    for folder in folders {
+        let Some(Entries { last, terms, .. }) = inspect(folder)?.entries else { continue };
+        if continuation(Position { term: terms.term_at(last).unwrap_or(0), index: last })?.is_empty() {
+            continue;
+        }
+        // This gives the damaged files other names, so they are listed again.
+        let store = storage::open_shared(folder)?.store;
+        let stretches = continuation(store.last())?;
+        let mut writer = Writer::new(store, SEGMENT_BYTES);
+        for (holder, stretch) in stretches {
+            writer.run(&stretch.parse(&stretch.read(holder)?)?)?;
+        }
+    }
+    Ok(())
 }
 
 /// Passes a shard's part of each of `commits` to `apply`, in order, as its feed would. This blocks.

@@ -39,7 +39,7 @@ pub(crate) use self::files::{
     FOLDER, HardState, RaftSnapshot, read_checked, read_commit_index, write_checked,
 };
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
-pub(crate) use self::open::{OnDamage, Opened, open, open_through};
+pub(crate) use self::open::{OnDamage, Opened, open, open_shared, open_through};
 pub(crate) use self::salvage::{Stretch, continuation, list_stretches};
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;

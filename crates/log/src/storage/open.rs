@@ -45,6 +45,17 @@ pub(crate) enum OnDamage {
 
 /// Opens the log for a voter. This blocks.
 pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
+    let scan = scan_and_set_aside(disk, on_damage)?;
+    let has_shared_files = !scan.damaged_files.is_empty();
+    finish(disk, scan, has_shared_files)
+}
+
+/// Opens a log for a recovery to append to. Its files may be hard links, and none is changed in place. This blocks.
+pub(crate) fn open_shared(disk: &Disk) -> Result<Opened> {
+    finish(disk, scan_and_set_aside(disk, OnDamage::SetAside)?, true)
+}
+
+fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     disk.create_dir(FOLDER)?;
     let is_unreadable_damaged = on_damage == OnDamage::SetAsideUnreadable;
     let mut scan = scan_and_file_keys(disk, ScanOptions { is_unreadable_damaged, through: Commit::MAX })?;
@@ -74,8 +85,7 @@ pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
     if !scan.damaged_files.is_empty() || scan.known_committed > last {
         scan.hard_state.write(disk)?;
     }
-    let has_shared_files = !scan.damaged_files.is_empty();
-    finish(disk, scan, has_shared_files)
+    Ok(scan)
 }
 
 /// Opens a copy of the log for a recovery, and cuts it after `through`. Nothing is set aside. This blocks.

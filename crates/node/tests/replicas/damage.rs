@@ -14,7 +14,7 @@ use crate::for_each_seed;
 use crate::recovery::triples;
 
 /// Three nodes with one shard, whose log no longer reaches back to its first writes. Also gives what was written.
-async fn cluster_at_rest(world: &World) -> (TestCluster, BTreeSet<Triple>) {
+pub async fn cluster_at_rest(world: &World) -> (TestCluster, BTreeSet<Triple>) {
     let cluster = TestCluster::start_with(world, TestConfig { shards: Some(1), ..TestConfig::new(3) }).await;
     let mut written = BTreeSet::new();
     for round in 0..100 {

@@ -6,8 +6,9 @@ use hexad_model::{Error, NodeId, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_node::{Node, ReplicaState};
 use hexad_runtime::sim::World;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::damage::cluster_at_rest;
 use crate::traffic::Traffic;
 use crate::{for_each_seed, with_a_shard_off_the_voters};
 
@@ -295,4 +296,33 @@ fn a_folder_is_refused_to_another_node() {
         let refusal = cluster.restart(2).await.err().unwrap();
         assert_eq!(refusal, Error::Invalid("this folder belongs to node 1, not 2".into()));
     });
+}
+
+/// One read takes longer than an idle loan lasts. The seconds vary, so that a look at the loan falls late in that read.
+#[test]
+fn a_loan_does_not_lapse_while_its_borrower_waits_for_the_lenders_pace() {
+    for seconds in 25..29 {
+        for_each_seed(async |world| {
+            let (mut cluster, _) = cluster_at_rest(world).await;
+            let sizes = |node| {
+                let contents = world.disk(node).contents();
+                Vec::from_iter(shard_files(world, node).iter().map(|file| contents[file].len() as u64))
+            };
+            let pace = [1, 2].into_iter().flat_map(sizes).max().unwrap() / seconds;
+            let longest_s =
+                [1, 2].map(|node| sizes(node).iter().sum::<u64>() / pace).into_iter().max().unwrap();
+            cluster.config.settings.copy_bytes_per_second = pace;
+            for node in [1, 2] {
+                cluster.restart(node).await.unwrap();
+                cluster.wait_ready().await;
+            }
+            world.kill(3);
+            world.disk(3).wipe();
+            let (node, started) = (cluster.restart(3).await.unwrap(), Instant::now());
+            while !node.is_ready() {
+                assert!(started.elapsed().as_secs() < longest_s + 20, "the copy has begun again");
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
 }

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Operator, SECOND, Verdict, Workload, ledger};
 use crate::cluster::Cluster;
+use crate::remains::STORES;
 use crate::scenario::eventually;
 
 impl Operator<'_> {
@@ -60,6 +61,10 @@ impl Operator<'_> {
         self.switch_off(&ids);
         let disks: BTreeMap<NodeId, DiskImage> = ids.iter().map(|&id| (id, world.disk(id).image())).collect();
         let mut unused: Vec<NodeId> = ids.iter().copied().filter(|&id| self.identity(id).is_none()).collect();
+        let is_run =
+            |file: &String| file.starts_with(STORES) && file.ends_with(".run") && !file.contains(".part/");
+        let with_data =
+            Vec::from_iter(ids.iter().copied().filter(|&id| world.disk(id).files().iter().any(is_run)));
         ids.iter().for_each(|&id| world.disk(id).wipe());
         self.switch_on(&ids).await;
 
@@ -85,7 +90,9 @@ impl Operator<'_> {
             {
                 sleep(SECOND / 10).await;
             }
-            if !founds_another && cluster.is_whole() && self.holds_the_only_copy(id) {
+            // A cluster that has a leader is not waiting for a disk on which no replica has synced anything.
+            let is_needless = cluster.is_whole() || (cluster.leader().is_some() && !with_data.contains(&id));
+            if !founds_another && is_needless && self.holds_the_only_copy(id) {
                 continue;
             }
             tracing::info!(id, "putting a disk back");
