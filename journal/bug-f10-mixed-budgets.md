@@ -11,14 +11,14 @@ and then the leader, refuse (422) a commit that is too large for the smallest. T
 same way, and a single term by a constant (C13).
 
 A node that returns with less memory says how large a slice it can hold, is not sent a larger one, and stops with a message that
-says what to do. Shards that would together overdraw the memory for memtables twice over take turns, and each flushes at once.
+says what to do. Shards that would together overdraw the memory for memtables by a quarter take turns, and each flushes at once.
+
+Flushes take turns too once their pool is full. Eight writers of 48,400 triples each, to two nodes of 128 MiB with 32 shards, made 16
+flushes run at once, and a node peaked at 116 to 153 MiB in six runs (130 in one of 3cbfda1). It now peaked at 98 to 114 MiB in four, and
+took about a fifth fewer commits. The machine was busy, and no test of the project measures this.
 
 **What is left.** A voter whose own budget is lowered still gets, or reads from its disk, the whole entries that were made before.
 If one of them is large, it can pass its budget for that moment.
-
-Nodes of 128 MiB with 32 shards each are at their limit under a stream of the largest commits that they allow. In four runs of a
-build for development on a busy machine, with eight writers of 48,400 triples each, they peaked at 115 to 153 MiB; 3cbfda1 took 130
-in one. Making flushes take turns, which two of those runs did, did not lower that and was dropped. With two shards the peak was 102 MiB.
 
 **Cost.** One small node limits the updates of the whole cluster. `Member` and a feed's question each have a new field.
 

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{Commit, Error, GraphTarget, Id, Order, Result};
 use hexad_runtime::{Pool, Reservation};
+use parking_lot::Mutex;
 
 use crate::compaction::{MERGE_MEMORY_BYTES, merge_next};
 use crate::entry::Entry;
@@ -16,6 +17,9 @@ use crate::manifest::Manifest;
 use crate::memtable::Memtable;
 use crate::run::{Run, RunFilter, Runs, run_name};
 use crate::store::ShardStore;
+
+/// A write to many shards makes them all flush together. Those that find no memory for it take turns, by holding this.
+static CROWDED_FLUSH: Mutex<()> = Mutex::new(());
 
 /// What the folder holds.
 pub(crate) struct Durable {
@@ -61,7 +65,8 @@ impl ShardStore {
         }
     }
 
-    /// Flushes and merges cannot wait for memory, because they are what frees it. There are few at a time.
+    /// Flushes and merges cannot wait for memory, because they are what frees it. There are few at a time: merges take
+    /// turns on a node, and so do flushes once the pool is full.
     pub(crate) fn charge_merge(&self) -> Reservation {
         let mut charge = self.memory.empty(Pool::Background);
         charge.force_grow(MERGE_MEMORY_BYTES);
@@ -91,6 +96,9 @@ impl ShardStore {
             state.flushing = state.applied;
             (state.layers.memtables.clone(), state.applied)
         };
+        let is_crowded =
+            self.memory.used(Pool::Background) + MERGE_MEMORY_BYTES > self.memory.limit(Pool::Background);
+        let _turn = is_crowded.then(|| CROWDED_FLUSH.lock());
         let _charge = self.charge_merge();
         let mut added = Vec::new();
         let result = self

@@ -23,8 +23,8 @@ const MEMTABLE_SIZE_RATIO: usize = 4;
 const FLUSH_BYTES: usize = 16 << 20;
 /// Clears take memory, and only a flush finds those that hide nothing.
 const FLUSH_CLEARS: usize = 1000;
-/// A commit that takes the memory for memtables beyond this many times its limit is flushed at once.
-const OVERDRAWN_TIMES: usize = 2;
+/// A commit that takes the memory for memtables beyond this part of its limit is flushed at once.
+const OVERDRAWN_PERCENT: usize = 125;
 
 /// Held by the one shard of the process that is applying and flushing such a commit.
 static LARGE_OVERDRAFT: Mutex<()> = Mutex::new(());
@@ -246,7 +246,8 @@ impl ShardStore {
                 self.flush()?;
             }
             // With many shards that adds up, as when they all replay large commits. They then take turns.
-            if self.memory.used(Pool::Memtable) + bytes > OVERDRAWN_TIMES * self.memory.limit(Pool::Memtable)
+            if self.memory.used(Pool::Memtable) + bytes
+                > self.memory.limit(Pool::Memtable) / 100 * OVERDRAWN_PERCENT
             {
                 overdraft = Some(LARGE_OVERDRAFT.lock());
             }
