@@ -10,6 +10,7 @@ Status: fixed
 
 - An ordering or the manifest is rebuilt as in [B9](bug-b9-one-damaged-ordering.md). A run that has been unreadable for ten seconds counts as damaged.
 - If that is not enough, it fetches what is left of the other replicas. A damaged run is replaced by any sound one with the same checksum.
+  Three damaged copies of one run are put to a vote, bit by bit, and the result counts if it passes its checksums.
 - Replicas merge at different times, so their files may all differ. Then the dictionary is put together by buckets, each from a replica that has synced at least as much and has no damaged page for that bucket.
 
 The bucket is the smallest unit. If the pages of one bucket are damaged on every replica, or every replica has lost all three orderings of a side, and no file is identical, the shard stays out of service,
@@ -18,7 +19,7 @@ although a finer search might find every term. Queries then fail explicitly, and
 **Cost.** A repair from other replicas needs room for a copy of each, and is tried again at growing intervals if it fails. The request for a loan has a new field. A copy is now checked after all its files have arrived, not after each.
 
 **Tests.** replicas: `replicas_that_are_each_damaged_in_another_ordering_come_back`, `replicas_that_each_have_a_bad_sector_come_back`, `replicas_whose_dictionaries_are_each_damaged_in_another_place_come_back`.
-store: `a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common`, `a_lost_side_is_taken_from_a_replica_with_the_same_runs`.
+store: `a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common`, `a_lost_side_is_taken_from_a_replica_with_the_same_runs`, `three_copies_of_a_run_outvote_damage_to_the_same_page`.
 
 **A test that changed.** `the_only_copy_is_tried_again_for_as_long_as_reads_fail` demanded that a replica with a bad sector under an index stays out of service. The sector is now under the dictionary, and all else is as it was.
 

@@ -143,8 +143,10 @@ async fn repair(
     let mut peers: Vec<NodeId> = holders.map(|it| it.node).filter(|&node| node != shared.env.node).collect();
     let mut donors: Vec<DamagedStore> = Vec::new();
     loop {
+        let scratch = borrowed.last().map(|copy| format!("{}/voted", copy.unfinished_path()));
         let attempt = move || {
             let taken = donors.last().map_or(Ok(()), |newest| store.take_identical_runs(newest));
+            scratch.into_iter().for_each(|scratch| store.outvote_damage(&donors, &scratch));
             (taken.and_then(|()| store.repair(&fresh.unfinished_path(), &donors)), store, donors)
         };
         let repaired;

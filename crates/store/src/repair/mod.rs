@@ -5,11 +5,13 @@
 //! copies of itself.
 //!
 //! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of the shard,
-//! which may be damaged too. One may have the very same run. If not, the [dictionary] is put together by buckets.
+//! which may be damaged too. One may have the very same run, or two may have copies of it that [outvote](majority)
+//! the damage. If not, the [dictionary] is put together by buckets.
 //!
 //! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
 
 mod dictionary;
+mod majority;
 mod sort;
 
 use hexad_model::{Commit, Error, Id, Order, Result, ShardId};
@@ -112,6 +114,28 @@ impl DamagedStore {
             (own.path, own.run, own.damage) = (theirs.path.clone(), Some(run), None);
         }
         Ok(())
+    }
+
+    /// Mends the damaged runs of which two `donors` have damaged copies, in new files in the folder `scratch`. This blocks.
+    pub fn outvote_damage(&mut self, donors: &[Self], scratch: &str) {
+        let disk = &self.env.disk;
+        for own in self.runs.iter_mut().filter(|own| own.damage.is_some()) {
+            let copy_in = |donor: &'_ Self| {
+                Some(donor.runs.iter().find(|theirs| theirs.name.checksum == own.name.checksum)?.path.clone())
+            };
+            let [.., second, third] = &Vec::from_iter(donors.iter().filter_map(copy_in))[..] else {
+                continue;
+            };
+            let path = format!("{scratch}/{}", run_name(own.name.number));
+            let voted = disk
+                .create_dir(scratch)
+                .and_then(|()| majority::write(disk, [&own.path, second, third], &path))
+                .and_then(|()| Run::open_listed(disk, scratch, own.name, &self.cache));
+            // After any failure, the run is as damaged as before.
+            if let Ok(run) = voted.and_then(|run| run.verify().map(|()| run)) {
+                (own.path, own.run, own.damage) = (path, Some(run), None);
+            }
+        }
     }
 
     /// Fails, and names a damaged file, if some of its contents are intact neither here nor in `donors`. This blocks.

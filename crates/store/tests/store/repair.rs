@@ -162,3 +162,21 @@ fn a_lost_side_is_taken_from_a_replica_with_the_same_runs() {
         repair(&env, Unreadable::Fails, &quads).unwrap();
     });
 }
+
+#[test]
+fn three_copies_of_a_run_outvote_damage_to_the_same_page() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let cache = Cache::new(&env.memory);
+        for (at, dir) in ["own", "second", "third"].into_iter().enumerate() {
+            replica(&env, dir, 1, 1);
+            world.disk(1).edit(format!("{dir}/00000006.run"), |bytes| bytes[at] ^= 0xFF);
+        }
+        let inspect = |dir| DamagedStore::inspect(&env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
+        let (mut own, donors) = (inspect("own"), ["second", "third"].map(inspect));
+        assert!(own.check_repairable(&donors).is_err());
+        own.outvote_damage(&donors, "scratch");
+        own.repair("repaired", &donors).unwrap();
+        ShardStore::open_existing(&env, "repaired", WHOLE, &cache).unwrap().verify().unwrap();
+    });
+}
