@@ -6,22 +6,19 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hexad_model::{BUCKETS, Commit, Error, Hubs, Id, Layout, NodeId, RaftTerms, Result, ShardId};
+use hexad_model::{BUCKETS, Commit, Error, History, Hubs, Id, Layout, NodeId, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::client::LAYOUT_FILE;
+use crate::client::SavedLayout;
 use crate::config::SEGMENT_BYTES;
 use crate::entry::{Effect, effect_of, encode_payload, slices_of};
 use crate::feed::narrow::events_for;
 use crate::loads::{LoadId, LoadRecord};
 use crate::record::{ShardEvent, Tick};
 use crate::state::{FOUNDING_COMMIT, LayoutChange, State};
-use crate::storage::{
-    self, HardState, Job, Position, RaftSnapshot, Scan, ScanOptions, Scanned, Writer, read_checked,
-    write_checked,
-};
+use crate::storage::{self, HardState, Job, Position, RaftSnapshot, Scan, ScanOptions, Scanned, Writer};
 
 /// The folder, within a node's, that holds all of the log's files.
 pub const FOLDER: &str = "log";
@@ -93,7 +90,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
             Scanned::Snapshot(RaftSnapshot { position, state }) => {
                 entries.trimmed_through = if position.index > FOUNDING_COMMIT { position.index } else { 0 };
                 entries.last = position.index;
-                entries.terms.push(position.index, position.term);
+                entries.terms.clone_from(state.history.terms());
                 entries.keep_if_loading(&state.layout);
                 layouts.push(state.layout.clone());
             }
@@ -112,10 +109,10 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
             entries.layouts.extend(layout);
         }
     }
-    match read_checked(disk, LAYOUT_FILE) {
+    match SavedLayout::read(disk) {
         // Every node has a copy, and a plan is refused unless it has a layout that is new enough.
         Err(Error::Corrupt(_)) => {}
-        saved => layouts.extend(saved?),
+        saved => layouts.extend(saved?.map(|saved| saved.layout)),
     }
     Ok(LogReport {
         entries: scan.state.is_some().then_some(entries),
@@ -222,11 +219,15 @@ pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
         if !restart.keeps_entries {
             disk.create_dir(VOTER_FOLDER)?;
             let position = Position { term: restart.term - 1, index: restart.layout.version - 1 };
-            RaftSnapshot { position, state: State::founding(&restart.layout.placement) }.write(disk)?;
+            // The terms of the earlier commits went with the log. The recovery vouches for the stores that it keeps.
+            let state = State { history: History::default(), ..State::founding(&restart.layout.placement) };
+            RaftSnapshot { position, state }.write(disk)?;
         }
         append_layout(disk, restart)?;
     }
-    write_checked(disk, LAYOUT_FILE, &restart.layout)
+    let mut history = History::default();
+    history.push(restart.layout.version, restart.term);
+    SavedLayout { layout: restart.layout.clone(), history }.write(disk)
 }
 
 /// The new layout takes the place of all entries from its own number on.

@@ -34,10 +34,20 @@ impl RaftTerms {
         later.checked_sub(1).map(|position| self.starts[position].1)
     }
 
+    /// The run's first commit, unless it is empty.
+    pub(crate) fn first(&self) -> Option<Commit> {
+        self.starts().next()
+    }
+
+    /// The first commit of each term, in order.
+    pub(crate) fn starts(&self) -> impl Iterator<Item = Commit> {
+        self.starts.iter().map(|&(first, _)| first)
+    }
+
     /// The part of the run from `first` to `last`.
     pub fn slice(&self, first: Commit, last: Commit) -> Self {
         let at_first = self.term_at(first).map(|term| (first, term));
-        let later = self.starts.iter().copied().filter(|&(start, _)| start > first);
+        let later = self.starts[self.starts.partition_point(|&(start, _)| start <= first)..].iter().copied();
         Self { starts: at_first.into_iter().chain(later).filter(|&(start, _)| start <= last).collect() }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use hexad_model::{Commit, Error, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
+use hexad_model::{Commit, Error, History, Id, Order, RaftTerms, Result, ShardChanges, ShardId};
 use hexad_runtime::{Disk, Env, Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -196,6 +196,12 @@ impl ShardStore {
     /// Where the commits up to the durable one came from.
     pub fn lineage(&self) -> Lineage {
         self.on_disk.lock().manifest.lineage.clone()
+    }
+
+    /// The terms of the latest commits, up to the durable one.
+    pub fn history(&self) -> History {
+        let manifest = &self.on_disk.lock().manifest;
+        History::new(&manifest.lineage.terms, manifest.durable)
     }
 
     /// Notes that no commit up to `commit` has anything more for this shard.

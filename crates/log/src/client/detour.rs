@@ -57,13 +57,7 @@ pub(super) fn serve(shared: &Arc<Shared>) {
             }
             let point = node.read_commit().await?;
             let (leader, term) = node.leader().map_or((None, 0), |(leader, term)| (Some(leader), term));
-            Ok(News {
-                term,
-                leader,
-                commit: point.commit,
-                commit_term: 0,
-                layout_version: point.layout_version,
-            })
+            Ok(News { term, leader, commit: point.commit, layout_version: point.layout_version })
         }
     });
     let net = shared.env.net.clone();

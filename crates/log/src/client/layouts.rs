@@ -1,13 +1,14 @@
 //! The newest layout that this node knows, and how it gets newer ones.
 //!
 //! Every answer from the log names a layout version. A node that is behind asks whoever told it, and gets the
-//! changes rather than the whole. Only committed layouts are ever passed on, so any node can be asked.
+//! changes rather than the whole. Only committed layouts are ever passed on, so any node can be asked. A layout
+//! travels, and is saved, with the history that led to it, since its number alone may be another history's.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Layout, NodeId, Placement, Result};
+use hexad_model::{Commit, Error, History, Layout, NodeId, Placement, Result};
 use hexad_runtime::{Disk, Env, Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,11 +16,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Shared;
+use super::history::another_history;
 use crate::state::{LayoutChange, founding_layout, voters};
 use crate::storage::{read_checked, write_checked};
 
 /// So that a node finds the voters when it starts, and so that a recovery without a log knows the hubs.
-pub(crate) const LAYOUT_FILE: &str = "log/layout";
+const LAYOUT_FILE: &str = "log/layout";
 const CHANGES_MAX: usize = 64;
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
 const WAIT_MAX: Duration = Duration::from_secs(5);
@@ -32,6 +34,8 @@ struct AskLayout {
     have: Commit,
     /// If it has heard of this version but has not got it yet, it waits for it.
     wanted: Commit,
+    /// The last commit of the caller's history.
+    history_through: Commit,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,22 +48,54 @@ impl Message for AskLayout {
     const NAME: &'static str = "log.ask-layout";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
-    type Reply = LayoutReply;
+    /// With the history that leads from the caller's to the newest of those layouts.
+    type Reply = (LayoutReply, History);
 }
 
 pub(crate) struct Layouts {
     env: Env,
     current: watch::Sender<Arc<Layout>>,
     /// Held while `current` is replaced.
-    history: Mutex<History>,
+    recent: Mutex<Recent>,
     /// The newest version that it has heard of, and from whom.
     rumour: watch::Sender<(Commit, Option<NodeId>)>,
     file: Arc<LayoutFile>,
 }
 
+/// What the file holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedLayout {
+    pub layout: Arc<Layout>,
+    /// Up to the layout's version.
+    pub history: History,
+}
+
+impl SavedLayout {
+    /// This blocks.
+    pub fn read(disk: &Disk) -> Result<Option<Self>> {
+        read_checked(disk, LAYOUT_FILE)
+    }
+
+    /// This blocks.
+    pub fn write(&self, disk: &Disk) -> Result<()> {
+        write_checked(disk, LAYOUT_FILE, self)
+    }
+
+    /// As [`SavedLayout::read`], but a damaged file counts as none.
+    fn read_if_intact(disk: &Disk) -> Result<Option<Self>> {
+        match Self::read(disk) {
+            Err(error @ Error::Corrupt(_)) => {
+                tracing::error!("{error}; asking the founders for the layout instead");
+                Ok(None)
+            }
+            saved => saved,
+        }
+    }
+}
+
 /// The layout on the disk.
 struct LayoutFile {
-    disk: Disk,
+    env: Env,
     /// Held while the file is written, so only by threads that may block.
     writing: Mutex<()>,
     saved: Mutex<Arc<Layout>>,
@@ -74,23 +110,28 @@ impl LayoutFile {
     fn save(&self, layout: Arc<Layout>) -> Result<()> {
         let _writing = self.writing.lock();
         if layout.version > self.saved().version {
-            write_checked(&self.disk, LAYOUT_FILE, &layout)?;
+            self.write(layout.clone())?;
             *self.saved.lock() = layout;
         }
         Ok(())
     }
 
+    fn write(&self, layout: Arc<Layout>) -> Result<()> {
+        let history = self.env.net.forks().with_history(|own| own.up_to(layout.version));
+        SavedLayout { layout, history }.write(&self.env.disk)
+    }
+
     /// Writes the file again if it is damaged. This blocks.
     fn scrub(&self) {
         let _writing = self.writing.lock();
-        if let Err(error @ Error::Corrupt(_)) = read_checked::<Layout>(&self.disk, LAYOUT_FILE) {
+        if let Err(error @ Error::Corrupt(_)) = SavedLayout::read(&self.env.disk) {
             tracing::error!("{error}; writing it again");
-            let _ = write_checked(&self.disk, LAYOUT_FILE, &self.saved());
+            let _ = self.write(self.saved());
         }
     }
 }
 
-struct History {
+struct Recent {
     /// The latest changes, which lead up to the current layout.
     changes: VecDeque<LayoutChange>,
     voters: Vec<NodeId>,
@@ -98,29 +139,31 @@ struct History {
 
 /// The layout that a node's folder holds, unless it has none or that is damaged. This blocks.
 pub fn saved_layout(disk: &Disk) -> Result<Option<Arc<Layout>>> {
-    match read_checked(disk, LAYOUT_FILE) {
-        Err(error @ Error::Corrupt(_)) => {
-            tracing::error!("{error}; asking the founders for the layout instead");
-            Ok(None)
-        }
-        saved => saved,
-    }
+    Ok(SavedLayout::read_if_intact(disk)?.map(|saved| saved.layout))
+}
+
+/// The history that led to the [saved layout](saved_layout). This blocks.
+pub fn saved_history(disk: &Disk) -> Result<Option<History>> {
+    Ok(SavedLayout::read_if_intact(disk)?.map(|saved| saved.history))
 }
 
 impl Layouts {
     pub async fn open(env: &Env, founding: &Placement) -> Result<Self> {
-        let layout = env.retry_io(|disk| disk.create_dir("log").and_then(|()| saved_layout(disk))).await?;
-        let layout = layout.unwrap_or_else(|| founding_layout(founding));
+        let saved = env
+            .retry_io(|disk| disk.create_dir("log").and_then(|()| SavedLayout::read_if_intact(disk)))
+            .await?;
+        saved.iter().try_for_each(|saved| env.net.forks().learn_from_folder(&saved.history))?;
+        let layout = saved.map_or_else(|| founding_layout(founding), |saved| saved.layout);
         for member in founding.members().iter().chain(layout.placement.members()) {
             env.net.set_address(member.id, &member.peer_address);
         }
         Ok(Self {
             env: env.clone(),
-            history: Mutex::new(History { changes: VecDeque::new(), voters: voters(&layout) }),
+            recent: Mutex::new(Recent { changes: VecDeque::new(), voters: voters(&layout) }),
             current: watch::Sender::new(layout.clone()),
             rumour: watch::Sender::default(),
             file: Arc::new(LayoutFile {
-                disk: env.disk.clone(),
+                env: env.clone(),
                 writing: Mutex::default(),
                 saved: Mutex::new(layout),
             }),
@@ -136,7 +179,7 @@ impl Layouts {
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
-        self.history.lock().voters.clone()
+        self.recent.lock().voters.clone()
     }
 
     /// Takes `layout` if it is newer.
@@ -150,23 +193,23 @@ impl Layouts {
     }
 
     fn replace(&self, layout: Arc<Layout>, change: Option<LayoutChange>) {
-        let mut history = self.history.lock();
+        let mut recent = self.recent.lock();
         let old = self.current();
         if layout.version <= old.version {
             return;
         }
         match change.filter(|change| change.from_version == old.version) {
-            Some(change) => history.changes.push_back(change),
-            None => history.changes.clear(),
+            Some(change) => recent.changes.push_back(change),
+            None => recent.changes.clear(),
         }
-        if history.changes.len() > CHANGES_MAX {
-            history.changes.pop_front();
+        if recent.changes.len() > CHANGES_MAX {
+            recent.changes.pop_front();
         }
         if !Arc::ptr_eq(&old.placement, &layout.placement) {
             let changed =
                 layout.placement.members().iter().filter(|it| old.placement.member(it.id) != Some(it));
             changed.for_each(|member| self.env.net.set_address(member.id, &member.peer_address));
-            history.voters = voters(&layout);
+            recent.voters = voters(&layout);
         }
         self.current.send_replace(layout);
     }
@@ -212,7 +255,15 @@ impl Layouts {
     }
 
     async fn ask(&self, node: NodeId, wanted: Commit) -> Result<()> {
-        match self.env.net.call(node, AskLayout { have: self.current().version, wanted }).await? {
+        let forks = self.env.net.forks();
+        let ask = AskLayout {
+            have: self.current().version,
+            wanted,
+            history_through: forks.with_history(History::through),
+        };
+        let (reply, history) = self.env.net.call(node, ask).await?;
+        forks.learn(&history).map_err(|fork| another_history(node, fork))?;
+        match reply {
             LayoutReply::Whole(layout) => self.adopt(layout),
             LayoutReply::Changes(changes) => {
                 for change in changes {
@@ -227,16 +278,17 @@ impl Layouts {
         Ok(())
     }
 
-    async fn answer(&self, AskLayout { have, wanted }: AskLayout) -> LayoutReply {
+    async fn answer(&self, AskLayout { have, wanted, history_through }: AskLayout) -> (LayoutReply, History) {
         if wanted <= self.rumour.borrow().0 {
             let _ = self.at_least(wanted).await;
         }
-        let (history, current) = (self.history.lock(), self.current.borrow());
-        match history.changes.iter().position(|change| change.from_version == have) {
+        let (recent, current) = (self.recent.lock(), self.current.borrow());
+        let reply = match recent.changes.iter().position(|change| change.from_version == have) {
             _ if have >= current.version => LayoutReply::Changes(Vec::new()),
-            Some(first) => LayoutReply::Changes(history.changes.range(first..).cloned().collect()),
+            Some(first) => LayoutReply::Changes(recent.changes.range(first..).cloned().collect()),
             None => LayoutReply::Whole(current.clone()),
-        }
+        };
+        (reply, self.env.net.forks().with_history(|own| own.up_to(current.version).since(history_through)))
     }
 
     /// Whether the current layout differs from the saved one only in replicas and loads.

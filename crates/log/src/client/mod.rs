@@ -3,6 +3,7 @@
 mod append;
 mod contact;
 mod detour;
+mod history;
 mod layouts;
 pub(crate) mod outage;
 mod read;
@@ -10,7 +11,7 @@ pub(crate) mod standing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, Layout, NodeId, Result, ShardId};
@@ -20,9 +21,9 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::contact::Contact;
-pub(crate) use self::layouts::LAYOUT_FILE;
 use self::layouts::Layouts;
-pub use self::layouts::saved_layout;
+pub(crate) use self::layouts::SavedLayout;
+pub use self::layouts::{saved_history, saved_layout};
 use self::read::Reader;
 use self::standing::Reporter;
 use crate::ClearRoom;
@@ -76,8 +77,6 @@ pub(crate) struct Shared {
     pub relays: Relays,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
-    /// The latest term in which it has heard of a commit.
-    pub known_term: AtomicU64,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit.
     pub is_folder_new: AtomicBool,
     pub reporter: Reporter,
@@ -105,12 +104,13 @@ impl Log {
             is_resigning: AtomicBool::new(false),
             clear_room: Mutex::default(),
             relays: Relays::default(),
-            known_term: AtomicU64::new(0),
             leader: Mutex::default(),
             contact: Mutex::new(Contact::new()),
             reader: Reader::default(),
             durable: Mutex::default(),
         });
+        history::learn_from_entries(&shared.env).await?;
+        shared.env.tasks.spawn(history::give_way(shared.clone())).detach();
         voter::start(&shared).await?;
         feed::serve(&shared);
         detour::serve(&shared);
@@ -194,11 +194,6 @@ impl Log {
     /// Says that `commit` has been made, so a feed that does not deliver it promptly should try another source.
     pub fn expect(&self, commit: Commit) {
         self.0.expect(commit);
-    }
-
-    /// Says that something was committed in this Raft term, so that a log which ends before it is not carried on.
-    pub fn note_committed_term(&self, term: u64) {
-        self.0.known_term.fetch_max(term, Ordering::Relaxed);
     }
 
     /// The events after `after` of a range of buckets, which need not be one of the placement's shards.
@@ -286,7 +281,6 @@ impl Shared {
 
     pub fn hear(&self, news: News) {
         self.expect(news.commit);
-        self.known_term.fetch_max(news.commit_term, Ordering::Relaxed);
         let mut heard = self.leader.lock();
         if let Some(leader) = news.leader.filter(|_| heard.is_none_or(|(_, term)| term < news.term)) {
             *heard = Some((leader, news.term));
@@ -326,6 +320,7 @@ impl Shared {
 async fn watch_for_freezes(shared: Arc<Shared>) {
     loop {
         shared.contact.lock().note_running();
+        shared.renew_backing();
         tokio::time::sleep(contact::TICK_INTERVAL).await;
     }
 }

@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_model::{Error, NodeId, Result};
+use hexad_model::{Error, History, NodeId, Result};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Shared;
 use super::detour::Confirm;
+use super::history::another_history;
 use super::outage::{self, NO_LEADER, Standing};
 use crate::record::ReadPoint;
 use crate::state::majority;
@@ -133,7 +134,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
 
 async fn round(shared: &Shared) -> Result<ReadPoint> {
     let (started, incarnations) = (Instant::now(), &shared.incarnations);
-    let (caller, known_leader) = (incarnations.own(), shared.leader());
+    let (caller, known_leader, forks) = (incarnations.own(), shared.leader(), shared.env.net.forks());
     // Any answer will do, however old, since all came after the start.
     let mut latest: BTreeMap<NodeId, Answer> = BTreeMap::new();
     let mut awaited: Vec<NodeId> = Vec::new();
@@ -147,7 +148,9 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
         for voter in targets.drain(..) {
             if !awaited.contains(&voter) {
                 awaited.push(voter);
-                let probe = Probe { awaits_lead: matches!(latest.get(&voter), Some(Ok(Ok(_)))), caller };
+                let awaits_lead = matches!(latest.get(&voter), Some(Ok(Ok(_))));
+                let probe =
+                    Probe { awaits_lead, caller, history_through: forks.with_history(History::through) };
                 calls.push(async move { (voter, shared.env.net.call(voter, probe).await) });
             }
         }
@@ -156,8 +159,13 @@ async fn round(shared: &Shared) -> Result<ReadPoint> {
         }
         tokio::select! {
             biased;
-            Some((voter, reply)) = calls.next() => {
+            Some((voter, mut reply)) = calls.next() => {
                 awaited.retain(|&other| other != voter);
+                if let Ok(Ok(ProbeReply { history, .. })) = &reply
+                    && let Err(fork) = forks.learn(history)
+                {
+                    reply = Err(another_history(voter, fork));
+                }
                 if let Ok(Ok(reply)) = &reply {
                     incarnations.merge(&reply.incarnations)?;
                     incarnations.compare_own(reply.caller)?;

@@ -19,7 +19,7 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Commit, RaftTerms, ShardId};
+use hexad_model::{Commit, History, RaftTerms, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +103,9 @@ impl Feed {
     pub async fn next(&mut self) -> Result<Tick, Trimmed> {
         loop {
             let batch = self.upstream.fetch(&self.shared, self.after).await?;
+            if self.shared.learn_or_halt(&History::new(&batch.terms, batch.through)).is_err() {
+                return std::future::pending().await;
+            }
             // The layout of these commits must be at hand when a store syncs them, since it is synced first.
             let layout_version = batch.news.layout_version.min(batch.through);
             // Cutting a wider slice down needs to know which objects were hubs.

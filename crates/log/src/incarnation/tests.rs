@@ -160,6 +160,7 @@ fn a_replaced_process_does_not_help_to_confirm_a_snapshot() {
                     std::future::ready(Ok(Ok(ProbeReply {
                         disk_problem: None,
                         is_voting: true,
+                        history: Default::default(),
                         news: News { term: 0, commit: 1, ..News::default() },
                         leads: (node == 3).then(|| PEERS.to_vec()),
                         is_fresh: false,

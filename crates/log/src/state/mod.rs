@@ -9,7 +9,8 @@ mod zones;
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Layout, NodeId, Placement};
+use hexad_model::{Commit, History, Layout, NodeId, Placement};
+use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::idempotency::{IdempotencyKeys, RECENT_BYTES_MAX};
@@ -32,6 +33,8 @@ const REQUEST_GENERATIONS: usize = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct State {
+    /// The term of every commit. It is never trimmed, so that a folder of any age can be compared with it.
+    pub history: History,
     pub layout: Arc<Layout>,
     pub counters: Counters,
     pub loads: Loads,
@@ -49,7 +52,10 @@ pub(crate) struct State {
 
 impl State {
     pub fn founding(placement: &Placement) -> Self {
+        let mut history = History::default();
+        history.push(FOUNDING_COMMIT, FOUNDING_TERM);
         Self {
+            history,
             layout: founding_layout(placement),
             counters: Counters::default(),
             loads: Loads::default(),
@@ -61,6 +67,12 @@ impl State {
             zones: Zones::founding(placement),
             last_write: 0,
         }
+    }
+
+    /// As [`State::apply`], for an `entry` that is committed and has this `effect`.
+    pub fn apply_entry(&mut self, entry: &Entry, effect: &Effect) -> Option<Arc<Generation>> {
+        self.history.push(entry.index, entry.term);
+        self.apply(entry.index, effect)
     }
 
     /// Gives a generation of idempotency keys if that is now to be filed.

@@ -274,7 +274,7 @@ impl Store {
         while snapshot.position.index < through {
             let Some(entries) = self.read(snapshot.position.index + 1, through)? else { return Ok(()) };
             for entry in entries {
-                snapshot.state.apply(entry.index, &effect_of(&entry)?);
+                snapshot.state.apply_entry(&entry, &effect_of(&entry)?);
                 snapshot.position = Position { term: entry.term, index: entry.index };
             }
         }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hexad_model::{Commit, Error, Result};
+use hexad_model::{Commit, Error, History, Result};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 
@@ -120,6 +120,15 @@ impl Scan {
         self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
     }
 
+    /// The entries that are intact and known to be committed.
+    pub fn history(&self) -> History {
+        let Some(state) = &self.state else { return History::default() };
+        let mut history = state.history.clone();
+        let noted = self.uncommitted().take_while(|entry| entry.index <= self.known_committed);
+        noted.for_each(|entry| history.push(entry.index, entry.term));
+        history
+    }
+
     /// The entries that are not known to be committed.
     pub fn uncommitted(&self) -> impl Iterator<Item = &Entry> {
         self.tail.cache.iter()
@@ -193,7 +202,7 @@ impl Scan {
 
         let state = self.state.as_mut().expect("a log without a snapshot has ended at once");
         for entry in self.tail.cache.iter().take_while(|entry| entry.index <= committed) {
-            let sealed = state.apply(entry.index, &effect_of(entry)?);
+            let sealed = state.apply_entry(entry, &effect_of(entry)?);
             observe(Scanned::Applied { state, key_files: &self.key_files, sealed })?;
             self.applied = entry.index;
         }

@@ -91,10 +91,13 @@ impl Voter {
             unapplied.iter().filter(|it| it.get_entry_type() == EntryType::EntryConfChange).collect();
         let parsed = changes.iter().filter_map(|entry| ConfChange::parse_from_bytes(&entry.data).ok());
         let additions = parsed.filter(|change| change.change_type == ConfChangeType::AddNode);
+        let mut whole_log = self.state.as_ref().map(|state| state.history.clone()).unwrap_or_default();
+        unapplied.iter().for_each(|entry| whole_log.push(entry.index, entry.term));
         SurveyReply {
             term: raft.term,
             incarnations: self.shared.incarnations.vector(),
             last: self.last(),
+            whole_log,
             lost_through: self.hard_state.lost_through,
             lost_entry: Some(self.store.synced_at_start).filter(|&synced| synced > self.last()),
             is_stand_in: self.abstention.is_stand_in,
@@ -193,7 +196,7 @@ impl Voter {
                 if let Some(commit) = self.contradicted_commit(message) {
                     self.shared.env.halt(Error::Invalid(format!(
                         "this node holds commit {commit}, and the other voters have given that number to another. \
-                         They went on without it while more of their disks were old than the cluster allows for. \
+                         They went on without it from old copies of their disks. \
                          Move this folder aside and keep it, since it may hold the only copy of some writes"
                     )));
                     return false;

@@ -80,6 +80,8 @@ impl Keys {
             return Ok(());
         };
         let snapshot: RaftSnapshot = decode(&message.get_snapshot().data)?;
+        // Taking it removes every entry, so it must be of the history that has them.
+        self.shared.learn_or_halt(&snapshot.state.history)?;
         // Raft ignores a Raft snapshot that is no newer than what it has.
         let is_newer = snapshot.position.index > voter.view.borrow().news.commit;
         for name in

@@ -66,7 +66,7 @@ pub(super) struct Leader {
     failing: BTreeSet<u64>,
     /// For how long its own disk has been failing.
     failed_ticks: usize,
-    /// Whether a change of voters has yet to be followed by an entry that records it as committed.
+    /// Whether an empty entry is due: to record a change of voters as committed, or to try the followers' disks.
     owes_entry: bool,
     /// Since when no two zones could have recovered a new write, if they still could not.
     pub short_since: Option<Instant>,
@@ -353,6 +353,8 @@ impl Voter {
         let Some(leader) = self.leader.as_mut().filter(|_| can_propose) else { return };
         leader.failed_ticks = if has_failed { leader.failed_ticks + 1 } else { 0 };
         if has_failed {
+            // A follower finds out whether its disk works only when it is given something to sync.
+            leader.owes_entry |= leader.failed_ticks == 1 && self.syncs.failure().is_some();
             if leader.failed_ticks > FAILED_TICKS && self.others_can_write() {
                 self.hand_over(0);
             }

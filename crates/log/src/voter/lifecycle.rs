@@ -211,8 +211,9 @@ fn serve(shared: &Arc<Shared>) {
     });
     let node = shared.clone();
     net.handle(move |_, _: Canvass| {
-        let (commit, term) = (*node.known_commit.borrow(), node.known_term.load(Ordering::Relaxed));
-        std::future::ready(Ok(Seen { commit, term, layout_version: node.layouts.current().version }))
+        let (commit, history) =
+            (*node.known_commit.borrow(), node.env.net.forks().with_history(|own| own.recent(1)));
+        std::future::ready(Ok(Seen { commit, history, layout_version: node.layouts.current().version }))
     });
     let node = shared.clone();
     net.handle(move |from, probe: Probe| answer_probe(node.clone(), from, probe));
@@ -293,7 +294,8 @@ async fn answer_probe(
     // After the view, so that they include every incarnation which had been told of a term as old as the view's.
     let incarnations = shared.incarnations.vector();
     let caller = shared.incarnations.note_caller(from, probe.caller);
-    Ok(Ok(ProbeReply { news, leads, is_fresh, is_voting, disk_problem, incarnations, caller }))
+    let history = shared.env.net.forks().with_history(|own| own.since(probe.history_through));
+    Ok(Ok(ProbeReply { news, history, leads, is_fresh, is_voting, disk_problem, incarnations, caller }))
 }
 
 /// Counts a record from when it arrives until it is answered.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hexad_model::{Commit, NodeId, ShardId};
+use hexad_model::{Commit, History, NodeId, ShardId};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -75,8 +75,6 @@ pub(crate) struct News {
     pub term: u64,
     pub leader: Option<NodeId>,
     pub commit: Commit,
-    /// The term in which `commit` was proposed, or 0.
-    pub commit_term: u64,
     pub layout_version: Commit,
 }
 
@@ -86,11 +84,15 @@ pub(crate) struct Probe {
     /// For a caller that has this voter's term already. It answers only once it leads, or after a while.
     pub awaits_lead: bool,
     pub caller: Incarnation,
+    /// The last commit of the caller's history.
+    pub history_through: Commit,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ProbeReply {
     pub news: News,
+    /// From the end of the caller's on, and at least up to the commit in `news`.
+    pub history: History,
     /// The voters, if it leads them and has applied every commit of earlier terms.
     pub leads: Option<Vec<NodeId>>,
     /// Whether it learns of commits promptly.
@@ -180,11 +182,11 @@ impl Message for Canvass {
 }
 
 /// What a member knows to have been committed.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Seen {
     pub commit: Commit,
-    /// The latest term in which it knows that something was committed.
-    pub term: u64,
+    /// The end of its history, which may be before `commit`.
+    pub history: History,
     pub layout_version: Commit,
 }
 
@@ -200,6 +202,8 @@ pub(crate) struct Survey {
 pub(crate) struct SurveyReply {
     pub term: u64,
     pub last: Position,
+    /// The history that its log would make, if all of it were committed.
+    pub whole_log: History,
     pub lost_through: Commit,
     /// An entry that it had synced, and then lost to damage. It may or may not have been committed.
     pub lost_entry: Option<Position>,

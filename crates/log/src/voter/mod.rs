@@ -91,6 +91,8 @@ pub(crate) struct Handle {
 pub(crate) struct View {
     /// Its `commit` is the last that this voter has applied.
     pub news: News,
+    /// The last commit that it has both applied and synced.
+    pub synced_commit: Commit,
     /// The voters, if it leads them and has applied every commit of earlier terms.
     pub leads: Option<Vec<NodeId>>,
     /// Whether its term is at least any that it promised before it restarted.
@@ -202,6 +204,7 @@ impl Voter {
         let raw = RawNode::new(&config, storage, &slog::Logger::root(slog::Discard, slog::o!()))
             .map_err(|error| Error::Internal(format!("cannot start Raft: {error}")))?;
         if let Some(state) = &state {
+            shared.learn_or_halt(&state.history)?;
             shared.layouts.adopt(state.layout.clone());
         }
         let mut removal = Removal::default();
@@ -363,7 +366,6 @@ impl Voter {
             term: self.raw.raft.term,
             leader: node_id(self.raw.raft.leader_id),
             commit: self.applied,
-            commit_term: self.raw.raft.raft_log.term(self.applied).unwrap_or(0),
             layout_version: self.state.as_ref().map_or(0, |state| state.layout.version),
         }
     }
@@ -374,6 +376,7 @@ impl Voter {
         let hears_leader = raft.leader_id != raft::INVALID_ID && raft.election_elapsed < FRESH_TICKS;
         let view = View {
             news: self.news(),
+            synced_commit: self.applied.min(raft.raft_log.persisted),
             leads: self.leader.as_ref().map(|_| self.raft_voters()),
             has_surveyed: self.abstention.has_surveyed(),
             is_voting: self.abstention.is_over() && self.state.is_some(),

@@ -226,7 +226,8 @@ impl Voter {
     fn apply(&mut self, entry: &Entry) -> Result<()> {
         let effect = effect_of(entry)?;
         let state = self.state.as_mut().expect("a snapshot comes before any entry");
-        let sealed = state.apply(entry.index, &effect);
+        let sealed = state.apply_entry(entry, &effect);
+        self.shared.learn_or_halt(&state.history)?;
         self.store.key_files.follow(&state.keys, sealed);
         self.applied = entry.index;
         let Some(change) = effect.layout else { return Ok(()) };

@@ -63,9 +63,10 @@ async fn read_all(shared: &Shared, store: &Arc<Store>, view: &View) -> Result<()
 /// Writes the commit index whenever the log falls idle. While it is busy, each frame carries the index anyway.
 pub(super) async fn note_commit_index(shared: Arc<Shared>, mut voter: Handle) {
     loop {
-        let commit = voter.view.borrow().news.commit;
+        // Until a new Raft snapshot is synced, the disk may hold other entries under the numbers that it commits.
+        let commit = voter.view.borrow().synced_commit;
         sleep(IDLE_AFTER).await;
-        if voter.view.borrow().news.commit != commit {
+        if voter.view.borrow().synced_commit != commit {
             continue;
         }
         let (store, disk) = (voter.store.clone(), shared.env.disk.clone());
@@ -76,7 +77,7 @@ pub(super) async fn note_commit_index(shared: Arc<Shared>, mut voter: Handle) {
             _ => drop(store.write_commit_index(commit)),
         };
         shared.env.tasks.blocking(write).await;
-        let has_moved = |view: &View| view.news.commit != commit;
+        let has_moved = |view: &View| view.synced_commit != commit;
         if timeout(SCRUB_INTERVAL, voter.view.wait_for(has_moved)).await.is_ok_and(|view| view.is_err()) {
             return;
         }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, NodeId};
+use hexad_model::{Commit, Fork, NodeId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{Canvass, Seen, Survey, SurveyReply};
@@ -65,7 +65,11 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
     }
     let started = Instant::now();
     while !voter.view.borrow().is_voting {
-        let finding = survey(&shared, started).await;
+        let finding = match survey(&shared, started).await {
+            vouched_for @ Some(Finding::Floor { is_vouched_for: true, .. }) => vouched_for,
+            // Only a running quorum says which of two histories is the cluster's.
+            finding => shared.env.net.forks().rivalry().map(Finding::Lost).or(finding),
+        };
         let mut pause = PAUSE;
         if let Some(Finding::Lost(problem)) = &finding {
             tracing::error!("{problem}");
@@ -101,10 +105,10 @@ async fn survey(shared: &Shared, started: Instant) -> Option<Finding> {
         )));
     }
 
-    let seen_commits = members.values().map(|seen| seen.commit);
+    let seen_commits = members.values().map(|seen| seen.commit.max(seen.history.through()));
     let committed =
         replies().map(|reply| reply.lost_through).chain(seen_commits).fold(layout.version, Commit::max);
-    let committed_term = members.values().map(|seen| seen.term).max().unwrap_or(0);
+    let committed_term = members.values().map(|seen| seen.history.last_term()).max().unwrap_or(0);
     // The founding commit is the same everywhere, so if that is all that was lost it can be made again. A log that is
     // long enough may still be a deposed leader's, which its term shows.
     if floor.index.max(FOUNDING_COMMIT) < committed || floor.term.max(FOUNDING_TERM) < committed_term {
@@ -115,6 +119,17 @@ async fn survey(shared: &Shared, started: Instant) -> Option<Finding> {
             ),
             _ => "some node knows of commits that no voter which answers has; see `hexad recover`".to_owned(),
         }));
+    }
+    // Two members of different histories cannot reach each other, but this one may be from before they parted. The whole
+    // of the newest log is compared, since the entries that it would commit may be of the other history.
+    let newest = replies().find(|reply| reply.last == floor)?;
+    let parting =
+        |(&node, seen): (&NodeId, &Seen)| Some((node, newest.whole_log.agrees_with(&seen.history).err()?));
+    if let Some((node, Fork(commit))) = members.iter().find_map(parting) {
+        return Some(Finding::Lost(format!(
+            "node {node} and the voter with the newest log hold different histories, which have parted by commit \
+             {commit}. Stop every node, move the folders of one history aside and keep them, and start the nodes again"
+        )));
     }
     let stand_ins: Vec<NodeId> =
         second.iter().filter(|(_, it)| it.is_stand_in).map(|(&node, _)| node).collect();

@@ -1,11 +1,11 @@
 //! Restarts in which a voter stays away. Voters `z` and `z + 3` are zone `z`'s.
 
-use hexad_log::Record;
+use hexad_log::{LogConfig, Record};
 use hexad_model::{Error, NodeId};
 use hexad_runtime::sim::{self, DiskImage, World};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, SECOND, assert_only_errors, insert, quad};
+use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, assert_only_errors, insert, placement, quad};
 
 /// Starts six voters, and commits write 1 on all of them and write 2 on all but the `laggards`. Then the power
 /// fails. Gives the disks as they were between the two writes.
@@ -213,26 +213,54 @@ fn voters_wait_for_the_one_whose_commits_they_would_go_on_without() {
     });
 }
 
-/// Every disk that had the writes is old, so none of those that run can tell. Then one newer disk is put back.
+/// Every disk that had the writes is old, so none of those that run can tell. Then one newer disk is put back, before or
+/// after the log has been trimmed past the writes.
 #[test]
 fn a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them() {
-    sim::run(1, async |world| {
-        let mut cluster = Cluster::start(world, 6, 6).await;
-        let images = write_on_four_and_cut_power(&cluster).await;
-        let newer = cluster.world.disk(0).image();
-        [0, 1, 3, 4].into_iter().for_each(|node| cluster.world.disk(node).restore(&images[node as usize]));
-        restart_all_but(&mut cluster, &[]).await;
-        cluster.settle().await;
+    for is_trimmed in [false, true] {
+        sim::run(1, async |world| {
+            let config =
+                LogConfig { segment_bytes: 4 << 10, retained_bytes: 0, ..LogConfig::new(placement(6, 6)) };
+            let mut cluster = Cluster::start_with(world, config, 128 << 20).await;
+            let images = write_on_four_and_cut_power(&cluster).await;
+            let newer = cluster.world.disk(0).image();
+            [0, 1, 3, 4]
+                .into_iter()
+                .for_each(|node| cluster.world.disk(node).restore(&images[node as usize]));
+            restart_all_but(&mut cluster, &[]).await;
+            cluster.settle().await;
+            if is_trimmed {
+                trim(&cluster).await;
+            }
 
-        cluster.world.crash(0);
-        cluster.world.disk(0).restore(&newer);
-        let bytes = cluster.world.disk(0).used_bytes();
-        cluster.restart(0).await;
-        let reason = tokio::time::timeout(10 * SECOND, cluster.nodes[&0].0.halted()).await.unwrap();
-        assert!(reason.to_string().contains("Move this folder aside"), "{reason}");
-        assert!(cluster.world.disk(0).used_bytes() >= bytes);
-        cluster.write(1, insert(9)).await;
-    });
+            cluster.world.crash(0);
+            cluster.world.disk(0).restore(&newer);
+            let segments = |cluster: &Cluster| {
+                Vec::from_iter(
+                    cluster.world.disk(0).contents().into_iter().filter(|it| it.0.ends_with(".segment")),
+                )
+            };
+            let before = segments(&cluster);
+            cluster.restart(0).await;
+            let reason = tokio::time::timeout(10 * SECOND, cluster.nodes[&0].0.halted()).await.unwrap();
+            assert!(reason.to_string().contains("Move this folder aside"), "{reason}");
+            assert!(segments(&cluster) == before, "its entries have changed");
+            cluster.write(1, insert(9)).await;
+        });
+    }
+}
+
+/// Writes until no voter has its first segment any more.
+async fn trim(cluster: &Cluster) {
+    for number in 100..300 {
+        cluster.write(1, insert(number)).await;
+    }
+    let (now, layout) = (cluster.now(1).await, cluster.log(1).layout());
+    for node in cluster.ids() {
+        layout.placement.shards_of(node).for_each(|shard| cluster.log(node).report_durable(shard.id, now));
+    }
+    sleep(10 * SECOND).await;
+    assert!(cluster.log(1).follow(ALL_BUCKETS, 0).next().await.is_err(), "the log is not trimmed");
 }
 
 #[test]

@@ -185,8 +185,10 @@ impl Upload {
         let folder = shard_folder(load, shard);
         let path = folder.join(name);
         let partial_path = folder.join(format!("{name}.{:016x}", env.random.u64()));
-        let disk = env.disk.clone();
+        let (disk, log) = (env.disk.clone(), node.log().clone());
         let create = move || {
+            // A load is named by a commit. The saved layout says of which history, should the folder meet another.
+            log.sync_layout(load)?;
             let free_bytes = disk.free_bytes()?;
             if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
                 return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));

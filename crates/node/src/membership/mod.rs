@@ -102,8 +102,16 @@ impl Bootstrap {
     /// Checks the folder, and starts the node. Call it once.
     ///
     /// On an empty folder it first waits, for as long as it takes, until the cluster is founded or a member can
-    /// be reached. It fails, without changing the folder's files, if they are from another cluster or epoch.
+    /// be reached. It fails, without changing the folder's files, if they are from another cluster, epoch or history.
     pub async fn start(&self) -> Result<Arc<Node>> {
+        tokio::select! {
+            biased;
+            reason = self.env().net.forks().reason_to_stop() => Err(reason),
+            started = self.check_and_open() => started,
+        }
+    }
+
+    async fn check_and_open(&self) -> Result<Arc<Node>> {
         let Shared { env, config, .. } = &*self.0;
         let survivors = env.retry_io(crate::recovery::check_finished).await?;
         let own = config.clone();
@@ -112,6 +120,10 @@ impl Bootstrap {
         if let Some(identity) = found {
             self.repair_identity(identity.clone()).await;
             self.wait_for_survivors(identity.epoch, &survivors).await;
+            // Before any peer is told of the epoch, since that is when they compare histories.
+            let mut histories = env.retry_io(crate::replicas::folders::histories).await?;
+            histories.extend(env.retry_io(hexad_log::saved_history).await?);
+            histories.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))?;
             self.adopt(identity);
         }
         let saved = env.retry_io(hexad_log::saved_layout).await?;

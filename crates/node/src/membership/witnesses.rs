@@ -84,11 +84,12 @@ impl Bootstrap {
             if awaited.is_empty() {
                 return Ok((census, newest));
             }
-            self.report_obstacle(format!(
+            // A witness of another history is refused, and so is never heard.
+            self.report_obstacle(self.env().net.forks().rivalry().unwrap_or_else(|| format!(
                 "the cluster's file lists machines that this folder knows nothing of, so it may be from before they \
                  joined. It waits for nodes {awaited:?}: start them, or if they are gone for good, list them as \
                  `retired` in the cluster's file. If their addresses have changed, restart this node with the new file"
-            ));
+            )));
             sleep(self.discovery_pause()).await;
         }
     }

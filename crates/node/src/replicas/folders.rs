@@ -6,9 +6,9 @@
 //! A generation that is damaged or cannot be read is set aside simply by staying where it is. It is removed once
 //! another has caught up with the log and synced, and until then it can be tried again.
 
-use hexad_model::{Result, ShardId};
+use hexad_model::{History, Result, ShardId};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, ShardStore};
+use hexad_store::{Cache, Lineage, ShardStore};
 
 pub(crate) const FOLDER: &str = "shards";
 
@@ -60,6 +60,12 @@ pub(crate) fn list(disk: &Disk) -> Result<Vec<Folder>> {
     let mut folders: Vec<Folder> = disk.list(FOLDER)?.iter().filter_map(|name| Folder::parse(name)).collect();
     folders.sort_unstable();
     Ok(folders)
+}
+
+/// The history of each whole folder whose manifest can be read. This blocks, and changes nothing.
+pub(crate) fn histories(disk: &Disk) -> Result<Vec<History>> {
+    let lineages = list(disk)?.into_iter().filter_map(|folder| Lineage::read(disk, &folder.path()).ok()?);
+    Ok(lineages.map(|(lineage, durable)| History::new(&lineage.terms, durable)).collect())
 }
 
 /// Removes the folders, whole or not, for which `is_unwanted` holds.

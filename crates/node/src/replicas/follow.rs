@@ -24,9 +24,11 @@ type Applied = Result<(), (Commit, Error)>;
 /// Ends only if the feed cannot be applied, with the least commit that a copy must hold to get past that.
 pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Commit {
     let shard = replica.shard;
-    let synced = store.durable();
-    let synced_term = store.lineage().terms.term_at(synced);
-    shared.log.note_committed_term(synced_term.unwrap_or(0));
+    // A store that was copied, or could not be read when the node started, is new to the node's history.
+    if let Err(error) = shared.env.net.forks().learn_from_folder(&store.history()) {
+        shared.env.halt(error);
+        return std::future::pending().await;
+    }
     let is_done = |role| matches!(role, Role::Retired { at, .. } if at <= store.applied());
     loop {
         replica.rest_until(|role| !is_done(role)).await;
@@ -36,16 +38,6 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                 Ok(tick) => tick,
                 Err(Trimmed) => return store.applied() + 1,
             };
-            if synced == store.applied()
-                && synced_term.zip(tick.terms.term_at(synced)).is_some_and(|(own, logs)| own != logs)
-            {
-                shared.env.halt(Error::Invalid(format!(
-                    "this node's replica of shard {shard} holds commit {synced}, and the commit log has given that \
-                     number to another. It went on while more of the voters' disks were old than the cluster allows \
-                     for. Move this folder aside and keep it, since it may hold the only copy of some writes"
-                )));
-                return std::future::pending().await;
-            }
             while store.flush_backlog() > BACKLOG_RUNS_MAX && !tick.events.is_empty() {
                 replica.note_progress(false);
                 replica.compaction_wanted.notify_one();

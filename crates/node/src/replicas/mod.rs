@@ -194,6 +194,10 @@ impl Shared {
     async fn store_at(&self, shard: ShardId, at: Commit) -> Result<Arc<ShardStore>> {
         let cannot = |reason: &str| self.cannot_serve(shard, reason);
         let replica = self.replica(shard).ok_or_else(|| cannot("it is not here"))?;
+        // The voters answer only a node of their own history. Until they have, this one may hold another.
+        if replica.role() == Role::Unconfirmed {
+            return Err(cannot("its node has not reached the commit log since it started"));
+        }
         if let Some(store) = replica.store().filter(|store| store.applied() >= at) {
             return Ok(store);
         }

@@ -127,6 +127,11 @@ impl Dictionary {
                 };
                 match found {
                     Err(Error::Unavailable(_)) if Instant::now() < give_up => sleep(TIMEOUT_MIN).await,
+                    // Replicas that have restarted serve nothing without the log, so its outage may be the cause.
+                    Err(Error::Unavailable(reason)) => {
+                        let outage = self.log.status().outage.map(|outage| format!("; and {outage}"));
+                        return Err(Error::Unavailable(reason + &outage.unwrap_or_default()));
+                    }
                     Err(Error::Overloaded(_)) => sleep(TIMEOUT_MIN).await,
                     found => return found,
                 }

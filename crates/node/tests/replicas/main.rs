@@ -11,6 +11,7 @@ mod audit;
 mod confined;
 mod damage;
 mod failover;
+mod histories;
 mod lagging_zone;
 mod leftovers;
 mod membership;

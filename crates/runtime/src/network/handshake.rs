@@ -1,15 +1,16 @@
-//! The first frame each way. It keeps out nodes of another cluster, another epoch or another format, a node
+//! The first frame each way. It keeps out nodes of another cluster, another epoch, [another history](super::forks) or another format, a node
 //! that has taken over the address of the one that was meant, and the nodes of a [copy of the cluster](super::addresses).
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Epoch, NodeId};
+use hexad_model::{Epoch, Fork, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use super::addresses::Source;
+use super::forks::Claim;
 use super::frame::{Frame, FrameReader, Kind, decode, encode, malformed, seal};
 use super::{Shared, TrafficClass};
 
@@ -23,6 +24,7 @@ const HEARSAY_PAUSE: Duration = Duration::from_millis(200);
 struct Hello {
     cluster: String,
     epoch: Option<Epoch>,
+    claim: Claim,
     from: NodeId,
     to: NodeId,
     /// Where the sender listens, for a receiver that has only an old address for it, or none.
@@ -37,9 +39,12 @@ struct Refusal {
     reason: String,
     /// The refusing node's, if that is the reason.
     epoch: Option<Epoch>,
+    /// Where the two histories part, and the refusing node's, if that is the reason.
+    fork: Option<Box<(Fork, Claim)>>,
 }
 
-type Verdict = Result<(), Refusal>;
+/// An acceptance has the epoch and the history of the node that gives it.
+type Verdict = Result<(Option<Epoch>, Claim), Refusal>;
 
 /// A peer whose connection has been accepted.
 #[derive(Clone, Copy)]
@@ -49,6 +54,7 @@ pub(super) struct Peer {
     pub is_discovery: bool,
 }
 
+/// Gives the history that the peer claims, unless that is of another epoch.
 pub(super) async fn greet(
     network: &Shared,
     to: NodeId,
@@ -56,10 +62,23 @@ pub(super) async fn greet(
     is_hearsay: bool,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
-) -> io::Result<()> {
+) -> io::Result<Option<Claim>> {
     write(writer, &hello(network, to, traffic_class, is_hearsay)).await?;
     let verdict: Verdict = decode(&read(reader).await?).map_err(io::Error::other)?;
-    let Err(refusal) = verdict else { return Ok(()) };
+    let refusal = match verdict {
+        Ok((epoch, claim)) => match judge(network, epoch, &claim) {
+            Ok(claim) => return Ok(claim),
+            Err(fork) => Refusal {
+                reason: network.forks.describe(to, fork),
+                epoch: None,
+                fork: Some(Box::new((fork, claim))),
+            },
+        },
+        Err(refusal) => refusal,
+    };
+    if let Some((fork, claim)) = refusal.fork.as_deref() {
+        network.forks.meet_callee(to, *fork, claim);
+    }
     // Only a peer that this node chose to dial is believed. Otherwise a copy of the cluster that was recovered
     // as a drill could stop the real one by connecting to it.
     if let (Some(theirs), Some(&ours)) = (refusal.epoch, network.epoch.get())
@@ -73,13 +92,14 @@ pub(super) async fn greet(
     Err(malformed(format!("refused: {}", refusal.reason)))
 }
 
+/// Gives the peer, and the history that it claims unless that is of another epoch.
 pub(super) async fn answer(
     network: &Shared,
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     writer: &mut (impl AsyncWrite + Unpin),
-) -> io::Result<Peer> {
+) -> io::Result<(Peer, Option<Claim>)> {
     let peer = check(network, &read(reader).await?);
-    let verdict: Verdict = peer.clone().map(drop);
+    let verdict: Verdict = peer.clone().map(|_| (network.epoch.get().copied(), network.forks.claim()));
     write(writer, &frame(&verdict)).await?;
     peer.map_err(|refusal| malformed(refusal.reason))
 }
@@ -88,6 +108,7 @@ pub(super) fn hello(network: &Shared, to: NodeId, traffic_class: TrafficClass, i
     frame(&Hello {
         cluster: network.cluster.clone(),
         epoch: network.epoch.get().copied(),
+        claim: network.forks.claim(),
         from: network.node,
         to,
         address: network.addresses.candidates(network.node).into_iter().next(),
@@ -100,8 +121,18 @@ fn frame(payload: &impl Serialize) -> Vec<u8> {
     seal(encode(payload).expect("a greeting is short"), Kind::Hello, FORMAT_VERSION, 0)
 }
 
-fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
-    let refuse = |reason| Err(Refusal { reason, epoch: None });
+/// Fails if a peer of this node's epoch claims another history. Otherwise it gives the claim if that may yet turn out so.
+fn judge(network: &Shared, epoch: Option<Epoch>, claim: &Claim) -> Result<Option<Claim>, Fork> {
+    match network.epoch.get().copied() {
+        own if own == epoch => network.forks.judge(claim).map(|()| Some(claim.clone())),
+        // This node's folder is empty, or has yet to be read.
+        None => Ok(Some(claim.clone())),
+        Some(_) => Ok(None),
+    }
+}
+
+fn check(network: &Shared, frame: &Frame) -> Result<(Peer, Option<Claim>), Refusal> {
+    let refuse = |reason| Err(Refusal { reason, epoch: None, fork: None });
     if frame.message_type != FORMAT_VERSION {
         return refuse(format!("this node speaks format {FORMAT_VERSION}, not {}", frame.message_type));
     }
@@ -129,6 +160,11 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
             hello.from, network.node
         ));
     }
+    let claim = judge(network, hello.epoch, &hello.claim).map_err(|fork| {
+        network.forks.meet_caller(hello.from, fork);
+        let reason = network.forks.describe(hello.from, fork);
+        Refusal { reason, epoch: None, fork: Some(Box::new((fork, network.forks.claim()))) }
+    })?;
     let epoch = network.epoch.get().copied();
     // A member that calls on a node of no cluster, or of another, may be the only sign of the cluster that this
     // node should belong to. Callers from other epochs of its own cluster are not followed up: see `greet`.
@@ -148,9 +184,9 @@ fn check(network: &Shared, frame: &Frame) -> Result<Peer, Refusal> {
         let name = |epoch: Option<Epoch>| epoch.map_or("no cluster yet".to_owned(), |it| it.to_string());
         let reason =
             format!("this node belongs to {}, and node {} to {}", name(epoch), hello.from, name(hello.epoch));
-        return Err(Refusal { reason, epoch });
+        return Err(Refusal { reason, epoch, fork: None });
     }
-    Ok(Peer { id: hello.from, is_discovery: hello.is_discovery })
+    Ok((Peer { id: hello.from, is_discovery: hello.is_discovery }, claim))
 }
 
 async fn read(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> io::Result<Frame> {

@@ -49,7 +49,7 @@ pub(super) async fn serve(
         let peer = handshake::answer(&network, &mut reader, &mut writer).await?;
         io::Result::Ok((peer, reader, writer))
     };
-    let (peer, mut reader, mut writer) = match timeout(GREETING_TIMEOUT, greeting).await {
+    let ((peer, claim), mut reader, mut writer) = match timeout(GREETING_TIMEOUT, greeting).await {
         Ok(Ok(greeted)) => greeted,
         Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
             return tracing::warn!(%error, "refused a connection");
@@ -66,6 +66,7 @@ pub(super) async fn serve(
     });
     let outcome = tokio::select! {
         biased;
+        outcome = connection.network.forks.parted_from(claim) => outcome,
         outcome = connection.outbox.drain_into(&mut writer) => outcome,
         outcome = connection.read_requests(&mut reader) => outcome,
         () = connection.watch() => Ok(()),

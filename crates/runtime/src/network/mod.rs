@@ -12,6 +12,7 @@
 mod addresses;
 mod arbitrary;
 mod backlog;
+mod forks;
 mod frame;
 mod handlers;
 mod handshake;
@@ -42,6 +43,7 @@ use tokio::sync::watch;
 
 use self::addresses::{AddressBook, Source};
 use self::backlog::Backlog;
+pub use self::forks::{Backing, Forks};
 pub use self::frame::MESSAGE_BYTES_MAX;
 use self::frame::{FrameReader, Kind, decode, encode};
 use self::handlers::{Handlers, message_type};
@@ -151,6 +153,7 @@ struct Shared {
     epoch: OnceLock<Epoch>,
     /// A later epoch of this cluster, in which a peer that was dialled turned out to be.
     later_epoch: watch::Sender<Option<Epoch>>,
+    forks: Forks,
     /// Set while [`Network::has_duplicate_at`] runs.
     seeks_duplicate: AtomicBool,
     tasks: Tasks,
@@ -190,6 +193,7 @@ impl Network {
             cluster: cluster.to_owned(),
             epoch: OnceLock::new(),
             later_epoch: Default::default(),
+            forks: Forks::new(node),
             seeks_duplicate: AtomicBool::new(false),
             tasks: tasks.clone(),
             dialer: Box::new(dialer),
@@ -335,6 +339,11 @@ impl Network {
         assert_eq!(*self.0.epoch.get_or_init(|| epoch), epoch, "a process stays in one epoch");
     }
 
+    /// This node's history within its epoch. Peers of another are not connected to, on any traffic class.
+    pub fn forks(&self) -> &Forks {
+        &self.0.forks
+    }
+
     /// Changes whenever a peer that this node dials turns out to be in a later epoch of the same cluster.
     pub fn watch_later_epoch(&self) -> watch::Receiver<Option<Epoch>> {
         self.0.later_epoch.subscribe()
@@ -362,7 +371,7 @@ impl Network {
             let mut reader = FrameReader::new(reader, &self.0.arriving);
             handshake::greet(&self.0, node, TrafficClass::Control, is_hearsay, &mut reader, &mut writer).await
         };
-        matches!(tokio::time::timeout(DUPLICATE_TIMEOUT, greeting).await, Ok(Ok(())))
+        matches!(tokio::time::timeout(DUPLICATE_TIMEOUT, greeting).await, Ok(Ok(_)))
     }
 
     pub fn traffic(&self) -> Traffic {

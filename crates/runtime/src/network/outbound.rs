@@ -208,11 +208,11 @@ impl Running {
                 &mut reader,
                 &mut writer,
             );
-            timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
+            let claim = timeout(TICK * SILENT_TICKS_MAX, greeting).await??;
             if let Some(address) = address {
                 network.addresses.set(connection.peer, Source::LastConnection, &address);
             }
-            io::Result::Ok((reader, writer))
+            io::Result::Ok((reader, writer, claim))
         };
         let connect = async {
             let mut addresses = network.addresses.candidates(connection.peer).into_iter();
@@ -226,13 +226,14 @@ impl Running {
             }
             first
         };
-        let (mut reader, mut writer) = match connection.outbox.unless_stalled(connect).await {
+        let (mut reader, mut writer, claim) = match connection.outbox.unless_stalled(connect).await {
             Ok(halves) => halves,
             Err(error) => return self.reason = format!("cannot connect: {error}"),
         };
         self.was_connected = true;
         let outcome = tokio::select! {
             biased;
+            outcome = network.forks.parted_from(claim) => outcome,
             outcome = connection.outbox.drain_into(&mut writer) => outcome,
             outcome = connection.read_replies(network, &mut reader) => outcome,
             outcome = connection.watch() => outcome,
