@@ -15,3 +15,7 @@ graph is meant, so that its triples can still be changed.
 **Cost.** Those updates must name their graphs, or carry the parameter. Under the setting, `DELETE DATA` without a graph runs a query, and can conflict.
 
 **Test.** writes: `with_a_union_default_graph_an_update_acts_on_what_a_query_finds_or_is_refused`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** Seventeen updates, with the default graph read in a path, `MINUS`, `BIND`, `ORDER BY` or an aggregate, named in `ADD`, `MOVE`, `COPY` and
+`CLEAR`, and deleted from under `USING` or after an insert of the same request. All twelve unsafe ones were refused, and the five that name their graphs or only add were
+taken.

@@ -12,3 +12,6 @@ is exit status 3. The commands no longer follow redirects, since a refusal at th
 **Cost.** A proxy's own honest refusal, such as a 413, is now reported as an unknown outcome. An endpoint that redirects must be given by its final URL.
 
 **Test.** `a_proxys_refusal_leaves_the_outcome_unknown` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** Twelve kinds of refusal were sent to a node. All bore the mark but the two 431s, which the HTTP library sends by itself; for those the commands
+say that the outcome is unknown, which is safe. An update that committed after its timeout, with two of three nodes paused, exited with 3.

@@ -13,3 +13,6 @@ refusal into a 409 on a busy graph.
 **Cost.** One empty commit for such a refusal, if anything was committed while the update ran.
 
 **Test.** update: `an_update_is_not_refused_for_a_state_that_never_existed`, which fails without the check. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** The same update, and a conditional insert followed by `COPY`, each ran 25 times while another node filled and dropped the graph. None was
+refused.

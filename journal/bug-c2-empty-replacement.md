@@ -12,3 +12,7 @@ A stream that ends early between two statements cannot be told from a whole one;
 **Cost.** Emptying a graph this way needs the flag, which the test of releases now passes.
 
 **Test.** `a_source_without_statements_replaces_nothing_unless_that_is_allowed` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** `<(false)`, `/dev/null`, a closed standard input and a failed `hexad query` as the producer were all refused.
+
+**Independent check of the changed tests.** releases.rs only adds the flag, and expects the same empty graph.

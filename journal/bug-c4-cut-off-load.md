@@ -6,10 +6,17 @@ Status: fixed
 
 **Cause.** A body that only the end of the connection delimits was taken for whole.
 
-**Fix.** Such a response gets a 400, unless it is RDF/XML, JSON-LD or compressed, whose readers notice a missing end. A local file whose length or time of change
-differs after it was read is refused too; that check has no test. A compressed stream of several members that ends exactly between two cannot be told from a whole one.
+**Fix.** Such a response gets a 400, unless it is RDF/XML or JSON-LD, whose readers notice a missing end. A local file whose length or time of change
+differs after it was read is refused too.
 
 **Cost.** N-Triples, N-Quads, Turtle and TriG from servers that send neither a length nor chunks must be downloaded first. The stand-in servers of three existing
 tests in `load_operation` sent such responses, and now send a length.
 
 **Test.** load_operation: `a_response_is_loaded_only_if_it_is_known_to_be_whole`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** A compressed body without a length that was cut between two members still loaded. Nothing tells that from a file of fewer members, so
+compression no longer counts as marking the end (`a_compressed_response_that_is_cut_between_two_members_is_not_loaded`, which fails without that). The stand-in server of
+`a_compressed_download_keeps_its_charset_and_cannot_be_empty` now sends a length, so its empty body is refused for being empty, as before. The check of a local file now
+has a test, `a_file_that_changes_while_load_reads_it_is_refused`.
+
+**Independent check of the changed tests.** The three stand-in servers gained only a length; their documents and assertions are the same.

@@ -13,3 +13,9 @@ fewer lines than the endings count (crates/formats/src/dump_marks.rs). Only coun
 A dump that 3cbfda1 made has no marks, and is not checked.
 
 **Test.** `a_dump_that_is_cut_between_two_lines_is_refused_by_every_reader` in tests/tests/cut_short.rs, and the tests in dump_marks.rs, which cut at every byte. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** A cut dump was refused when it was compressed, read leniently or as TriG, given CRLF, followed by a whole dump or by its own last line, or cut
+after its first line with `--allow-empty`. A sorted dump and one made by 3cbfda1 load.
+
+**Independent check of the changed tests.** backup.rs, load.rs, machines.sh and the checker's copies.rs pass over only lines that begin with `# hexad dump `, and compare
+all else as before. The two tests that wait for a dump to begin read 100 bytes instead of one, which again is after its snapshot is taken. They are as strict.

@@ -13,3 +13,6 @@ evaluated for several parts of the rows, as in `EXISTS` or graph by graph, fails
 **Cost.** A few more stages for a silent `SERVICE`, whose answer is now stored before it is used.
 
 **Test.** federation: `silent_does_not_mix_requests_that_worked_with_requests_that_failed`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** Ten forms of query (a group, `EXISTS`, `NOT EXISTS`, `OPTIONAL`, `GRAPH ?g`, a subquery with `LIMIT`, `UNION`, paths, a variable endpoint) ran
+on three shards against an endpoint that fails after 0, 1 or 2 requests, or never. Each answer was that of all requests working or of all failing.

@@ -14,8 +14,16 @@ One that finds the key unused says through which commit, and the write is taken 
 A request that is held up before it reaches the node's machine, as in a proxy, counts as sent when it arrives.
 
 **Cost.** A keyed write takes one more round trip to the leader, without a sync. If keys have expired meanwhile, keyed writes get a 504 for three seconds after a node has
-been paused or cut off for over half a minute, or has taken over 20 s to start. So does a keyed update that runs for over eleven minutes, which needs a raised
+been paused or cut off for over half a minute, or its start was paused or stood still for 20 s. So does a keyed update that runs for over eleven minutes, which needs a raised
 `query_time_max`. The log's entries, state and messages have changed, and the folder format with them.
 
 **Test.** log: `a_request_that_outlives_the_key_of_its_first_sending_is_refused`; server: `what_is_read_soon_after_a_pause_counts_as_sent_before_it`. Both use calls that
 the fix adds, so they could not be run without it. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** Two faults were found, on six nodes whose keys had really expired. A small load has a key too, and was not dated: one that waited in a paused
+node behind a proxy replaced its graph a second time twelve minutes later, and so removed an acknowledged write. It is now looked up like any keyed write, which costs it
+a round trip (replicas: `a_small_load_that_waited_until_its_key_expired_is_not_applied_again`). And after a plain `cluster down` and `cluster up`, or a long wait for its
+cluster, a ready node answered keyed writes, and so every `hexad update`, with 504 for two seconds. Until it is ready a node now goes by the newest commit that it knows,
+unless its clock shows a pause, and a node that answers clients while it waits knows that its backlog is new (server:
+`the_first_requests_after_a_start_are_new_unless_it_was_paused` and `a_listener_stays_new_through_a_slow_start_but_not_through_a_pause`). A pause during a start that the
+node's monotonic clock does not show is not noticed.

@@ -12,3 +12,5 @@ runs fast or jumps again and again, each step of ten seconds must also have pass
 **Cost.** Each follower sends the leader five more small messages a second. After pauses and on busy cores keys live longer, and take the voters' memory for longer.
 
 **Test.** log: `a_jump_of_the_leaders_clock_expires_no_key`, which fails with the old clock, and `a_leader_whose_clock_runs_fast_is_at_most_a_step_ahead`. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** By reading only: nothing but ticks advances the log's time. No fault was found.

@@ -32,3 +32,10 @@ Tests: `a_type_with_a_context_of_its_own_is_refused`, `all_else_that_is_outside_
 `what_the_library_would_read_wrongly_is_refused`, some of whose documents are now read rightly. In `bounds`, the document with a type's context gave way to one with a property's.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Ten ordinary documents went through `hexad load` and `/store`: in the styles of schema.org, with a remote context of 3,000 terms, Bioschemas,
+RO-Crate, FHIR and OBO, and expanded. Nine loaded, with the same number of triples both ways. The tenth adds aliases in an inner context, and was refused as documented.
+
+**Independent check of the changed tests.** json_ld.rs had dropped documents that used to be refused or checked and are now read: relative and dotted bases, numbers of 20
+and 21 digits, an `@index` beside a top `@graph`, and a key that is mapped in a part only. They are back, with the triples that they must give. The document that changed
+in bounds.rs nests a property's context as deeply as it did a type's.

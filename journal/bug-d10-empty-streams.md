@@ -9,3 +9,5 @@ The reader of the compressed bytes now checks every 4 KiB whether the request ha
 Test: `a_body_that_decompresses_to_nothing_is_given_up_with_its_request` in `published_data`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** 6 MB of empty gzip and of empty xz streams were read in 0.1 s. With bzip2 the request timed out, and the node was idle a second later.

@@ -12,3 +12,5 @@ The cost is that a node reads a document once more for each remote context that 
 Test: `documents_that_wait_for_their_contexts_hold_no_thread` in `published_data`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** By reading only: no blocking thread waits for a context. The look-up of its server's name did hold one; see [G5](bug-g5-silent-name-server.md).

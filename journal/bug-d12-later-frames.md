@@ -10,3 +10,5 @@ Frames in the formats from before zstd 1.0 are refused, since their windows cann
 Test: `the_window_of_every_frame_is_reserved_before_its_text_comes` in `documents`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** By reading only: skippable frames, single-segment frames and later xz blocks all pass through the reservation. No fault was found.

@@ -9,3 +9,5 @@ The subset refuses all three, and reads arrays in arrays only under a term whose
 Test: `lists_that_processors_read_differently_are_refused` in `syntaxes`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Only ordinary lists, empty lists and values were tried, with the documents of [D1](bug-d1-json-ld-subset.md). They load.

@@ -10,3 +10,5 @@ The subset refuses maps of nodes, and any other key beside a `@value`. Whether a
 Tests: `maps_of_nodes_and_values_with_other_keys_are_refused` and `a_key_that_no_context_maps_adds_nothing_and_moves_nothing` in `syntaxes`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Only ordinary lists, empty lists and values were tried, with the documents of [D1](bug-d1-json-ld-subset.md). They load.

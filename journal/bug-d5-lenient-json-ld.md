@@ -9,3 +9,5 @@ There is now one pass ([D1](bug-d1-json-ld-subset.md)), and it checks each state
 Test: `what_is_below_an_invalid_key_of_json_ld_is_kept` in `syntaxes`. `tests/json_ld/run.sh` checks the same on random documents.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Nothing was tried beyond the random documents of `tests/json_ld/run.sh`, which were not run again.

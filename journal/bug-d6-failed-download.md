@@ -12,3 +12,6 @@ The cost is that a file which is mostly invalid must be repaired first, and that
 Tests: `a_failed_download_does_not_replace_a_graph` in `published_data`; `an_error_page_after_part_of_a_download_is_not_passed_over` and `json_with_keys_but_no_triple_is_not_an_empty_document` in `syntaxes`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Errors in JSON, XML and plain text, a comment and a byte order mark, each under four extensions and beside a valid file, were all refused. An
+XML error with a namespace is valid RDF/XML, and loads as three triples; nothing can tell it from data.

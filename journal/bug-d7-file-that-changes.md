@@ -12,3 +12,5 @@ The cost is that renaming a file or changing its mode during a load fails the lo
 Tests: `a_file_that_changes_during_a_load_fails_it` in `published_data`, and `a_file_that_changes_while_it_is_read_does_not_end_well` in `hexad-formats`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** A file was replaced by renaming before its turn, and another was changed in place with its time set back. Both loads failed.

@@ -10,3 +10,6 @@ The other recursions are bounded by the depth of the JSON, 100, and that of remo
 Test: `no_chain_of_json_ld_terms_overflows_the_stack` in `bounds`.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Scoped contexts nested 30 deep, remote contexts that name themselves, and a JSON literal nested 100,000 deep were read or refused, and the node
+went on.

@@ -10,3 +10,6 @@ It costs nothing more.
 Tests: `json_ld_contexts_whose_cost_is_the_square_of_their_length_stay_within_their_memory` and `json_ld_takes_no_more_than_it_asks_for_however_it_expands` in `bounds`, which count allocations.
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
+
+**Attempts to break it.** Remote contexts that fan out thirtyfold, 20,000 uses of a scoped context of 20,000 terms, 10,000 relative `@vocab`s and `@base`s, huge exponents
+and 300,000 repeated keys took a node of 256 MiB to 85 MiB at most.

@@ -12,3 +12,5 @@ that does not answer a ping within 0.8 s for silent.
 **Cost.** After a name has moved, one dial goes to the old address.
 
 **Test.** `an_answer_that_comes_too_late_for_one_dial_serves_the_next` in names.rs, and `a_cluster_works_while_its_name_server_is_slow_or_silent` in tests/tests/names.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** By reading only; no fault was found. See [G5](bug-g5-silent-name-server.md).

@@ -12,3 +12,5 @@ the command also pings it, and gives up after five missed pings in a row, which 
 **Cost.** A node that is paused for over 20 s fails the commands that wait for it, although it might have answered later.
 
 **Test.** `commands_end_when_their_node_is_frozen` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** A query whose reader took a minute over its answer, in pauses of 4 s, was not taken for a frozen node, and exited with 0.

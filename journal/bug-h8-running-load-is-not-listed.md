@@ -12,3 +12,5 @@ is still listed only once it is parsed, which waits for nobody. A cancelled writ
 **Cost.** Writes that are refused while they are parsed now count in the metrics of updates.
 
 **Test.** load_operation: `a_write_that_waits_for_a_document_is_listed_and_can_be_cancelled`, which fails on 3cbfda1. The reproduction script showed the bug on 3cbfda1, and now holds.
+
+**Attempts to break it.** By reading only: the body, the parsing, documents and contexts of a write are all supervised. No fault was found.

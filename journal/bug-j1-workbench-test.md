@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** None.
 
 **Test.** tests/clients/workbench.cjs itself.
+
+**Independent check of the changed tests.** The change adds a wait before Tab, and removes no assertion.

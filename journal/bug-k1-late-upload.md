@@ -14,3 +14,6 @@ On a store that ignores `If-None-Match`, only the claim protects, so the message
 
 **Test.** `a_backup_whose_prefix_was_emptied_and_claimed_again_neither_writes_nor_deletes` in crates/load/src/export/backup/location.rs, and the end of
 `a_backup_is_loaded_only_as_one_whole_stream` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** By reading: nothing but a backup's own claim is ever deleted, and a second backup to a used folder was refused. A backup made by 3cbfda1
+restored into three nodes, and dumped the same quads.

@@ -12,3 +12,5 @@ or sent over HTTP is refused too. All the parts in one stream are a whole docume
 **Cost.** Each part has a comment line. Parts that 3cbfda1 wrote are recognised only in their folder.
 
 **Test.** `a_backup_is_loaded_only_as_one_whole_stream` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** A backup's folder, a symbolic link to one part, and the folder of a backup made by 3cbfda1 were all refused.

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** Clients must be kept away until a restore has ended. The formats of the log's entries and of its state each have a new field.
 
 **Test.** `a_restore_does_not_commit_after_a_write_that_inserted` in tests/tests/releases.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** By reading only: writes, small loads and staged loads all note their inserts. No fault was found.

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** `hexad dump | head` fails under `set -o pipefail`.
 
 **Test.** `a_command_whose_reader_goes_away_fails` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** A dump and a query to `/dev/full`, and a streamed query whose reader went away, exited with 1.

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use hexad_tests::{Cluster, Request, hexad, preloadable, web_server};
 use rustix::process::{Pid, Signal, kill_process};
@@ -77,6 +78,20 @@ fn a_load_that_meets_a_signal_and_the_end_of_its_input_at_once_commits_nothing()
         kill_process(pid, Signal::CONT).unwrap();
         assert_eq!((load.wait().unwrap().code(), size(&cluster)), (Some(1), 0));
     }
+}
+
+#[test]
+fn an_update_from_a_pipe_leaves_time_for_the_signal_that_may_have_ended_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut update = start(&format!("http://{}", listener.local_addr().unwrap()), &["update"]);
+    let mut input = update.stdin.take().unwrap();
+    // More than a pipe holds, so the command is reading by the time that it is written.
+    input.write_all(("DROP ALL ;".to_owned() + &"# padding\n".repeat(20_000)).as_bytes()).unwrap();
+    let ended = Instant::now();
+    drop(input);
+    drop(listener.accept().unwrap());
+    assert!(ended.elapsed() >= Duration::from_millis(200));
+    update.wait().unwrap();
 }
 
 #[test]

@@ -79,6 +79,21 @@ fn bad_flags_are_refused_before_anything_is_made() {
 }
 
 #[test]
+fn the_launcher_does_not_write_to_somebody_elses_files() {
+    for name in ["unfounded", "run/1.toml", "run/1.pid", "logs/1.log"] {
+        let (dir, port) = (tempfile::tempdir().unwrap(), Port::reserve());
+        let file = dir.path().join(name);
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::write(&file, "somebody's").unwrap();
+        let mut up = hexad();
+        up.args(["cluster", "up", "--nodes=1", "--port", &port.number.to_string(), "--dir"]).arg(dir.path());
+        let output = up.arg(format!("--owner={}", std::process::id())).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("is not hexad's"), "{output:?}");
+        assert_eq!(std::fs::read_to_string(file).unwrap(), "somebody's");
+    }
+}
+
+#[test]
 fn commits_are_named_and_a_resent_update_applies_once() {
     let cluster = Cluster::start(3);
     let send =

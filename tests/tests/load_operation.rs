@@ -133,11 +133,14 @@ fn a_compressed_download_keeps_its_charset_and_cannot_be_empty() {
             "/xml" => ("application/rdf+xml; charset=ISO-8859-1", xml),
             _ => ("Text/Plain", "<urn:s> <urn:p> 'turtle' ."),
         };
-        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: {content_type}\r\nContent-Encoding: zstd\r\n\r\n")
-            .unwrap();
-        if path != "/empty.ttl" {
-            socket.write_all(&zstd::encode_all(body.as_bytes(), 1).unwrap()).unwrap();
-        }
+        let body =
+            if path == "/empty.ttl" { Vec::new() } else { zstd::encode_all(body.as_bytes(), 1).unwrap() };
+        let head = format!(
+            "Content-Type: {content_type}\r\nContent-Encoding: zstd\r\nContent-Length: {}",
+            body.len()
+        );
+        write!(socket, "HTTP/1.0 200 OK\r\n{head}\r\n\r\n").unwrap();
+        socket.write_all(&body).unwrap();
     });
     let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
     cluster.update(1, &format!("LOAD <{web}/xml> ; LOAD <{web}/whole.ttl>")).ok();
@@ -179,6 +182,38 @@ fn a_response_is_loaded_only_if_it_is_known_to_be_whole() {
         );
         assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 1, "{reply}");
     }
+}
+
+#[test]
+fn a_compressed_response_that_is_cut_between_two_members_is_not_loaded() {
+    let member = zstd::encode_all(&b"<urn:s> <urn:p> <urn:o> .\n"[..], 1).unwrap();
+    let web = web_server(move |Visit { mut socket, .. }| {
+        socket.write_all(&[b"HTTP/1.0 200 OK\r\n\r\n", &member[..]].concat()).unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}']")).start();
+    assert_eq!(cluster.update(1, &format!("LOAD <{web}/a.nt.zst>")).status, 400);
+}
+
+#[test]
+fn a_file_that_changes_while_load_reads_it_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let place = format!("file://{}/", folder.path().canonicalize().unwrap().display());
+    let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{place}']")).start();
+    let mut file = std::fs::File::create(folder.path().join("a.nt")).unwrap();
+    file.write_all("# padding\n".repeat(100_000).as_bytes()).unwrap();
+    let load = || cluster.update(1, &format!("LOAD <{place}a.nt>"));
+    std::thread::scope(|scope| {
+        let loading = scope.spawn(|| {
+            wait_until("a change falls within a read", || {
+                load().text().contains("changed while it was read")
+            });
+        });
+        while !loading.is_finished() {
+            file.set_modified(std::time::SystemTime::now()).unwrap();
+            std::thread::yield_now();
+        }
+    });
+    load().ok();
 }
 
 #[test]

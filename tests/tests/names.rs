@@ -52,3 +52,24 @@ fn a_cluster_works_while_its_name_server_is_slow_or_silent() {
     }
     assert!(hexad().args(["cluster", "down", "--dir"]).arg(path("data")).status().unwrap().success());
 }
+
+#[test]
+fn requests_that_wait_for_a_silent_name_server_leave_no_threads_behind() {
+    let (folder, port) = (tempfile::tempdir().unwrap(), Port::reserve());
+    let mut up = hexad();
+    up.env("LD_PRELOAD", preloadable(folder.path(), SLOW_RESOLVER)).env("SILENCE", folder.path());
+    up.args(["cluster", "up", "--nodes=1", "--set=http.load_from=['http://node1.test/']", "--dir"]);
+    up.arg(folder.path().join("data")).arg(format!("--port={}", port.number));
+    assert!(up.arg(format!("--owner={}", std::process::id())).output().unwrap().status.success());
+    let pid = std::fs::read_to_string(folder.path().join("data/run/1.pid")).unwrap();
+    let threads = || std::fs::read_dir(format!("/proc/{}/task", pid.trim())).unwrap().count();
+
+    let before = threads();
+    for _ in 0..100 {
+        let load = Request::new("POST", format!("http://127.0.0.1:{}/sparql?timeout=0.02", port.number));
+        assert!(load.body("application/sparql-update", "LOAD <http://node1.test/a.nt>").send().status >= 400);
+    }
+    let after = threads();
+    hexad().args(["cluster", "down", "--dir"]).arg(folder.path().join("data")).output().unwrap();
+    assert!(after < before + 50, "{before} threads became {after}");
+}

@@ -507,6 +507,19 @@ fn with_a_union_default_graph_an_update_acts_on_what_a_query_finds_or_is_refused
 }
 
 #[test]
+fn a_repeat_that_is_over_its_clients_limit_is_not_told_that_nothing_changed() {
+    let cluster = Cluster::builder().nodes(1).set("http.client_requests_per_second", "1").start();
+    let send = |key: &str| put(&cluster, 1, 1).header("Idempotency-Key", key).send();
+    wait_until("the write commits", || send("first").status == 201);
+    wait_until("a repeat is over the limit", || {
+        let reply = send("first");
+        assert_ne!(reply.status, 429);
+        reply.status == 504
+    });
+    wait_until("a new write is refused", || send(&rand::random::<u64>().to_string()).status == 429);
+}
+
+#[test]
 fn a_repeat_gets_the_first_answer_whatever_has_changed_since() {
     let mut contexts = [r#"{"@context": {"p": "urn:p"}}"#].into_iter();
     let web = web_server(move |Visit { mut socket, .. }| {

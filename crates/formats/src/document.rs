@@ -9,7 +9,7 @@ use oxrdf::{GraphNameRef, Quad};
 use oxrdfio::RdfFormat;
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
-use crate::broken_strings::end_of_string_with_statement;
+use crate::broken_statements::BrokenStatements;
 use crate::dump_marks::{Marks, WholeDumps};
 use crate::lines::{Block, Blocks};
 use crate::meter::{Meter, unreadable};
@@ -109,19 +109,24 @@ impl Document {
         matches!(self.format, RdfFormat::NTriples | RdfFormat::NQuads)
     }
 
-    /// Cuts a line-based text into blocks of about `block_bytes`. They end with an error if it is a part of a dump.
-    pub fn blocks<R: Read>(&self, text: R, block_bytes: usize) -> Blocks<impl Read + use<R>> {
+    /// Cuts a line-based text into blocks of about `block_bytes`. They end with an error if it is a part of a dump, or
+    /// where a sink that `is_lenient` would be given a piece of a bad statement.
+    pub fn blocks<R: Read>(
+        &self,
+        text: R,
+        block_bytes: usize,
+        is_lenient: bool,
+    ) -> Blocks<impl Read + use<R>> {
         // A restore reads a backup part by part, and has the manifest to say whether it is whole.
-        Blocks::new(
-            WholeDumps::new(text, if self.is_backup { Marks::Ignored } else { Marks::Anywhere }),
-            block_bytes,
-        )
+        let text = WholeDumps::new(text, if self.is_backup { Marks::Ignored } else { Marks::Anywhere });
+        let broken = is_lenient.then(|| BrokenStatements::new(self.format.supports_datasets()));
+        Blocks::new(text, block_bytes, broken)
     }
 
     /// Reads a whole text. After an error, the sink must discard the quads that it has been given.
     pub fn read(&self, mut text: impl Read, sink: &mut impl Sink) -> Result<()> {
         if self.is_line_based() {
-            let (mut blocks, mut buffer) = (self.blocks(text, BLOCK_BYTES), Vec::new());
+            let (mut blocks, mut buffer) = (self.blocks(text, BLOCK_BYTES, sink.is_lenient()), Vec::new());
             while let Some(block) = blocks.next(buffer, |bytes| sink.reserve(bytes))? {
                 self.read_block(&block, sink)?;
                 buffer = block.text;
@@ -156,11 +161,6 @@ impl Document {
         // A strict reader finds this too, after any earlier error.
         if sink.is_lenient() && is_cut_off(bytes) {
             return Err(Error::Invalid("the document is cut off inside its last line".into()));
-        }
-        if let Some(line) = sink.is_lenient().then(|| end_of_string_with_statement(block)).flatten() {
-            let message =
-                "this seems to end a literal whose lines look like statements; write its line breaks as \\n";
-            return Err(Error::Syntax { message: message.into(), line, column: 1 });
         }
         let Ok(text) = str::from_utf8(bytes) else {
             let mut lines = (block.lines_before..).zip(bytes.split(|&byte| byte == b'\n'));

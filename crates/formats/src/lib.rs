@@ -11,7 +11,7 @@
 //! ```text
 //! compression    gzip, zstd, xz and bzip2, found from the first bytes; `windows` tells what they will allocate
 //! lines, plain   N-Triples and N-Quads, in blocks that can be parsed in parallel
-//! broken_strings tells when a lenient reader of those would take a literal's line for a statement
+//!                `broken_statements` tells when a lenient reader would take a piece of one for a statement
 //! turtle         Turtle and TriG
 //! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
 //! xml_results    the answers of `SERVICE` endpoints in XML, whose terms are left to the caller to check
@@ -22,7 +22,7 @@
 //! meter          counts memory and work for all of them
 //! ```
 
-mod broken_strings;
+mod broken_statements;
 mod compression;
 mod document;
 mod dump_marks;

@@ -5,6 +5,7 @@ use std::io::Read;
 
 use hexad_model::Result;
 
+use crate::broken_statements::BrokenStatements;
 use crate::meter::{fill, unreadable};
 
 /// A line is held in its block, and once more as parsed terms.
@@ -23,12 +24,14 @@ pub struct Blocks<R> {
     /// The unfinished line at the end of the last read.
     rest: Vec<u8>,
     lines: u64,
+    /// For a lenient reader.
+    broken_statements: Option<BrokenStatements>,
 }
 
 impl<R: Read> Blocks<R> {
     /// Blocks have about `block_bytes`, unless a line is longer.
-    pub fn new(reader: R, block_bytes: usize) -> Self {
-        Self { reader, block_bytes, rest: Vec::new(), lines: 0 }
+    pub(crate) fn new(reader: R, block_bytes: usize, broken_statements: Option<BrokenStatements>) -> Self {
+        Self { reader, block_bytes, rest: Vec::new(), lines: 0, broken_statements }
     }
 
     /// The lines in the blocks so far.
@@ -65,6 +68,9 @@ impl<R: Read> Blocks<R> {
         self.rest.extend_from_slice(&text[end..filled]);
         text.truncate(end);
         let lines_before = self.lines;
+        if let Some(broken_statements) = &mut self.broken_statements {
+            broken_statements.check(&text, lines_before)?;
+        }
         self.lines += match memchr::memchr_iter(b'\n', &text).count() {
             0 => memchr::memchr_iter(b'\r', &text).count(),
             line_feeds => line_feeds,
@@ -87,7 +93,7 @@ mod tests {
             block_bytes in 1usize..40,
         ) {
             let text = lines.join(line_break);
-            let mut blocks = Blocks::new(text.as_bytes(), block_bytes);
+            let mut blocks = Blocks::new(text.as_bytes(), block_bytes, None);
             let mut seen = String::new();
             while let Some(block) = blocks.next(b"stale".to_vec(), |_| Ok(())).unwrap() {
                 prop_assert!(seen.is_empty() || seen.ends_with(line_break));

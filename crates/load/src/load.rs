@@ -16,11 +16,9 @@ use crate::progress::{Amount, Steps};
 use crate::scratch::ScratchSpace;
 use crate::session::{Session, unexpected};
 use crate::settings::Settings;
+use crate::signals::SIGNAL_SPREAD_TIME;
 use crate::staging::{self, BuiltFile};
 use crate::{input, parallel, runs, small, terms};
-
-/// The processes of a pipeline are signalled one at a time, so a pipe can end this long before our own signal comes.
-const SIGNAL_SPREAD_TIME: Duration = Duration::from_millis(200);
 
 /// What every step needs.
 pub(crate) struct Job<'a> {

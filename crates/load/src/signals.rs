@@ -5,7 +5,10 @@
 //! thread, and stay pending for whoever asks.
 
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
+/// The processes of a pipeline are signalled one at a time, so a pipe can end this long before our own signal comes.
+pub const SIGNAL_SPREAD_TIME: Duration = Duration::from_millis(200);
 const INTERRUPTIONS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
 
 /// Leaves Ctrl-C and SIGTERM to the load, dump or backup that follows. Call it before any thread is started.

@@ -4,16 +4,22 @@
 use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use futures::FutureExt;
+use tokio::time::Instant;
 use tower_service::Service;
 
 use crate::access::Client;
+use crate::idempotency::ClientKey;
 use crate::{Problem, Role, Server, body, hosts};
+
+/// How long a request that is over its client's limits waits to hear whether it repeats a write. No limit counts it.
+const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Leaves the [`Client`] among the request's extensions.
 pub async fn admit(
@@ -29,18 +35,24 @@ pub async fn admit(
         if role < Role::Admin {
             server.connections.refuse_if_saturated()?;
         }
-        Ok((server.limits.admit(&client.name, &server.settings)?, client))
+        Ok(client)
     });
-    match admitted {
-        Ok((_under_way, client)) => {
+    let problem = match admitted {
+        Ok(client) => {
+            let under_way = server.limits.admit(&client.name, &server.settings);
             head.extensions.insert(client);
-            next.run(Request::from_parts(head, unread)).await
+            match under_way {
+                Ok(_under_way) => return next.run(Request::from_parts(head, unread)).await,
+                Err(error) => {
+                    let key = ClientKey::look_up(&server, &head, Instant::now() + LOOK_UP_TIME_MAX);
+                    key.refuse_unread(error.into()).await
+                }
+            }
         }
-        Err(problem) => {
-            body::discard(&head.headers, unread).await;
-            problem.into_response()
-        }
-    }
+        Err(problem) => problem,
+    };
+    body::discard(&head.headers, unread).await;
+    problem.into_response()
 }
 
 /// Stands before every route. It is a plain function, because each layer of a router is copied for every request.

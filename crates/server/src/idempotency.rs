@@ -63,8 +63,8 @@ impl ClientKey {
         Ok(Some(RequestKey { name, fingerprint: hasher.digest() & !CREATED_BIT, state: state.await? }))
     }
 
-    /// The answer to a request whose body could not be read. If that was for lack of memory or time, it may be a repeat
-    /// of one that has committed, and must not be told that nothing changed.
+    /// The answer to a request whose body was not read. If that was for a limit on memory, time or requests, it may be
+    /// a repeat of one that has committed, and must not be told that nothing changed.
     pub async fn refuse_unread(self, problem: Problem) -> Problem {
         let could_be_read_before = matches!(
             problem.status,

@@ -92,11 +92,8 @@ impl Server {
             scheme: listener.scheme(),
             hosts: hosts::Hosts::new(&settings, &listener),
             connections: connections::Connections::new(capacity),
-            // A start that took long may have been paused, with requests in the listener's backlog.
-            known_commits: arrival::KnownCommits::starting_at(match listener.is_new() {
-                true => node.log().known_commit(),
-                false => 0,
-            }),
+            // A start that was paused may have left old requests in the listener's backlog.
+            known_commits: arrival::KnownCommits::new(listener.is_new()),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             document_threads: Arc::new(tokio::sync::Semaphore::new(documents::THREADS_MAX)),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use hexad_node::NodeState;
 use hexad_runtime::{Memory, Metered, Pool, TLS_SEND_BYTES_MAX};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use rustix::process::getrlimit;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -40,6 +42,8 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Well within the time for which the log keeps idempotency keys beyond its promise.
 const NEW_TIME_MAX: Duration = Duration::from_secs(20);
+/// A backlog is empty if no client has been accepted for this long.
+const EMPTY_BACKLOG_TIME: Duration = Duration::from_millis(5);
 
 /// How often slow clients are looked for, and how often a stopping node looks whether all have gone.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,7 +65,8 @@ pub(crate) fn capacity(memory: &Memory, settings: &Settings) -> Capacity {
 pub struct Listener {
     pub(crate) socket: TcpListener,
     pub(crate) tls: Option<TlsAcceptor>,
-    bound_at: Instant,
+    /// Nothing in its backlog is older.
+    emptied_at: Mutex<Instant>,
 }
 
 impl Listener {
@@ -72,13 +77,32 @@ impl Listener {
         Ok(Self {
             socket: socket.listen(BACKLOG)?,
             tls: tls.map(TlsAcceptor::from),
-            bound_at: Instant::now(),
+            emptied_at: Mutex::new(Instant::now()),
         })
     }
 
     /// Whether nothing can have waited long in its backlog.
     pub(crate) fn is_new(&self) -> bool {
-        self.bound_at.elapsed() < NEW_TIME_MAX
+        self.emptied_at.lock().elapsed() < NEW_TIME_MAX
+    }
+
+    /// Accepts a client of a node that is still starting. That keeps the listener [new](Self::is_new) for as long as
+    /// the node is not paused.
+    pub(crate) async fn accept_while_starting(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        let note_emptiness = async {
+            loop {
+                // The time from before the wait, which a pause may lengthen.
+                let began = Instant::now();
+                sleep(EMPTY_BACKLOG_TIME).await;
+                *self.emptied_at.lock() = began;
+                sleep(NEW_TIME_MAX / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            accepted = self.socket.accept() => accepted,
+            never = note_emptiness => never,
+        }
     }
 
     pub(crate) fn scheme(&self) -> &'static str {
@@ -120,7 +144,9 @@ impl Listener {
         let sweep = async {
             loop {
                 sleep(SWEEP_INTERVAL).await;
-                server.known_commits.note(server.node.log().known_commit());
+                let is_ready =
+                    !server.known_commits.is_starting() || server.node.status().state == NodeState::Ready;
+                server.known_commits.note(server.node.log().known_commit(), is_ready);
                 connections.enforce_limits();
             }
         };
@@ -186,7 +212,8 @@ impl Session {
         );
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(self.address);
-            request.extensions_mut().insert(self.server.known_commits.sent_after());
+            let newest_commit = self.server.node.log().known_commit();
+            request.extensions_mut().insert(self.server.known_commits.sent_after(newest_commit));
             request.extensions_mut().insert(hang_up.clone());
             request.extensions_mut().insert(self.connection.clone());
             let url_bytes = request.uri().query().map_or(0, str::len) * BYTES_PER_URL_BYTE;
@@ -221,3 +248,17 @@ impl Session {
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listener_stays_new_through_a_slow_start_but_not_through_a_pause() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let waited = tokio::time::timeout(10 * NEW_TIME_MAX, listener.accept_while_starting()).await;
+        assert!(waited.is_err() && listener.is_new());
+        tokio::time::advance(NEW_TIME_MAX).await;
+        assert!(!listener.is_new());
+    }
+}

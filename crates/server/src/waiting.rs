@@ -60,7 +60,7 @@ async fn serve<Never>(bootstrap: &Bootstrap, settings: &Settings, listener: &Lis
         .with_state(Arc::new(Waiting { bootstrap: bootstrap.clone(), settings: settings.clone() }));
     let connections = Connections::new(CAPACITY);
     loop {
-        let Ok((socket, address)) = listener.socket.accept().await else {
+        let Ok((socket, address)) = listener.accept_while_starting().await else {
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };

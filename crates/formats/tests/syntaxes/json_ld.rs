@@ -224,6 +224,18 @@ fn documents_in_published_styles_mean_what_their_trig_does() {
             r#"{"e:p": {"@type": "@json", "@value": {"b": [1.0, 1e-7, 1e21, 0.5], "a": "\u000a\u0001"}}}"#,
             r#"[ :p '{"a":"\\n\\u0001","b":[1,1e-7,1e+21,0.5]}'^^<http://www.w3.org/1999/02/22-rdf-syntax-ns#JSON> ] ."#,
         ),
+        (
+            r#"{"e:p": [99999999999999999999, -0.015e22]}"#,
+            "[ :p 99999999999999999999, -150000000000000000000 ] .",
+        ),
+        (
+            r#"{"@context": {"@base": "../c/"}, "@id": "./s", "e:p": "//a/../b"}"#,
+            "<http://b/c/s> :p '//a/../b' .",
+        ),
+        (r#"{"@context": {"@base": "http://a/b/../c/"}, "@id": "../../s", "e:p": 1}"#, "<http://a/s> :p 1 ."),
+        (r#"{"@context": {"z": {"@id": "http://a/"}}, "z": "@handle"}"#, "[ <http://a/> '@handle' ] ."),
+        (r#"{"@index": "i", "@graph": [{"@id": "e:s", "e:p": 1}]}"#, "_:g { :s :p 1 }"),
+        (r#"{"e:p": {"@context": {"@vocab": "e:"}, "u": 1}, "u": {"@type": "e:T"}}"#, "[ :p [ :u 1 ] ] ."),
     ] {
         let wanted = read(RdfFormat::TriG, format!("PREFIX : <e:> {trig}")).unwrap();
         assert_eq!(canonical(read(JSON_LD, json).unwrap()), canonical(wanted), "{json}");

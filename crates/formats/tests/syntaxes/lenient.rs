@@ -64,6 +64,45 @@ fn a_line_of_a_literal_is_not_taken_for_a_statement_of_n_triples() {
 }
 
 #[test]
+fn a_literal_with_a_statement_in_it_is_found_however_long_it_is_and_however_it_ends() {
+    let prose = "and so on\n".repeat(10_000);
+    for (first, last) in [
+        ("\"Write", format!("{prose}\" .")),
+        ("\"Write", "<e:d> <e:e> <e:f> .\" .".into()),
+        ("\"Write", "<e:d> <e:e> \"f\" .\"@en .".into()),
+        ("\"Write", "# the end\" .".into()),
+        ("\"Write", "the end\" . # of it".into()),
+        ("\"Write", "on a 5\" disk\" .".into()),
+        ("\"On a 5\" disk, write", "\" .".into()),
+        ("\"Write\nwhat is called \"this\".\non a 5\" disk.", "\" .".into()),
+        ("\n\"Write", "\" .".into()),
+        ("'''Write", "''' .".into()),
+    ] {
+        let text = format!("<e:s> <e:p> {first}\n<e:a> <e:b> <e:c> .\n{last}\n<e:s> <e:p> <e:1> .\n");
+        assert!(read_leniently(RdfFormat::NTriples, text).is_err(), "{first} {last:.100}");
+    }
+}
+
+#[test]
+fn stray_quotes_in_a_long_file_of_n_triples_cost_only_their_lines() {
+    let valid = "<e:s> <e:p> \"x\" . # 5\" disks.\n".repeat(5000);
+    let bad =
+        ["stray\" .", "<e:s> <e:p> \"5\" disk\" .", "<e:s> <e:p> \"3\" disk\" .", "<e:a b> <e:p> \"x\" ."];
+    let text = bad.map(|line| format!("{valid}{line}\n")).concat();
+    let (quads, left_out) = read_leniently(RdfFormat::NTriples, text).unwrap();
+    assert_eq!((quads.len(), left_out.len()), (20_000, 4));
+}
+
+#[test]
+fn a_quad_of_several_lines_does_not_become_a_triple() {
+    for text in ["<e:s>\n<e:p> <e:o> <e:g> .\n", "GRAPH <e:g> {\n<e:s> <e:p> <e:o> .\n}\n"] {
+        assert!(read_leniently(RdfFormat::NQuads, text).is_err(), "{text}");
+    }
+    check(RdfFormat::NQuads, "<e:s>\n<e:s> <e:p> <e:1> <e:g> .\n", 1, &[1]);
+    check(RdfFormat::NTriples, "<e:s>\n<e:s> <e:p> <e:1> .\n", 1, &[1]);
+}
+
+#[test]
 fn an_error_page_after_part_of_a_download_is_not_passed_over() {
     for page in ["<!DOCTYPE html>\n<p>502</p>\n", "<e:s> <e:<html lang='en'>\n</html>\n"] {
         assert!(read_leniently(RdfFormat::NTriples, format!("<e:s> <e:p> <e:1> .\n{page}")).is_err());
@@ -132,10 +171,20 @@ fn a_piece_of_a_bad_statement_is_never_taken_for_a_triple() {
         ":s :p <e:open . :t :p <e:o> ; :q :r .",
         ":s :p <e:open ; :q :o # see ->\n.",
         ":s :p unknown:o .",
+        ":s :p :Acme_Inc. .",
+        ":s :p <e:open ; :q <e:o>, :r .",
+        ":s :p 'Write\n:x :y :z .\nPREFIX : <f:>\nend'@en ; :q 'x' .",
+        ":s :p 'open .\r:s :p :3 .\r",
+        ":s :p <e:open .\r:s :p <e:3> .\r",
     ] {
         let text = format!("PREFIX : <e:> :s :p :1 .\n{bad}\n:s :p :2 .");
         assert!(read_leniently(RdfFormat::TriG, text).is_err(), "{bad}");
     }
+}
+
+#[test]
+fn turtle_that_is_cut_off_after_a_dot_in_a_string_is_refused() {
+    assert!(read_leniently(RdfFormat::Turtle, "<e:s> <e:p> <e:1> .\n<e:s> <e:p> 'A sentence . ").is_err());
 }
 
 /// An edit that a strict reader takes is beyond any reader. Any other must give only triples of the original.

@@ -56,7 +56,7 @@ impl Format {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let text = args.text.read()?;
+    let (text, _) = args.text.read()?;
     args.endpoint.attend(print_answer(&args, text)).await
 }
 

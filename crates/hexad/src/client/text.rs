@@ -21,15 +21,18 @@ pub struct Text {
 }
 
 impl Text {
-    pub fn read(&self) -> Result<String> {
+    /// The text, and whether it came from a stream such as a pipe.
+    pub fn read(&self) -> Result<(String, bool)> {
         let named = self.text.as_ref().map(PathBuf::from).filter(|path| path.exists());
         if let Some(path) = self.file.clone().or(named) {
-            return std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+            let text =
+                std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            return Ok((text, !path.is_file()));
         }
         match self.text.as_deref() {
-            None | Some("-") => Ok(std::io::read_to_string(std::io::stdin())?),
+            None | Some("-") => Ok((std::io::read_to_string(std::io::stdin())?, true)),
             Some(word) if !word.contains([' ', '\n', '\t', '{', '<']) => bail!("there is no file {word}"),
-            Some(text) => Ok(text.into()),
+            Some(text) => Ok((text.into(), false)),
         }
     }
 }

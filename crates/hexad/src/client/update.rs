@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use hexad_load::OUTCOME_UNKNOWN;
+use hexad_load::{OUTCOME_UNKNOWN, SIGNAL_SPREAD_TIME};
 use hexad_model::REFUSED_HEADER;
 use reqwest::RequestBuilder;
 
@@ -23,7 +23,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
-    let text = args.text.read()?;
+    let (text, is_from_stream) = args.text.read()?;
+    // Ctrl-C may have ended the producer after `DROP GRAPH … ;`, and be about to end us.
+    if is_from_stream {
+        tokio::time::sleep(SIGNAL_SPREAD_TIME).await;
+    }
     let key = args.idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
     let doubt = match args.endpoint.attend(send(request.header("Idempotency-Key", &key), &text)).await {

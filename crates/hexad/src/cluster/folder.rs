@@ -17,7 +17,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hexad_model::{AccessPolicy, Epoch, NodeId};
 use hexad_node::Identity;
 use hexad_runtime::Disk;
@@ -27,6 +27,7 @@ use super::PidFile;
 use crate::config::Config;
 
 const LOG_LINES_SHOWN: usize = 5;
+const LOCK_FILE: &str = "run/launcher.lock";
 const UNFOUNDED_FILE: &str = "unfounded";
 
 pub struct Folder(PathBuf);
@@ -110,6 +111,27 @@ impl Folder {
         Ok(File::open(&self.0)?.sync_all()?)
     }
 
+    /// Fails if no launcher has used the folder, and it has a file with a name that the launcher would write to.
+    pub fn refuse_foreign_files(&self) -> Result<()> {
+        let is_of_node = |path: &PathBuf| {
+            path.file_stem().and_then(|stem| stem.to_str()).is_some_and(|stem| stem.parse::<NodeId>().is_ok())
+        };
+        let listed = ["run", "logs"].into_iter().flat_map(|name| fs::read_dir(self.0.join(name))).flatten();
+        let of_nodes = listed.flatten().map(|entry| entry.path()).filter(is_of_node);
+        let found = ["host", UNFOUNDED_FILE]
+            .map(|name| self.0.join(name))
+            .into_iter()
+            .chain(of_nodes)
+            .find(|it| it.exists());
+        // This is asked last, since another launcher may be making those files just now.
+        match found.filter(|_| !self.has_cluster() && !self.0.join(LOCK_FILE).exists()) {
+            Some(path) => {
+                bail!("{} is not hexad's, and would be written to; choose another --dir", path.display())
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Keeps two launchers from starting the same node. It makes the folder if that is missing.
     pub fn lock(&self) -> Result<File> {
         for name in ["run", "logs"] {
@@ -120,7 +142,7 @@ impl Folder {
                 .create(self.0.join(name))
                 .with_context(|| format!("cannot make {}", self.0.display()))?;
         }
-        let lock = File::create(self.0.join("run/launcher.lock"))?;
+        let lock = File::create(self.0.join(LOCK_FILE))?;
         lock.lock()?;
         Ok(lock)
     }

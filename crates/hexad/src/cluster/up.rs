@@ -71,6 +71,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let folder = Folder::new(&args.dir)?;
+    folder.refuse_foreign_files()?;
     let launcher = folder.lock()?;
     let is_new = !folder.has_cluster();
     let config = settle(&args, &folder)?;

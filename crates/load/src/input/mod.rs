@@ -279,7 +279,7 @@ impl Input<'_> {
         }
         let allowance = self.allowance();
         let mut blocks = match self.sources[index].read(self.progress, self.settings, &allowance) {
-            Ok(text) => self.documents[index].blocks(text, BLOCK_BYTES),
+            Ok(text) => self.documents[index].blocks(text, BLOCK_BYTES, self.settings.is_lenient),
             Err(error) => return self.fail((index, 0), error),
         };
         loop {
@@ -291,6 +291,7 @@ impl Input<'_> {
                     }
                 }
                 Ok(None) => return,
+                Err(error @ Error::Syntax { .. }) => return self.fail((index, blocks.lines()), error),
                 Err(error) => {
                     let lines = blocks.lines();
                     return self.fail((index, lines), Error::Invalid(format!("after line {lines}: {error}")));

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hexad_log::IdempotencyKey;
+use hexad_log::{IdempotencyKey, KeyState};
 use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result, Term, TermKind, TermRef};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -40,9 +40,22 @@ impl WriteQuads {
             && self.quads.iter().all(|&(_, position)| graph_of(position) == Some(graph))
     }
 
+    /// Commits it, unless another sending has. This one arrived after the commit `sent_after`, and fails if it has
+    /// waited for so long since, as in a paused node, that the log may have forgotten its key.
+    pub async fn commit(self, node: &Node, sent_after: Commit) -> Result<Commit> {
+        let (name, deadline) = (format!("load {:032x}", self.key), Instant::now() + Self::TIMEOUT);
+        let mut request = self.into_request(deadline)?;
+        match node.log().look_up_key(&name, sent_after, deadline).await? {
+            KeyState::Used { commit, .. } => Ok(commit),
+            KeyState::Unused { through } => {
+                request.key = Some(IdempotencyKey::new(name, 0).unused_through(through));
+                node.write(request).await
+            }
+        }
+    }
+
     fn into_request(self, deadline: Instant) -> Result<WriteRequest> {
         let mut request = WriteRequest::new(deadline);
-        request.key = Some(IdempotencyKey::new(format!("load {:032x}", self.key), 0));
         let mut id_of = |term: &Term| check_term(term.as_ref()).map(|()| request.terms.id(term.as_ref()));
         let ids: Vec<Id> = self.terms.iter().map(&mut id_of).collect::<Result<_>>()?;
         let replaced_graph = self.replaced_graph.as_ref().map(id_of).transpose()?;
@@ -72,7 +85,7 @@ impl Call for WriteQuads {
     type Reply = Commit;
 
     async fn answer(self, node: &Node) -> Result<Commit> {
-        node.write(self.into_request(Instant::now() + Self::TIMEOUT)?).await
+        self.commit(node, node.log().known_commit()).await
     }
 }
 

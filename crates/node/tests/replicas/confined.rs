@@ -150,9 +150,29 @@ fn a_confined_client_cannot_reach_other_loads_or_graphs() {
         for write in
             [write(Some(&other), Some(0)), write(None, Some(1)), write(None, None), write(None, Some(9))]
         {
-            assert_refused(own.client.write(&node, write).await);
+            assert_refused(own.client.write(&node, write, 0).await);
         }
-        own.client.write(&node, write(Some(&own_graph), Some(0))).await.unwrap();
+        own.client.write(&node, write(Some(&own_graph), Some(0)), 0).await.unwrap();
+    });
+}
+
+#[test]
+fn a_small_load_that_waited_until_its_key_expired_is_not_applied_again() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let (node, graph) = (cluster.node(1), Term::iri("urn:own"));
+        let replace = |key| WriteQuads {
+            key,
+            replaced_graph: Some(graph.clone()),
+            terms: vec![graph.clone()],
+            quads: vec![([0, 0, 0], Some(0))],
+        };
+        let before = node.log().known_commit();
+        let commit = replace(1).commit(&node, before).await.unwrap();
+        assert_eq!(replace(1).commit(&node, before).await, Ok(commit));
+        tokio::time::sleep(Duration::from_secs(800)).await;
+        replace(2).commit(&node, node.log().known_commit()).await.unwrap();
+        assert!(matches!(replace(1).commit(&node, before).await, Err(Error::Timeout(_))));
     });
 }
 

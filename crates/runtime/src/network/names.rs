@@ -55,8 +55,17 @@ impl Names {
 
     /// The addresses of a host. Only the first call for it waits, and its answer is kept even if that call gives up.
     pub async fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+        self.addresses_when(host, |host| !host.addresses.is_empty() || !host.is_being_looked_up).await
+    }
+
+    /// The addresses of a host that has no handshake to show a stale one. This waits for a look-up to end, which it
+    /// shares with all other calls.
+    pub async fn resolve_afresh(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+        self.addresses_when(host, |host| !host.is_being_looked_up).await
+    }
+
+    async fn addresses_when(&self, host: &str, has_answer: fn(&Host) -> bool) -> io::Result<Vec<IpAddr>> {
         let mut host = self.refresh(host);
-        let has_answer = |host: &Host| !host.addresses.is_empty() || !host.is_being_looked_up;
         let host = host.wait_for(has_answer).await.map_err(io::Error::other)?;
         if host.addresses.is_empty() {
             return Err(io::Error::other(host.last_failure.clone()));

@@ -23,6 +23,7 @@ use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
+use crate::arrival::SentAfter;
 use crate::connections::{BYTES_PER_SECOND_MIN, Connection};
 use crate::{Problem, Server};
 
@@ -43,7 +44,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
-        .route(WriteQuads::PATH, post(answer::<WriteQuads>))
+        .route(WriteQuads::PATH, post(write))
         .route(FILES_PATH, put(receive_file))
 }
 
@@ -98,15 +99,27 @@ async fn append_confined(
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, append).await
 }
 
+async fn write(
+    State(server): State<Arc<Server>>,
+    Extension(SentAfter(sent_after)): Extension<SentAfter>,
+    Extension(connection): Extension<Connection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    let write = |write: WriteQuads| write.commit(&server.node, sent_after);
+    answer_with(&server, &connection, None, &headers, body, write).await
+}
+
 async fn write_confined(
     State(server): State<Arc<Server>>,
+    Extension(SentAfter(sent_after)): Extension<SentAfter>,
     Extension(connection): Extension<Connection>,
     Extension(client): Extension<Client>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
     let confined = confine(&client, &headers)?;
-    let write = |write: WriteQuads| confined.write(&server.node, write);
+    let write = |write: WriteQuads| confined.write(&server.node, write, sent_after);
     answer_with(&server, &connection, Some(owner(&client)), &headers, body, write).await
 }
 

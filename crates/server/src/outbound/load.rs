@@ -237,10 +237,9 @@ fn is_end_marked(response: &Response) -> bool {
 }
 
 /// Whether reading the document fails if its end is missing. In the other syntaxes, all that comes before a cut
-/// between two statements is a valid document.
+/// between two statements is a valid document. Compression does not help: a file may have any number of members.
 fn marks_its_own_end(format: RdfFormat, stored: &[u8]) -> bool {
-    let is_nested = matches!(format, RdfFormat::RdfXml | RdfFormat::JsonLd { .. });
-    hexad_formats::is_compressed(stored) || (is_nested && !stored.is_empty())
+    matches!(format, RdfFormat::RdfXml | RdfFormat::JsonLd { .. }) && !stored.is_empty()
 }
 
 fn forbidden(source: &NamedNode) -> Problem {

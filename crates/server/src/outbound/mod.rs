@@ -10,9 +10,13 @@ mod parser_thread;
 mod service;
 
 use std::borrow::Cow;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
+use hexad_runtime::Names;
 pub use load::{fetch_context, load_documents};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Client, Url, redirect};
 use serde::Deserialize;
 pub use service::Endpoints;
@@ -75,11 +79,27 @@ impl Places {
     }
 
     fn client(&self, redirects: redirect::Policy) -> reqwest::Result<Client> {
-        let builder =
-            Client::builder().redirect(redirects).user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
+        let builder = Client::builder()
+            .dns_resolver(SharedLookUps)
+            .redirect(redirects)
+            .user_agent(concat!("hexad/", env!("CARGO_PKG_VERSION")));
         // The system's authorities take long to read, and may be missing.
         let uses_tls = self.0.iter().any(|place| place.scheme() == "https");
         if uses_tls { builder } else { builder.tls_certs_only([]) }.build()
+    }
+}
+
+/// A look-up outlives a request that times out. The usual resolver gives each a thread of the node's, until none is left.
+struct SharedLookUps;
+
+impl Resolve for SharedLookUps {
+    fn resolve(&self, name: Name) -> Resolving {
+        // It holds only the hosts that an operator has allowed.
+        static NAMES: LazyLock<Names> = LazyLock::new(Names::default);
+        Box::pin(async move {
+            let hosts = NAMES.resolve_afresh(name.as_str()).await?.into_iter();
+            Ok(Box::new(hosts.map(|host| SocketAddr::new(host, 0))) as Addrs)
+        })
     }
 }
 

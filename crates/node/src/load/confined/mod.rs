@@ -61,12 +61,12 @@ impl ConfinedClient {
         Ok(Self { owner, graph })
     }
 
-    /// Answers a small load.
-    pub async fn write(&self, node: &Node, write: WriteQuads) -> Result<Commit> {
+    /// [Commits](WriteQuads::commit) a small load.
+    pub async fn write(&self, node: &Node, write: WriteQuads, sent_after: Commit) -> Result<Commit> {
         if !write.is_within(&self.graph) {
             return Err(Error::Invalid("this load may change only the graph that it named".into()));
         }
-        write.answer(node).await
+        write.commit(node, sent_after).await
     }
 
     /// Passes a record on to the log, if it can do no harm.
