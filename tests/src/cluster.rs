@@ -1,6 +1,7 @@
 //! A local cluster that ends with its value, even if the test panics; and with the test's process, even if
 //! that is killed.
 
+use std::ffi::OsString;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Output;
@@ -58,6 +59,7 @@ pub struct Builder {
     nodes: usize,
     memory: String,
     flags: Vec<String>,
+    env: Vec<(String, OsString)>,
 }
 
 impl Builder {
@@ -80,10 +82,20 @@ impl Builder {
         self
     }
 
+    /// An environment variable for the nodes.
+    pub fn env(mut self, name: &str, value: impl Into<OsString>) -> Self {
+        self.env.push((name.into(), value.into()));
+        self
+    }
+
     /// `{port}` in a setting or a flag stands for the cluster's port.
     pub fn start(self) -> Cluster {
-        let mut cluster =
-            Cluster { dir: tempfile::tempdir().unwrap(), port: Port::reserve(), nodes: Vec::new() };
+        let mut cluster = Cluster {
+            dir: tempfile::tempdir().unwrap(),
+            port: Port::reserve(),
+            env: self.env,
+            nodes: Vec::new(),
+        };
         let size = [format!("--nodes={}", self.nodes), format!("--memory={}", self.memory)];
         let port = cluster.port.number.to_string();
         let flags: Vec<_> = self.flags.iter().map(|flag| flag.replace("{port}", &port)).collect();
@@ -97,6 +109,7 @@ impl Builder {
 pub struct Cluster {
     dir: TempDir,
     port: Port,
+    env: Vec<(String, OsString)>,
     /// As they were at the start, for what does not change.
     nodes: Vec<NodeStatus>,
 }
@@ -104,7 +117,7 @@ pub struct Cluster {
 impl Cluster {
     /// Three nodes in three zones, unless told otherwise.
     pub fn builder() -> Builder {
-        Builder { nodes: 3, memory: "256MiB".into(), flags: Vec::new() }
+        Builder { nodes: 3, memory: "256MiB".into(), flags: Vec::new(), env: Vec::new() }
     }
 
     pub fn start(nodes: usize) -> Self {
@@ -265,7 +278,13 @@ impl Cluster {
     }
 
     fn manage(&self, verb: &str, flags: &[&str]) -> Vec<u8> {
-        let output = hexad().args(["cluster", verb, "--dir"]).arg(self.dir()).args(flags).output().unwrap();
+        let output = hexad()
+            .envs(self.env.clone())
+            .args(["cluster", verb, "--dir"])
+            .arg(self.dir())
+            .args(flags)
+            .output()
+            .unwrap();
         assert!(output.status.success(), "cluster {verb}: {}", String::from_utf8_lossy(&output.stderr));
         output.stdout
     }

@@ -110,8 +110,8 @@ impl Budget {
         })
     }
 
-    pub fn disk(&self) -> &Disk {
-        &self.env.disk
+    pub fn disk(&self) -> Disk {
+        self.env.disk.for_spills()
     }
 
     pub fn spilled_bytes(&self) -> u64 {

@@ -55,6 +55,8 @@ pub enum LoadRecord {
     ExpireConfined {
         opened_by: Commit,
     },
+    /// Says that this load has held up a split for long. While it stays open, others need not wait for the split.
+    AllowOvertaking(LoadId),
 }
 
 /// Who may take the steps of a confined load, and the only graph that it may change. The log keeps this, and the
@@ -200,8 +202,8 @@ struct OpenLoad {
     token: u64,
     last_step: Commit,
     confinement: Option<Confinement>,
-    /// Whether it opened while a shard was waiting to split.
-    has_overtaken_split: bool,
+    /// Whether other loads open, although a shard is waiting to split, for as long as this one is open.
+    may_be_overtaken: bool,
     hubs_pinned_at: Option<Commit>,
     cleared_graph: Option<Id>,
     requires_no_insert_after: Option<Commit>,
@@ -274,6 +276,10 @@ impl Loads {
                 self.open.retain(|_, load| load.last_step > idle_since);
                 LoadOutcome::Done(context.commit)
             }
+            LoadRecord::AllowOvertaking(load) => {
+                self.open.entry(load).and_modify(|load| load.may_be_overtaken = true);
+                LoadOutcome::Done(context.commit)
+            }
             LoadRecord::ExpireConfined { opened_by } => {
                 self.open.retain(|&id, load| id > opened_by || load.confinement.is_none());
                 LoadOutcome::Done(context.commit)
@@ -297,7 +303,7 @@ impl Loads {
         // too. Those that are let in meanwhile do not count, or the split's turn might never come.
         let splitting = context.layout.placement.splitting.first();
         if let Some(shard) = splitting
-            && !self.open.values().any(|load| load.confinement.is_some() && !load.has_overtaken_split)
+            && !self.open.values().any(|load| load.may_be_overtaken)
         {
             return LoadOutcome::Wait(format!("shard {shard} is splitting"));
         }
@@ -306,8 +312,8 @@ impl Loads {
             OpenLoad {
                 token,
                 last_step: context.commit,
+                may_be_overtaken: confinement.is_some() && splitting.is_none(),
                 confinement,
-                has_overtaken_split: splitting.is_some(),
                 ..OpenLoad::default()
             },
         );

@@ -7,6 +7,7 @@
 //! Every step can be repeated, and none depends on who took the one before. So when the replica dies another
 //! simply starts over, and two that both think it is their turn only waste some work.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,15 +28,24 @@ const BATCH_ENTRIES: usize = 4096;
 const BATCH_GAP: Duration = Duration::from_millis(50);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A replica that cannot be read this often in a row is taken out of service, which passes its turn on.
+const FAILED_READS_MAX: usize = 3;
 
 pub(crate) async fn tend(node: Arc<Node>) {
     let mut layouts = node.log().watch_layout();
+    let mut failed_reads = BTreeMap::<ShardId, usize>::new();
     loop {
         let layout = layouts.borrow_and_update().clone();
         for shard in layout.placement.shards_of(node.env().node) {
-            if let Err(error) = tend_shard(&node, &layout, shard).await {
-                node.replicas().report_corrupt(shard.id, &error);
-                tracing::debug!(shard = %shard.id, %error, "hubs must wait");
+            let failed_before = failed_reads.remove(&shard.id).unwrap_or(0);
+            let Err(error) = tend_shard(&node, &layout, shard).await else { continue };
+            tracing::debug!(shard = %shard.id, %error, "hubs must wait");
+            match error {
+                Error::Disk(_) if failed_before + 1 < FAILED_READS_MAX => {
+                    failed_reads.insert(shard.id, failed_before + 1);
+                }
+                Error::Disk(_) => node.replicas().report_unreadable(shard.id, &error),
+                _ => node.replicas().report_corrupt(shard.id, &error),
             }
         }
         // A bulk load waits for the hubs that it starts, so a change of layout is looked at at once.

@@ -16,6 +16,7 @@ use crate::write::Dictionary;
 use crate::{Bootstrap, Identity, NodeConfig, Replicas, Settings, hubs, placement};
 
 const LOG_RETRY_GAP: Duration = Duration::from_millis(250);
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Its tasks keep it running until [`Env::shutdown`].
 pub struct Node {
@@ -79,10 +80,16 @@ impl Node {
         let this = node.clone();
         net.handle(move |_, AskStatus| ready(Ok(this.status())));
         let this = node.clone();
-        node.peers
-            .report_health(move || Health { is_ready: this.is_fit_to_serve(), lag: this.replicas().lag() });
+        node.peers.report_health(move || {
+            let lag = this.replicas().lag().max(this.env.disk.query_stall().unwrap_or_default());
+            Health { is_ready: this.is_fit_to_serve(), lag }
+        });
+        tasks.spawn(check_disk(node.env.clone())).detach();
+        tasks.spawn(log_disk_sickness(node.env.clone())).detach();
         tasks.spawn(placement::control(node.clone())).detach();
         crate::load::answer_peers(&node);
+        crate::load::report_backlog(&node);
+        tasks.spawn(crate::load::let_loads_overtake(node.clone())).detach();
         tasks.spawn(placement::keep_lease(node.clone())).detach();
         tasks.spawn(crate::load::expire_abandoned(node.clone())).detach();
         tasks.spawn(crate::load::expire_overlong(node.clone())).detach();
@@ -118,6 +125,29 @@ impl Node {
 
     pub fn replicas(&self) -> &Replicas {
         &self.replicas
+    }
+}
+
+async fn check_disk(env: Env) {
+    loop {
+        let disk = env.disk.clone();
+        env.tasks.blocking(move || disk.check_health()).await;
+        sleep(DISK_CHECK_INTERVAL).await;
+    }
+}
+
+/// A task of its own, since the check blocks when the disk does.
+async fn log_disk_sickness(env: Env) {
+    let mut was_sick = false;
+    loop {
+        sleep(DISK_CHECK_INTERVAL).await;
+        let sickness = env.disk.sickness();
+        match &sickness {
+            Some(sickness) if !was_sick => tracing::error!("this node is not ready: {}", sickness.reason),
+            None if was_sick => tracing::info!("the disk works again"),
+            _ => {}
+        }
+        was_sick = sickness.is_some();
     }
 }
 

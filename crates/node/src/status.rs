@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hexad_log::ClearRoom;
 use hexad_model::{Commit, Layout, NodeId, Placement, Replica, Shard, ShardId};
-use hexad_runtime::{Message, TrafficClass};
+use hexad_runtime::{DiskSickness, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -28,6 +28,8 @@ pub struct NodeStatus {
     pub layout_version: Commit,
     /// Zero if the disk cannot say.
     pub free_bytes: u64,
+    /// Set while its disk blocks or fails. It is then not ready.
+    pub disk_sickness: Option<DiskSickness>,
     /// What keeps its voter from working, if it is more than a passing delay.
     pub log_problem: Option<String>,
     /// How many more clears its replicas have memory for.
@@ -119,8 +121,11 @@ impl Node {
         };
         let counts_for_writes = (!voter || self.log().standing().is_recorded)
             && layout.placement.shards().iter().all(is_unmarked);
+        let disk_sickness = self.env().disk.sickness();
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
+        } else if disk_sickness.is_some() {
+            NodeState::CatchingUp
         } else if is_serving && counts_for_writes && is_vote_secure && is_whole(&layout.placement, &me.zone) {
             NodeState::Ready
         } else {
@@ -136,7 +141,8 @@ impl Node {
             can_vote,
             commit: self.log().known_commit(),
             layout_version: layout.version,
-            free_bytes: self.env().disk.free_bytes().unwrap_or_default(),
+            free_bytes: self.env().disk.checked_free_bytes(),
+            disk_sickness,
             log_problem: log.problem,
             clear_room: self.clear_room(&layout, &replicas),
             replicas,
@@ -150,7 +156,9 @@ impl Node {
     /// Whether reads should come here. Replicas that are still being built get none, and so do not count.
     pub(crate) fn is_fit_to_serve(&self) -> bool {
         let (layout, replicas) = (self.log().layout(), self.replicas().statuses());
-        self.log().status().is_in_touch && self.holds_current(&layout, &replicas, |_, it| it.serving)
+        self.log().status().is_in_touch
+            && self.env().disk.sickness().is_none()
+            && self.holds_current(&layout, &replicas, |_, it| it.serving)
     }
 
     /// Whether this node's replicas are current, of those that `count`.

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::runtime::Handle;
+
+use crate::threads::{serves_sockets, without_stalling_sockets};
 
 /// In a simulation, the cost of being woken and handling a message, and that of each row.
 const SIMULATED_WAKE_COST: Duration = Duration::from_micros(20);
@@ -22,7 +24,7 @@ const CPU_CLOCK_RESOLUTION: Duration = Duration::from_micros(400);
 thread_local! {
     /// When this thread last read its CPU clock, and what it showed.
     static LAST_READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
-    static GIVE_UP_CORE: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
+    static GIVE_UP_CORE: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
 /// A node's processor.
@@ -66,9 +68,9 @@ impl Cpu {
         (output, thread_time().saturating_sub(before).min(elapsed))
     }
 
-    /// Says what the calling thread does before it next waits for the disk, if anything. If `give_up_core` returns
-    /// true, the thread's other tasks move to another thread, so that they do not wait as well.
-    pub fn before_disk_wait(&self, give_up_core: Option<fn() -> bool>) {
+    /// Says what the calling thread does before it next waits for the disk, if anything. The thread's other tasks
+    /// move to another thread in any case. `give_up_core` lets them compute there.
+    pub fn before_disk_wait(&self, give_up_core: Option<fn()>) {
         GIVE_UP_CORE.set(give_up_core);
     }
 
@@ -100,15 +102,16 @@ pub(crate) fn read_without_stalling_others(
     try_read: impl FnOnce(&mut [u8]) -> bool,
     read: impl FnOnce(&mut [u8]) -> std::io::Result<()>,
 ) -> std::io::Result<()> {
-    let Some(give_up_core) = GIVE_UP_CORE.get() else { return read(buffer) };
+    if !serves_sockets() {
+        return read(buffer);
+    }
     if try_read(buffer) {
         return Ok(());
     }
-    GIVE_UP_CORE.set(None);
-    if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread && give_up_core() {
-        return tokio::task::block_in_place(|| read(buffer));
+    if let Some(give_up_core) = GIVE_UP_CORE.take() {
+        give_up_core();
     }
-    read(buffer)
+    without_stalling_sockets(|| read(buffer))
 }
 
 fn thread_time() -> Duration {

@@ -7,6 +7,10 @@
 //!
 //! An I/O error is always [`Error::Disk`], and is never taken to mean that a file is missing or damaged.
 
+mod health;
+mod in_memory;
+mod watched;
+
 use std::fs::{DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::ops::Range;
@@ -15,6 +19,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
+
+pub use self::health::DiskSickness;
+pub(crate) use self::health::{Access, Call, Health};
+use self::watched::Watched;
 
 /// What a real or a simulated disk must do.
 pub(crate) trait Volume: Send + Sync {
@@ -55,7 +63,7 @@ pub(crate) trait OpenFile: Send + Sync {
 /// A node's folder, or a folder within it.
 #[derive(Clone)]
 pub struct Disk {
-    volume: Arc<dyn Volume>,
+    volume: Watched<Arc<dyn Volume>>,
     /// Where this handle's paths begin, within the volume.
     root: PathBuf,
     is_read_only: bool,
@@ -63,7 +71,11 @@ pub struct Disk {
 
 impl Disk {
     pub(crate) fn of(volume: impl Volume + 'static) -> Self {
-        Self { volume: Arc::new(volume), root: PathBuf::new(), is_read_only: false }
+        Self { volume: Watched::new(Arc::new(volume)), root: PathBuf::new(), is_read_only: false }
+    }
+
+    pub(crate) fn health(&self) -> &Arc<Health> {
+        &self.volume.health
     }
 
     /// A real folder, which is made if it is missing.
@@ -88,6 +100,13 @@ impl Disk {
         Self { is_read_only: true, ..self.clone() }
     }
 
+    /// A handle for files that queries write and wait for. See [`Disk::query_stall`].
+    pub fn for_spills(&self) -> Self {
+        let mut disk = self.clone();
+        disk.volume.writes = Access::Spill;
+        disk
+    }
+
     /// A handle whose paths are relative to `folder`.
     pub fn within(&self, folder: impl AsRef<Path>) -> Self {
         Self { root: self.root.join(folder), ..self.clone() }
@@ -97,7 +116,7 @@ impl Disk {
         if self.is_read_only {
             return Err(Error::Internal("a folder that was opened read-only cannot be changed".into()));
         }
-        Ok(&*self.volume)
+        Ok(&self.volume)
     }
 
     /// Makes an empty file, in place of any of that name. Hard links to the old one keep its contents.
@@ -382,7 +401,7 @@ impl Volume for Folder {
 impl OpenFile for std::fs::File {
     #[cfg(not(target_os = "linux"))]
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        crate::threads::without_stalling_sockets(|| self.read_exact_at(buffer, offset))
     }
 
     #[cfg(target_os = "linux")]

@@ -17,7 +17,7 @@ mod tasks;
 mod threads;
 
 pub use cpu::Cpu;
-pub use disk::{Disk, File, sync_ancestors};
+pub use disk::{Disk, DiskSickness, File, sync_ancestors};
 pub use env::{Env, EnvConfig};
 pub use memory::{Memory, Pool, Reservation};
 pub use network::{

@@ -3,6 +3,7 @@
 //! The kernel shares the cores evenly among the threads of all processes, and knows nothing of what they do. So
 //! work that must never wait, and work that should always give way, each need threads of their own.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::sync::OnceLock;
@@ -20,6 +21,11 @@ const NICENESS: i32 = 10;
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 /// A node has one control thread for this many cores. They mostly sleep, except on the leader of a busy log.
 const CORES_PER_CONTROL_THREAD: usize = 4;
+
+thread_local! {
+    /// Whether this is an ordinary thread or a control thread.
+    static SERVES_SOCKETS: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Which of a node's threads run a task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,7 +46,20 @@ pub enum ThreadPool {
 /// With `gives_way` they have a lower priority than the control threads.
 pub fn ordinary_threads(cores: usize, gives_way: bool) -> io::Result<Runtime> {
     let niceness = own_niceness() + if gives_way { NICENESS } else { 0 };
-    builder("hexad", cores + 1).on_thread_start(move || begin_thread(niceness)).enable_all().build()
+    let begin = move || {
+        begin_thread(niceness);
+        SERVES_SOCKETS.set(true);
+    };
+    builder("hexad", cores + 1).on_thread_start(begin).enable_all().build()
+}
+
+pub(crate) fn serves_sockets() -> bool {
+    SERVES_SOCKETS.get()
+}
+
+/// Runs `call`, which may block for any time. If sockets and timers depend on this thread, another takes them over.
+pub(crate) fn without_stalling_sockets<T>(call: impl FnOnce() -> T) -> T {
+    if serves_sockets() { tokio::task::block_in_place(call) } else { call() }
 }
 
 fn own_niceness() -> i32 {
@@ -82,7 +101,10 @@ impl Threads {
     pub fn start() -> io::Result<Self> {
         let ordinary = Handle::current();
         let control_threads = cores(&ordinary).div_ceil(CORES_PER_CONTROL_THREAD);
-        let control = builder("hexad-control", control_threads).enable_all().build()?;
+        let control = builder("hexad-control", control_threads)
+            .on_thread_start(|| SERVES_SOCKETS.set(true))
+            .enable_all()
+            .build()?;
         Ok(Self {
             ordinary,
             control: Some(control),

@@ -33,7 +33,7 @@ struct Ping;
 pub struct Health {
     /// Whether the replicas that the node is meant to serve are current.
     pub is_ready: bool,
-    /// How long one of them has been keeping readers waiting for a commit. A node whose feed is cut may be unable
+    /// How long one of them has been keeping readers waiting, for a commit or for the disk. A node whose feed is cut may be unable
     /// to call anybody, so this is how its callers hear of that.
     pub lag: Duration,
 }
@@ -230,6 +230,9 @@ impl Peers {
 
     /// What is known of `node`. A node of which nothing is known is taken to be well.
     pub fn condition(&self, node: NodeId, class: Class) -> Condition {
+        if node == self.0.env.node && self.is_own_disk_down() {
+            return Condition { is_down: true, ..Condition::default() };
+        }
         let mut state = self.0.state.lock();
         let timeout = state.timeout();
         let trouble = state.peers.get_mut(&node).and_then(|peer| self.trouble(node, peer, class, timeout));
@@ -251,7 +254,16 @@ impl Peers {
             let own = troubled.entry(self.0.env.node).or_default();
             (own.latency, own.backlog) = (delay, delay);
         }
+        if self.is_own_disk_down() {
+            troubled.entry(self.0.env.node).or_default().is_down = true;
+        }
         troubled
+    }
+
+    /// A call to this node's own replicas is watched by no ping, and cannot be hedged while it blocks.
+    fn is_own_disk_down(&self) -> bool {
+        let disk = &self.0.env.disk;
+        disk.query_stall().is_some() || disk.sickness().is_some()
     }
 
     /// The nodes that serve `shard`, best first: those that are not down, and of them those in `zone`. A

@@ -111,7 +111,8 @@ impl Question {
     pub async fn answer(self, server: &Arc<Server>) -> (Response, Option<GraphDigest>) {
         let job = self.job.clone();
         let outcome = if self.request.restartable {
-            job.supervise(server, self.spooled(server)).await
+            let shared = server.clone();
+            job.supervise(server, async move { self.spooled(&shared).await }).await
         } else {
             self.streamed(server).await.map(|response| (response, None))
         };
@@ -184,16 +185,20 @@ impl Question {
 
     async fn stream_to(self, server: Arc<Server>, client: mpsc::Sender<Streamed>) {
         let _busy = self.connection.busy();
-        let destination = || Destination::Stream {
-            client: client.clone(),
-            connection: self.connection.clone(),
-            permit: None,
+        let Self { job, request, shape, format, connection, _room: room, .. } = self;
+        let (node, sender) = (server.node.clone(), client.clone());
+        let run = async move {
+            let _room = room;
+            let destination = || Destination::Stream {
+                client: sender.clone(),
+                connection: connection.clone(),
+                permit: None,
+            };
+            let new_sink = || Ok(Sink::new(format, &shape, destination(), &node.env().memory));
+            Ok(node.query(request, new_sink).await?.sink)
         };
-        let memory = &server.node.env().memory;
-        let new_sink = || Ok(Sink::new(self.format, &self.shape, destination(), memory));
-        let run = async { Ok(server.node.query(self.request, new_sink).await?.sink) };
         // Only the rows are under the deadline: the end of a whole answer may wait for its client.
-        let whole = async { Ok(self.job.supervise(&server, run).await?.finish().await.map(drop)?) };
+        let whole = async { Ok(job.supervise(&server, run).await?.finish().await.map(drop)?) };
         if let Err(problem) = guard::or_problem(whole).await.flatten() {
             let _ = client.send(Streamed::Failed(problem)).await;
         }
@@ -244,7 +249,7 @@ pub async fn commit(
 pub async fn write(
     server: &Server,
     job: &Job,
-    work: impl Future<Output = Result<Response, Problem>>,
+    work: impl Future<Output = Result<Response, Problem>> + Send + 'static,
 ) -> Response {
     ([(QUERY_ID, job.id_text())], job.supervise(server, work).await).into_response()
 }

@@ -49,7 +49,7 @@ async fn handle(
     let (head, body) = request.into_parts();
     match head.method {
         Method::GET | Method::HEAD => read(&server, &client, &head).await,
-        Method::PUT | Method::POST | Method::DELETE => write(&server, &client, &head, body).await,
+        Method::PUT | Method::POST | Method::DELETE => write(&server, &client, head, body).await,
         _ => Err(routes::method_not_allowed(&head.method)),
     }
 }
@@ -69,17 +69,22 @@ async fn read(server: &Arc<Server>, client: &Client, head: &Parts) -> Result<Res
     Operation { server, head, job, graph }.get(parameters).await
 }
 
-async fn write(server: &Arc<Server>, client: &Client, head: &Parts, body: Body) -> Result<Response, Problem> {
+async fn write(server: &Arc<Server>, client: &Client, head: Parts, body: Body) -> Result<Response, Problem> {
     client.require(Role::Write)?;
-    let mut parameters = Parameters::of_url(head)?;
+    let mut parameters = Parameters::of_url(&head)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
-    let named = named_graph(server, head, &mut parameters);
+    let named = named_graph(server, &head, &mut parameters);
     let text = match &named {
         Ok(Some(graph)) => format!("{} {graph}", head.method),
         _ => format!("{} /store", head.method),
     };
     let job = Job::new(server, Kind::Update, &client.name, &text, client.arrived, deadline);
-    Ok(answer::write(server, &job, run_write(server, head, body, parameters, named, &job)).await)
+    let for_work = (server.clone(), job.clone());
+    let work = async move {
+        let (server, job) = for_work;
+        run_write(&server, &head, body, parameters, named, &job).await
+    };
+    Ok(answer::write(server, &job, work).await)
 }
 
 /// `named` is what [`named_graph`] has taken from the `parameters`.

@@ -121,9 +121,11 @@ fn add_resources(page: &mut Page, server: &Server) {
             resident::peak_bytes(),
         );
     }
-    if let Ok(bytes) = env.disk.free_bytes() {
-        page.gauge("hexad_disk_free_bytes", "Room on the disk of the node's folder.", bytes);
-    }
+    page.gauge(
+        "hexad_disk_free_bytes",
+        "Room on the disk of the node's folder.",
+        env.disk.checked_free_bytes(),
+    );
     page.gauge("hexad_spool_bytes", "Answers that wait on disk.", server.spools.disk_bytes());
 
     let traffic = env.net.traffic();

@@ -51,12 +51,14 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
         outage: log.outage,
         missing_commits: log.missing_commits,
     };
+    let sickness =
+        status.disk_sickness.map(|sickness| format!("this node is not ready: {}", sickness.reason));
     let detail = match status.state {
         NodeState::Ready => return Json(readiness).into_response(),
         NodeState::CatchingUp => "this node is catching up",
         NodeState::Unreachable => "this node cannot reach the commit log",
     };
-    not_ready(&readiness, readiness.outage.as_deref().unwrap_or(detail))
+    not_ready(&readiness, readiness.outage.as_deref().or(sickness.as_deref()).unwrap_or(detail))
 }
 
 /// The 503 of `/ready`, which is both a problem and a [`Readiness`].

@@ -61,9 +61,7 @@ async fn handle(
             let (mut query, room) = body::parse(&server, room, parse).await?;
             set_query_dataset(&mut query, &mut parameters)?;
             let question = Question::new(&server, job, query, Some(room), &head, &mut parameters)?;
-            // A query is woken many times. In a task of its own, that does not go through all the layers of HTTP.
-            let tasks = server.node.env().tasks.clone();
-            let (response, _digest) = tasks.spawn(async move { question.answer(&server).await }).await;
+            let (response, _digest) = question.answer(&server).await;
             Ok(response)
         }
         (None, Some(text)) if head.method == Method::POST => {
@@ -80,7 +78,9 @@ async fn handle(
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "an update")?;
             let job = job(Kind::Update, &text);
-            let work = async {
+            let for_work = (server.clone(), job.clone());
+            let work = async move {
+                let (server, job) = for_work;
                 let graphs = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
                 let key = key.for_request(&["update", &graphs, &text].map(str::as_bytes)).await?;
                 let write = async {

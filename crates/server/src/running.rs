@@ -64,15 +64,19 @@ impl Job {
     }
 
     /// Runs `work` until it ends, runs out of time or is cancelled. Dropping `work` stops it on every node.
-    pub async fn supervise<T>(
+    ///
+    /// It runs in a task of its own, so that the deadline holds even while it computes or waits for the disk. Nor do its
+    /// many wake-ups then go through all the layers of HTTP.
+    pub async fn supervise<T: Send + 'static>(
         &self,
         server: &Server,
-        work: impl Future<Output = Result<T, Problem>>,
+        work: impl Future<Output = Result<T, Problem>> + Send + 'static,
     ) -> Result<T, Problem> {
         let cancel = CancellationToken::new();
         server.running.jobs.lock().insert(self.id, (self.clone(), cancel.clone()));
         let mut listed = Listed { server, job: self, status: None };
         let work = work.instrument(tracing::info_span!("request", query_id = self.id_text()));
+        let work = server.node.env().tasks.spawn(work);
         let outcome = match timeout_at(self.deadline + DEADLINE_GRACE, cancel.run_until_cancelled(work)).await
         {
             Ok(Some(outcome)) => outcome,

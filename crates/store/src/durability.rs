@@ -3,6 +3,8 @@
 //! Each writes and syncs new runs, then replaces the manifest, and only then tells readers and removes what
 //! is no longer listed. A failure at any point leaves the store as it was.
 
+use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -41,6 +43,8 @@ struct Change {
     horizon: Commit,
     /// The runs that the only new run replaces; otherwise new runs go to the ends of their lists.
     replaced: Vec<u64>,
+    /// The numbers that the [unlisted](crate::unlisted) runs have in the folder, each with the commit that adopted it.
+    listed: Vec<(u64, Commit)>,
     added: Vec<NewRun>,
     adopted_at: Commit,
     /// A graph that the adoption replaces.
@@ -55,6 +59,12 @@ impl ShardStore {
     pub(crate) fn create_run(&self) -> Result<(u64, Sink)> {
         let number = self.next_run_number.fetch_add(1, Relaxed);
         Ok((number, Sink::create(&self.disk, &self.run_path(number))?))
+    }
+
+    /// Gives a synced file a name among the runs, and returns its number.
+    pub(crate) fn link_run(&self, file: &Path) -> Result<u64> {
+        let number = self.next_run_number.fetch_add(1, Relaxed);
+        self.disk.hard_link(file, self.run_path(number)).map(|()| number)
     }
 
     fn remove_runs(&self, numbers: impl IntoIterator<Item = u64>) {
@@ -87,27 +97,38 @@ impl ShardStore {
     /// Writes the memtables as runs, and raises [`Self::durable`] to the commit that was applied at the start.
     pub fn flush(&self) -> Result<()> {
         let _flushing = self.flushing.lock();
-        let (memtables, commit) = {
+        let (memtables, unlisted, commit) = {
             let _arranging = self.arranging.lock();
             let mut state = self.state.lock();
             if state.applied == state.durable {
                 return Ok(());
             }
             state.flushing = state.applied;
-            (state.layers.memtables.clone(), state.applied)
+            (state.layers.memtables.clone(), state.layers.unlisted.clone(), state.applied)
         };
         let is_crowded =
             self.memory.used(Pool::Background) + MERGE_MEMORY_BYTES > self.memory.limit(Pool::Background);
         let _turn = is_crowded.then(|| CROWDED_FLUSH.lock());
         let _charge = self.charge_merge();
-        let mut added = Vec::new();
-        let result = self
-            .write_memtables(&memtables, &mut added)
-            .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)));
+        let (mut listed, mut added) = (Vec::new(), Vec::new());
+        let finish =
+            |number, sink: Sink, filter| sink.finish().map(|()| added.push(NewRun { number, filter }));
+        let result = unlisted
+            .iter()
+            .try_for_each(|it| {
+                self.put_into_folder(it).map(|number| listed.push((number, it.run.file().name.adopted_at)))
+            })
+            .and_then(|()| self.write_runs(&memtables, || self.create_run(), finish));
+        if result.is_err() {
+            self.remove_runs(
+                listed.iter().map(|(number, _)| *number).chain(added.iter().map(|run| run.number)),
+            );
+        }
         let change = Change {
             durable: commit,
             horizon: 0,
             replaced: Vec::new(),
+            listed,
             added,
             adopted_at: 0,
             cleared_graph: None,
@@ -117,12 +138,18 @@ impl ShardStore {
         result
     }
 
-    fn write_memtables(&self, memtables: &[Arc<Memtable>], added: &mut Vec<NewRun>) -> Result<()> {
+    /// Writes the memtables as runs. `create` gives each its number and its sink, and `finish` gets them back.
+    pub(crate) fn write_runs<W: Write>(
+        &self,
+        memtables: &[Arc<Memtable>],
+        create: impl Fn() -> Result<(u64, W)>,
+        mut finish: impl FnMut(u64, W, Option<RunFilter>) -> Result<()>,
+    ) -> Result<()> {
         for order in Order::ALL {
             let mut inputs: Vec<&[Entry]> =
                 memtables.iter().map(|memtable| &*memtable.indexes[order as usize]).collect();
             if inputs.iter().any(|entries| !entries.is_empty()) {
-                let (number, sink) = self.create_run()?;
+                let (number, sink) = create()?;
                 let (mut writer, mut merged) = (RunWriter::new(sink, order), Vec::new());
                 let entries = inputs.iter().map(|entries| entries.len()).sum();
                 let mut filter = RunFilter::new(order, [entries; 3], &self.cache);
@@ -132,19 +159,17 @@ impl ShardStore {
                     }
                     merged.iter().try_for_each(|entry| writer.push_entry(*entry))?;
                 }
-                writer.finish()?.finish()?;
-                added.push(NewRun { number, filter });
+                finish(number, writer.finish()?, filter)?;
             }
         }
         let mut terms: Vec<_> = memtables.iter().flat_map(|memtable| memtable.terms.iter()).collect();
         terms.sort_by_key(|(id, _)| term_key(*id));
         terms.dedup_by_key(|(id, _)| *id);
         if !terms.is_empty() {
-            let (number, sink) = self.create_run()?;
+            let (number, sink) = create()?;
             let mut writer = DictionaryWriter::new(sink);
             terms.into_iter().try_for_each(|(id, term)| writer.push(id, term))?;
-            writer.finish()?.finish()?;
-            added.push(NewRun { number, filter: None });
+            finish(number, writer.finish()?, None)?;
         }
         Ok(())
     }
@@ -153,12 +178,7 @@ impl ShardStore {
     /// `commit` is applied already. The caller removes its own names for the files afterwards.
     ///
     /// What `cleared_graph` held before is hidden by the same manifest, so a crash leaves both changes or neither.
-    pub fn adopt(
-        &self,
-        commit: Commit,
-        files: &[impl AsRef<std::path::Path>],
-        cleared_graph: Option<Id>,
-    ) -> Result<()> {
+    pub fn adopt(&self, commit: Commit, files: &[impl AsRef<Path>], cleared_graph: Option<Id>) -> Result<()> {
         let _applying = self.applying.lock();
         if commit <= self.applied() {
             return Ok(());
@@ -168,9 +188,8 @@ impl ShardStore {
         let _flushing = self.flushing.lock();
         let mut added = Vec::<NewRun>::new();
         for file in files {
-            let number = self.next_run_number.fetch_add(1, Relaxed);
-            self.disk
-                .hard_link(file, self.run_path(number))
+            let number = self
+                .link_run(file.as_ref())
                 .inspect_err(|_| self.remove_runs(added.iter().map(|run| run.number)))?;
             added.push(NewRun { number, filter: None });
         }
@@ -178,6 +197,7 @@ impl ShardStore {
             durable: commit,
             horizon: 0,
             replaced: Vec::new(),
+            listed: Vec::new(),
             added,
             adopted_at: commit,
             cleared_graph,
@@ -189,6 +209,7 @@ impl ShardStore {
             durable: 0,
             horizon,
             replaced: inputs.to_vec(),
+            listed: Vec::new(),
             added: vec![output],
             adopted_at: 0,
             cleared_graph: None,
@@ -196,11 +217,15 @@ impl ShardStore {
     }
 
     fn publish(&self, change: Change) -> Result<()> {
-        let numbers: Vec<u64> = change.added.iter().map(|run| run.number).collect();
-        let open = |run: NewRun| {
-            Run::open(&self.disk, &self.dir, run.number, change.adopted_at, run.filter, &self.cache)
+        let listed =
+            change.listed.iter().map(|&(number, adopted_at)| (NewRun { number, filter: None }, adopted_at));
+        let added: Vec<_> =
+            listed.chain(change.added.into_iter().map(|run| (run, change.adopted_at))).collect();
+        let numbers: Vec<u64> = added.iter().map(|(run, _)| run.number).collect();
+        let open = |(run, adopted_at): (NewRun, Commit)| {
+            Run::open(&self.disk, &self.dir, run.number, adopted_at, run.filter, &self.cache)
         };
-        let added = change.added.into_iter().map(open).collect::<Result<Vec<_>>>();
+        let added = added.into_iter().map(open).collect::<Result<Vec<_>>>();
         let added = added.inspect_err(|_| self.remove_runs(numbers.iter().copied()))?;
 
         let mut on_disk = self.on_disk.lock();
@@ -244,6 +269,8 @@ impl ShardStore {
             (layers.clears, state.durable_clears) = (clears, manifest.clears.len());
             layers.memtables.retain(|memtable| memtable.first_commit > durable);
             layers.runs = runs.clone();
+            layers.unlisted.drain(..change.listed.len());
+            layers.unlisted.iter().for_each(|it| Arc::make_mut(&mut layers.runs).push(it.run.clone()));
             (state.durable, state.applied) = (durable, state.applied.max(durable));
         });
         drop(arranging);

@@ -35,6 +35,7 @@ mod scan;
 mod scrub;
 mod snapshot;
 mod store;
+mod unlisted;
 
 pub use cache::Cache;
 pub use clears::CLEAR_BYTES_MAX;

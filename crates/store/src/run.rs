@@ -108,7 +108,18 @@ impl Run {
         if !disk.exists(&path)? {
             return Err(Error::Corrupt(format!("{path} is missing")));
         }
-        let file = Arc::new(disk.open(path)?);
+        Self::of_file(disk.open(path)?, number, adopted_at, filter, cache)
+    }
+
+    /// As [`Run::open`], for a file that need not be in a store's folder.
+    pub fn of_file(
+        file: File,
+        number: u64,
+        adopted_at: Commit,
+        filter: Option<RunFilter>,
+        cache: &Cache,
+    ) -> Result<Self> {
+        let file = Arc::new(file);
         file.expect_random_reads();
         let (root, checksum) = unseal(&file)?;
         let order = match root {

@@ -15,6 +15,7 @@ use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
 use crate::memtable::Memtable;
 use crate::run::{RUN_EXTENSION, Runs};
 use crate::snapshot::View;
+use crate::unlisted::Unlisted;
 use crate::{Cache, Snapshot};
 
 /// A memtable is merged with the next once that is this many times smaller, or larger.
@@ -33,6 +34,8 @@ static LARGE_OVERDRAFT: Mutex<()> = Mutex::new(());
 #[derive(Clone, Default)]
 pub(crate) struct Layers {
     pub runs: Arc<Runs>,
+    /// The newest of `runs`, if they are not in the folder yet. Oldest first.
+    pub unlisted: Vec<Unlisted>,
     /// Oldest first, and all newer than every run.
     pub memtables: Vec<Arc<Memtable>>,
     /// Only those that may still hide something.
@@ -131,6 +134,7 @@ impl ShardStore {
             clears_charge,
             layers: Arc::new(Layers {
                 runs: runs.clone(),
+                unlisted: Vec::new(),
                 memtables: Vec::new(),
                 clears: manifest.clears.clone(),
             }),
@@ -340,6 +344,9 @@ impl ShardStore {
             let state = self.state.lock();
             (state.layers.clone(), state.durable_clears, state.flushing)
         };
+        if !layers.unlisted.is_empty() {
+            return true;
+        }
         // A flush writes all the clears that it keeps, so it waits until they have doubled.
         if layers.clears.len().saturating_sub(old_clears) >= FLUSH_CLEARS.max(old_clears) {
             return true;

@@ -3,6 +3,7 @@
 mod absent;
 mod further_copies;
 mod ledger;
+mod stalled_disk;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -22,6 +22,8 @@ use crate::storage::raft_id;
 
 /// A leader whose sync has taken this long looks for a successor.
 const STALLED_TICKS: usize = 20;
+/// After this long any follower whose disk works now will do, since busy disks are never prompt for long.
+const STUCK_TICKS: usize = 200;
 /// A leader whose disk has failed waits this long, by when the others know whether theirs have too.
 const FAILED_TICKS: usize = 12;
 /// The successor's syncs must all have been prompt for this long.
@@ -360,6 +362,10 @@ impl Voter {
             }
         } else if self.shared.is_resigning.load(Ordering::Relaxed) {
             self.hand_over(0);
+        } else if self.syncs.busy_ticks() > STUCK_TICKS || self.shared.env.disk.sickness().is_some() {
+            if self.others_can_write() {
+                self.hand_over(0);
+            }
         } else if self.syncs.busy_ticks() > STALLED_TICKS {
             self.hand_over(PROVEN_TICKS);
         }

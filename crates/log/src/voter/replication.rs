@@ -303,6 +303,7 @@ impl Voter {
                 let disk = match self.disk_problem() {
                     Some(_) => DiskHealth::Failing,
                     None if self.syncs.busy_ticks >= FRESH_TICKS => DiskHealth::Slow,
+                    None if self.shared.env.disk.sickness().is_some() => DiskHealth::Slow,
                     None => DiskHealth::Prompt,
                 };
                 let layout_version = self.shared.layouts.current().version;

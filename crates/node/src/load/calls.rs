@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use hexad_log::{LoadId, LoadOutcome, LoadRecord, Outcome, Record};
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, Outcome, Record};
 use hexad_model::{Commit, Epoch, Error, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
 use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::staging;
+use super::{backlog, staging};
 use crate::Node;
 
 /// An answer with terms ends early once it has this much.
@@ -42,6 +42,13 @@ impl Call for LoadRecord {
     type Reply = LoadOutcome;
 
     async fn answer(self, node: &Node) -> Result<LoadOutcome> {
+        if let Self::Step(load, LoadStep::Commit(staged)) = &self
+            // One that has ended is told how.
+            && node.log().layout().loads.contains(load)
+            && let Some(reason) = backlog::obstacle(node, staged).await
+        {
+            return Ok(LoadOutcome::Wait(reason));
+        }
         match node.log().append(Record::Load(self), Instant::now() + Self::TIMEOUT).await? {
             Outcome::Load(outcome) => Ok(outcome),
             other => Err(Error::Internal(format!("a load's record had the outcome {other:?}"))),

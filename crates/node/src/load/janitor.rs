@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hexad_log::{LoadId, LoadRecord, Record};
 use hexad_model::{Commit, Layout, Result};
@@ -13,6 +14,10 @@ use crate::Node;
 
 /// The leader looks this many times within one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 4;
+/// New loads wait for a split, and that waits for the open ones. The first of those to take this long lets the new
+/// ones in. Each further one gets twice as long, up to the maximum.
+const SPLIT_PATIENCE_MIN: Duration = Duration::from_secs(15);
+const SPLIT_PATIENCE_MAX: Duration = Duration::from_secs(480);
 
 /// Runs on every node, and acts only on the leader.
 ///
@@ -67,6 +72,34 @@ pub(crate) async fn expire_overlong(node: Arc<Node>) {
     }
 }
 
+/// Runs on every node, and acts only on the leader. A dump keeps its load open for as long as its reader takes.
+pub(crate) async fn let_loads_overtake(node: Arc<Node>) {
+    let holding_up_a_split =
+        |layout: &Layout| layout.loads.first().copied().filter(|_| !layout.placement.splitting.is_empty());
+    let mut layouts = node.log().watch_layout();
+    let mut patience = SPLIT_PATIENCE_MIN;
+    loop {
+        let layout = layouts.borrow_and_update().clone();
+        if layout.placement.splitting.is_empty() {
+            patience = SPLIT_PATIENCE_MIN;
+        }
+        let Some(load) = holding_up_a_split(&layout) else {
+            let _ = layouts.changed().await;
+            continue;
+        };
+        let has_made_way = |layout: &Arc<Layout>| holding_up_a_split(layout) != Some(load);
+        let wait = patience;
+        // This is repeated, since the record may fail, or the lead change hands.
+        while timeout(wait, layouts.wait_for(has_made_way)).await.is_err() {
+            if node.log().status().is_leader {
+                let _ = LoadRecord::AllowOvertaking(load).answer(&node).await;
+            }
+            // Or loads that each take longer than the patience could overlap for ever, and the split never come.
+            patience = (wait * 2).min(SPLIT_PATIENCE_MAX);
+        }
+    }
+}
+
 /// Runs on every node. It goes by what is on the disk, so it also cleans up after a crash.
 pub(crate) async fn remove_ended(node: Arc<Node>) {
     loop {
@@ -78,8 +111,10 @@ pub(crate) async fn remove_ended(node: Arc<Node>) {
 }
 
 async fn sweep(node: &Node) -> Result<()> {
+    let disk = node.env().disk.clone();
+    let names = node.env().tasks.blocking(move || disk.list(FOLDER)).await?;
     let layout = node.log().layout();
-    for load in node.env().disk.list(FOLDER)?.iter().filter_map(|name| name.parse::<LoadId>().ok()) {
+    for load in names.iter().filter_map(|name| name.parse::<LoadId>().ok()) {
         let has_ended = load <= layout.version && !layout.loads.contains(&load);
         if has_ended && has_applied(node, &layout) {
             let disk = node.env().disk.clone();
@@ -89,8 +124,8 @@ async fn sweep(node: &Node) -> Result<()> {
     Ok(())
 }
 
-/// Whether every replica here has reached `layout`, or has been given up and will go no further. An adoption is
-/// durable once it is applied, so none of them will ask again for a file of a load that had ended by then.
+/// Whether every replica here has reached `layout`, or has been given up and will go no further. Their adoptions
+/// must be durable too, so that none of them will ask again for a file of a load that had ended by then.
 fn has_applied(node: &Node, layout: &Layout) -> bool {
     let mut assigned = layout.placement.shards_of(node.env().node);
     assigned.all(|shard| node.replicas().applied(shard.id).is_some_and(|applied| applied >= layout.version))

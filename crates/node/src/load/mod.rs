@@ -11,9 +11,11 @@
 //! small      a load of a few quads, which is one ordinary write
 //! confined   a load by a client that is trusted with only one graph
 //! quotas     how much memory the calls and uploads of one client, and of all, may hold
+//! backlog    a commit waits for the merging of what earlier loads added
 //! janitor    ends abandoned loads, and removes their files
 //! ```
 
+mod backlog;
 mod calls;
 pub mod confined;
 mod decode;
@@ -22,12 +24,13 @@ mod quotas;
 mod small;
 mod staging;
 
+pub(crate) use backlog::report_backlog;
 pub use calls::{
     ADDRESSEE_HEADER, Call, CountQuads, GetHistory, GetIntroducer, GetLayout, History, INTRODUCER_HEADER,
     IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
-pub(crate) use janitor::{expire_abandoned, expire_overlong, remove_ended};
+pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
 pub use small::WriteQuads;

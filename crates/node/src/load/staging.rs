@@ -105,7 +105,12 @@ pub(crate) fn adopt(
         return Err(Error::Invalid(format!("{name:?} cannot be a staged file")));
     }
     let folder = shard_folder(load, store.shard());
-    store.adopt(commit, &files.iter().map(|name| folder.join(name)).collect::<Vec<_>>(), cleared_graph)
+    let paths: Vec<PathBuf> = files.iter().map(|name| folder.join(name)).collect();
+    match store.adopt(commit, &paths, cleared_graph) {
+        // The other replicas' disks may be as full as this one, and every read of the shard needs the commit.
+        Err(error @ Error::Disk(_)) => store.adopt_in_memory(commit, &paths, cleared_graph).or(Err(error)),
+        adopted => adopted,
+    }
 }
 
 /// A file on its way in. If it is dropped before [`Upload::finish`], nothing is left of it.

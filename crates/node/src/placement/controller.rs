@@ -24,6 +24,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The members are asked this far apart, so that a thousand answers do not hold up the log at one moment.
 const STATUS_GAP: Duration = Duration::from_micros(500);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+/// Splits are no longer kept waiting for a disk that has been sick for this long. A split's own syncs can stall a slow
+/// disk for some seconds, and it must still end.
+const SICKNESS_TOLERATED: Duration = Duration::from_secs(15);
 
 /// For how long leaders have watched each silent member. The leader tells the other voters after each review,
 /// or a cluster whose leader keeps changing would never replace a node.
@@ -165,13 +168,27 @@ impl Silences {
         dead_after: Duration,
     ) -> BTreeMap<NodeId, Observation> {
         let before = std::mem::take(&mut self.0);
+        let answers = statuses.iter().filter_map(|(_, status)| status.as_ref());
+        let zones_with_a_good_disk: BTreeSet<String> =
+            answers.filter(|it| it.disk_sickness.is_none()).map(|it| it.zone.clone()).collect();
         let observe = |(id, status): (NodeId, Option<NodeStatus>)| {
-            if let Some(status) = status {
-                return (id, Observation::Answered(status));
-            }
+            let living = match status {
+                None => Observation::Silent,
+                Some(NodeStatus { disk_sickness: Some(sickness), zone, .. }) => {
+                    let is_lasting = sickness.lasted >= SICKNESS_TOLERATED;
+                    let living = if is_lasting { Observation::Sick } else { Observation::Silent };
+                    // A sick disk counts as silence only while another could take over. So a fault that hits all
+                    // disks costs no node its place.
+                    if !zones_with_a_good_disk.contains(&zone) {
+                        return (id, living);
+                    }
+                    living
+                }
+                Some(status) => return (id, Observation::Answered(status)),
+            };
             let silence = before.get(&id).map_or(Duration::ZERO, |&silence| silence + watched);
             self.0.insert(id, silence);
-            (id, if silence >= dead_after { Observation::Dead } else { Observation::Silent })
+            (id, if silence >= dead_after { Observation::Dead } else { living })
         };
         statuses.into_iter().map(observe).collect()
     }

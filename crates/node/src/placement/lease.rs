@@ -77,6 +77,10 @@ async fn renew(node: &Node) -> Result<Duration> {
     let status = node.log().status();
     let leader = status.leader.filter(|_| status.is_in_touch);
     let leader = leader.ok_or_else(|| Error::Unavailable("no leader is in touch".into()))?;
+    // Nor must one whose disk is sick.
+    if let Some(sickness) = node.env().disk.sickness() {
+        return Err(Error::Disk(sickness.reason));
+    }
     let asked = Instant::now();
     let grant = node.env().net.call(leader, AskLease).await?;
     node.log().layout_at_least(grant.layout_version).await?;

@@ -22,8 +22,10 @@ const SPLITTING_SHARE_MAX: f64 = 0.25;
 #[derive(Debug, Clone)]
 pub enum Observation {
     Answered(NodeStatus),
-    /// It did not answer, but may only be restarting.
+    /// It did not answer, but may only be restarting. Or its disk has just begun to block or fail.
     Silent,
+    /// Its disk has been blocking or failing for a while.
+    Sick,
     Dead,
 }
 
@@ -200,7 +202,8 @@ impl Review<'_> {
                     .is_some_and(|(half, from)| half.applied >= from)
             };
             let has_halves = |node| halves.iter().all(|&half| is_built(node, half));
-            let is_hopeless = |node| self.is_dead(node) || self.is_stuck(draft, node, shard);
+            let is_sick = |node| matches!(self.observations.get(&node), Some(Observation::Sick));
+            let is_hopeless = |node| self.is_dead(node) || is_sick(node) || self.is_stuck(draft, node, shard);
             if is_in_every_zone(draft, &replicas, has_halves) {
                 // Loads wait for a split, so it does not wait for a zone's slower copies. They serve when they can.
                 let replicas: Vec<Replica> =

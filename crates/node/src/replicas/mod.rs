@@ -177,6 +177,22 @@ impl Replicas {
         Ok((replica.lag().mul_f64(PAUSE_PER_LAG) + PAUSE_PER_BACKLOG * backlog * backlog).min(PAUSE_MAX))
     }
 
+    /// The shards that should take no further load until they have merged. One that cannot write is not waited for.
+    pub(crate) fn with_too_many_runs(&self) -> Vec<ShardId> {
+        let is_sick = self.0.env.disk.sickness().is_some();
+        let held = self.0.held.read();
+        let working = held.values().map(|held| &held.replica).filter(|it| !is_sick && it.problem().is_none());
+        let stores = working.filter_map(|replica| replica.store());
+        stores.filter(|store| store.has_too_many_runs()).map(|store| store.shard()).collect()
+    }
+
+    /// Takes a replica out of service and has it rebuilt, because reading it has failed again and again.
+    pub(crate) fn report_unreadable(&self, shard: ShardId, error: &Error) {
+        if let Some(replica) = self.0.replica(shard) {
+            replica.quarantine(error);
+        }
+    }
+
     /// Whether the shard is here and in good order, but outrun by the writers.
     pub(crate) fn is_outrun(&self, shard: ShardId) -> bool {
         let is_behind = |replica: Arc<Replica>| replica.problem().is_none() && !replica.lag().is_zero();

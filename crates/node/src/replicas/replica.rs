@@ -122,10 +122,13 @@ impl Replica {
         role
     }
 
-    /// Whether it may yet adopt a load that ended at `commit` or before. A half never does: files cannot be cut.
+    /// Whether it may yet adopt a load that ended at `commit` or before, or link its files.
+    /// A half never does: files cannot be cut.
     pub fn may_adopt_through(&self, commit: Commit) -> bool {
         let is_active = !self.is_resting.load(Relaxed) && !matches!(self.role(), Role::HalfOf(_));
-        is_active && self.store().is_none_or(|store| store.applied() < commit)
+        // In this order, because a store applies such a load and gets its unlisted runs in one step.
+        (is_active && self.store().is_none_or(|store| store.applied() < commit))
+            || self.store().is_some_and(|store| store.has_unlisted_runs())
     }
 
     pub fn store(&self) -> Option<Arc<ShardStore>> {

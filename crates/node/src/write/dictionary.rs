@@ -305,7 +305,8 @@ async fn answer(env: Env, replicas: Replicas, request: LookUp) -> Result<Found> 
         if replicas.is_outrun(shard) { Error::Overloaded(error.to_string()) } else { error }
     })?;
     let absent_at = snapshot.applied();
-    let ids = if terms.len() <= INLINE_TERMS_MAX {
+    // Nothing bounds how many threads would block here on a disk that has stalled.
+    let ids = if terms.len() <= INLINE_TERMS_MAX && env.disk.query_stall().is_none() {
         snapshot.ids_of(&terms)
     } else {
         env.tasks.blocking(move || snapshot.ids_of(&terms)).await

@@ -21,6 +21,7 @@ mod parents;
 mod recovery;
 mod repair;
 mod replaced;
+mod sick_disks;
 mod traffic;
 mod two_zones;
 mod unreadable;

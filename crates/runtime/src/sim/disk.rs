@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::Delays;
 use super::inode::Inode;
-use crate::disk::{OpenFile, Volume};
+use crate::disk::{Access, Call, Health, OpenFile, Volume};
 use crate::{Disk, Random, Tasks};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -78,6 +78,10 @@ struct State {
     /// Handles from earlier mounts fail: a dead process cleans nothing up.
     mount: u64,
     process: Option<Tasks>,
+    /// As the latest process sees it.
+    health: Arc<Health>,
+    /// Stands for the calls that block while the disk is stalled.
+    blocked_call: Option<Call>,
     capacity_bytes: Option<u64>,
     syncs_fail: bool,
     read_faults: ReadFaults,
@@ -95,6 +99,8 @@ impl SimDisk {
             last_folder: ROOT,
             mount: 0,
             process: None,
+            health: Arc::default(),
+            blocked_call: None,
             capacity_bytes: None,
             syncs_fail: false,
             read_faults: ReadFaults::None,
@@ -105,7 +111,9 @@ impl SimDisk {
     pub(super) fn mount(&self, process: &Tasks) -> Disk {
         let mut state = self.0.lock();
         state.process = Some(process.clone());
-        Disk::of(Mount { disk: self.clone(), number: state.mount })
+        let disk = Disk::of(Mount { disk: self.clone(), number: state.mount });
+        state.health = disk.health().clone();
+        disk
     }
 
     pub(super) fn delays(&self) -> Delays {
@@ -144,6 +152,13 @@ impl SimDisk {
     /// Makes some of the node's blocking work take up to `longest`; `None` ends that.
     pub fn slow_down(&self, longest: Option<Duration>) {
         self.delays().set_longest(longest);
+    }
+
+    /// While stalled, none of the running node's blocking work ends.
+    pub fn stall(&self, is_stalled: bool) {
+        let mut state = self.0.lock();
+        state.delays.set_stalled(is_stalled);
+        state.blocked_call = is_stalled.then(|| state.health.begin(Access::Write));
     }
 
     pub fn fail_syncs(&self, fail: bool) {

@@ -34,6 +34,8 @@ const OVERDUE_PERCENT: u64 = 150;
 const DEAD_SHARE: u64 = 4;
 /// Merges that keep up leave fewer runs than this in a list.
 const USUAL_RUNS_MAX: usize = 24;
+/// Bulk loads wait while a list is longer than this.
+const LOADED_RUNS_MAX: usize = 32;
 /// In PSO and POS, which are merged more eagerly, they leave no more than this.
 const USUAL_JOINED_RUNS_MAX: usize = 8;
 const CLEARS_ALLOWED: u64 = 1000;
@@ -67,6 +69,10 @@ pub(crate) struct Job {
 
 /// The smallest merge that is due among the runs that are not `busy`.
 fn plan(layers: &Layers, horizon: Commit, busy: &[u64], memory: &Memory) -> Option<Plan> {
+    // A merge replaces runs of the manifest, and a flush is due that makes all of them such.
+    if !layers.unlisted.is_empty() {
+        return None;
+    }
     let are_clears_crowded =
         memory.overhead_bytes(Pool::Memtable) > memory.limit(Pool::Memtable) / CROWDED_CLEARS_PARTS;
     let in_list = |(order, files): (Option<Order>, Vec<&RunFile>)| {
@@ -173,6 +179,11 @@ impl ShardStore {
         let runs = &self.layers().runs;
         let joined_runs = runs.index(Order::Pso).len().max(runs.index(Order::Pos).len());
         joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
+    }
+
+    /// Whether a further bulk load should wait for merges. Each run is an open file.
+    pub fn has_too_many_runs(&self) -> bool {
+        self.layers().runs.depth() > LOADED_RUNS_MAX
     }
 
     /// How many more runs than usual the longest list has gained since the last bulk load that is not yet merged.

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::model::{Quads, WHOLE, check_order, check_terms, numbered_commit, scan};
+use crate::model::{Quads, WHOLE, check_order, check_terms, numbered_commit, scan, stage};
 
 fn open(env: &Env) -> Result<ShardStore> {
     ShardStore::open(env, "shard", WHOLE, &Cache::new(&env.memory))
@@ -63,6 +63,42 @@ fn a_bit_flipped_under_an_open_store_is_found_and_never_served() {
             assert!(matches!(verify_file(&env.disk, path, usize::MAX), Err(Error::Corrupt(_))));
         });
     }
+}
+
+#[test]
+fn a_load_that_is_adopted_in_memory_is_read_at_once_and_durable_after_a_flush() {
+    sim::run(1, async |world| {
+        let env = world.start(1);
+        let store = open(&env).unwrap();
+        let commit = |number| numbered_commit(number, 300);
+        for number in 1..=3 {
+            store.apply(number, &commit(number)).unwrap();
+            if number < 3 {
+                store.flush().unwrap();
+            }
+        }
+        let (load, mut quads) = (commit(4), Quads::default());
+        quads.apply(&load);
+        let terms: Vec<_> =
+            load.term_ids.iter().copied().zip(load.terms.iter().map(|it| it.to_owned())).collect();
+        let files = stage(&env, &quads, &terms);
+
+        world.disk(1).set_capacity(Some(0));
+        assert!(matches!(store.adopt(4, &files, None), Err(Error::Disk(_))));
+        store.adopt_in_memory(4, &files, None).unwrap();
+        store.apply(5, &commit(5)).unwrap();
+        assert!(store.flush().is_err() && store.has_unlisted_runs() && store.durable() == 2);
+        world.disk(1).set_capacity(None);
+        while store.compact_step().unwrap() {}
+        (3..=5).for_each(|commits| assert_holds(&store, commits, 300));
+
+        store.flush().unwrap();
+        assert!(!store.has_unlisted_runs());
+        files.iter().for_each(|file| env.disk.remove(file).unwrap());
+        world.crash(1);
+        let store = open(&world.start(1)).unwrap();
+        (3..=5).for_each(|commits| assert_holds(&store, commits, 300));
+    });
 }
 
 #[test]

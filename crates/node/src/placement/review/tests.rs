@@ -81,6 +81,7 @@ impl Model {
                 commit: 0,
                 layout_version: 0,
                 free_bytes: if self.full.contains(&id) { 0 } else { u64::MAX },
+                disk_sickness: None,
                 log_problem: None,
                 clear_room: hexad_log::ClearRoom::UNLIMITED,
                 replicas: replicas.collect(),

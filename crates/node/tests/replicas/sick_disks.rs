@@ -1,0 +1,265 @@
+//! Disks that block, fail or fill up while their nodes go on answering, and loads that would hold others up.
+
+use std::time::Duration;
+
+use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, Staged};
+use hexad_model::{Commit, Id, NodeId, Order, ShardId};
+use hexad_node::PlacementOrder;
+use hexad_node::load::{Call, Upload};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_runtime::sim::World;
+use hexad_store::RunWriter;
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::traffic::Traffic;
+
+const SECOND: Duration = Duration::from_secs(1);
+const LOADED_QUADS: u64 = 2000;
+
+/// Makes a node's disk sick, or well again.
+type Sickness = fn(&World, NodeId, bool);
+const SICKNESSES: [Sickness; 2] = [
+    |world, node, is_sick| world.disk(node).fail_syncs(is_sick),
+    |world, node, is_sick| world.disk(node).stall(is_sick),
+];
+
+fn for_each_sickness(test: impl AsyncFn(&World, Sickness)) {
+    for sickness in SICKNESSES {
+        for_each_seed(async |world| test(world, sickness).await);
+    }
+}
+
+async fn start(world: &World, nodes: u32, dead_after: Duration) -> TestCluster {
+    let mut config = TestConfig::new(nodes);
+    config.settings.dead_after = dead_after;
+    TestCluster::start_with(world, config).await
+}
+
+async fn split(cluster: &TestCluster, shard: ShardId) {
+    cluster.node(2).order(&PlacementOrder::Split(shard), Instant::now() + 30 * SECOND).await.unwrap();
+}
+
+/// Waits until a load may open, for at most a minute.
+async fn open_load(cluster: &TestCluster, token: u64) -> LoadId {
+    for _ in 0..60 {
+        if let Ok(LoadOutcome::Done(load)) = (LoadRecord::Open { token }).answer(&cluster.node(2)).await {
+            return load;
+        }
+        sleep(SECOND).await;
+    }
+    panic!("no load opens");
+}
+
+/// Opens a load of [`LOADED_QUADS`], stages it on the `holders` of the last shard, and gives the record that commits it.
+async fn stage(cluster: &TestCluster, token: u64, holders: &[NodeId]) -> LoadRecord {
+    let (load, shard) = (open_load(cluster, token).await, last_shard(cluster));
+    let mut run = RunWriter::new(Vec::new(), Order::Spo);
+    for number in 1..=LOADED_QUADS {
+        run.push([Id(token + 1), Id(number), Id(1 + cluster.world.random().below(1 << 40)), Id(0)]).unwrap();
+    }
+    let run = run.finish().unwrap();
+    for &node in holders {
+        let mut upload = Upload::begin(&cluster.node(node), load, shard, "run", 0).await.unwrap();
+        upload.append(run.clone().into()).await.unwrap();
+        upload.finish().await.unwrap();
+    }
+    LoadRecord::Step(load, LoadStep::PinHubs(Vec::new())).answer(&cluster.node(2)).await.unwrap();
+    let staged = Staged { shard, files: vec!["run".into()], holders: holders.to_vec(), offered_after: load };
+    LoadRecord::Step(load, LoadStep::Commit(vec![staged]))
+}
+
+fn last_shard(cluster: &TestCluster) -> ShardId {
+    cluster.layout().placement.shards().last().unwrap().id
+}
+
+#[test]
+fn a_node_whose_disk_is_sick_is_replaced_and_given_nothing_until_it_is_well() {
+    for_each_sickness(async |world, set_sick| {
+        let cluster = start(world, 9, 4 * SECOND).await;
+        let traffic = Traffic::start(&cluster);
+        let sick = cluster.leader().unwrap();
+        let is_replaced = || {
+            let placement = &cluster.node(9).log().layout().placement;
+            let has_three = placement.shards().iter().all(|shard| shard.serving().count() == 3);
+            has_three
+                && placement.shards_of(sick).count() == 0
+                && placement.voters().filter(|voter| voter.id != sick).count() == 6
+        };
+        traffic.writes(30).await;
+        set_sick(world, sick, true);
+        cluster.wait_until("it is replaced", is_replaced).await;
+        sleep(20 * SECOND).await;
+        assert!(is_replaced() && !cluster.node(sick).is_ready());
+
+        set_sick(world, sick, false);
+        cluster.wait_ready().await;
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_sickness_of_all_disks_stops_no_read_and_costs_no_node_its_place() {
+    for_each_sickness(async |world, set_sick| {
+        let cluster = start(world, 6, 4 * SECOND).await;
+        cluster.insert(1, &[["<a", "<p", "<b"]]).await.unwrap();
+        let before = cluster.layout().placement.clone();
+        (1..=6).for_each(|node| set_sick(world, node, true));
+        let _ = cluster.insert(1, &[["<a", "<q", "<c"]]).await;
+        sleep(30 * SECOND).await;
+        cluster.node(1).log().read_commit().await.unwrap();
+
+        (1..=6).for_each(|node| set_sick(world, node, false));
+        cluster.wait_ready().await;
+        cluster.insert(1, &[["<a", "<p", "<d"]]).await.unwrap();
+        assert_eq!(cluster.layout().placement, before);
+    });
+}
+
+#[test]
+fn a_disk_that_is_full_or_slow_is_not_sick() {
+    for_each_seed(async |world| {
+        let cluster = start(world, 6, 4 * SECOND).await;
+        let traffic = Traffic::start(&cluster);
+        world.disk(4).set_capacity(Some(0));
+        world.disk(5).slow_down(Some(SECOND));
+        for _ in 0..30 {
+            sleep(SECOND).await;
+            assert!([4, 5].iter().all(|&node| cluster.node(node).status().disk_sickness.is_none()));
+        }
+        world.disk(4).set_capacity(None);
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_stalled_leader_hands_over_although_the_other_disks_are_busy() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let traffic = Traffic::start(&cluster);
+        (1..=6).for_each(|node| world.disk(node).slow_down(Some(SECOND / 2)));
+        sleep(15 * SECOND).await;
+        let (sick, began) = (cluster.leader().unwrap(), Instant::now());
+        world.disk(sick).stall(true);
+        cluster.wait_until("another leads", || cluster.leader().is_some_and(|it| it != sick)).await;
+        assert!(began.elapsed() < 10 * SECOND, "{:?}", began.elapsed());
+        traffic.writes(10).await;
+        world.disk(sick).stall(false);
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_sick_disk_holds_up_no_hub() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 6).await;
+        let layout = cluster.layout();
+        // The first turn of the first shard is this node's.
+        let sick = layout.placement.shards()[0].serving().next().unwrap();
+        let triples = |subjects: std::ops::Range<u32>| -> Vec<_> {
+            let of_hub =
+                |hub| subjects.clone().map(move |it| [format!("<s{it}"), "<p".into(), format!("<hub{hub}")]);
+            (0..8).flat_map(of_hub).collect()
+        };
+        world.disk(sick).stall(true);
+        sleep(2 * SECOND).await;
+        cluster.insert(sick % 6 + 1, &triples(0..100)).await.unwrap();
+        let spread = || {
+            let layout = cluster.node(sick % 6 + 1).log().layout();
+            layout.hubs.iter().filter(|(_, hub)| hub.spread_from.is_some()).count()
+        };
+        cluster.wait_until("the hubs have spread", || spread() == 8).await;
+        assert_eq!(count_rows(&cluster.node(sick % 6 + 1), "?s ?p ?o").await, 800);
+    });
+}
+
+#[test]
+fn a_sick_disk_keeps_no_split_waiting_and_so_no_load() {
+    for_each_sickness(async |world, set_sick| {
+        let cluster = start(world, 6, 3600 * SECOND).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(30).await;
+        set_sick(world, 4, true);
+        split(&cluster, last_shard(&cluster)).await;
+        open_load(&cluster, 1).await;
+        set_sick(world, 4, false);
+        traffic.check().await;
+    });
+}
+
+#[test]
+fn a_load_that_stays_open_keeps_no_other_waiting_for_a_split() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.load_timeout = 3600 * SECOND;
+        let cluster = TestCluster::start_with(world, config).await;
+        let (dump, shard) = (open_load(&cluster, 1).await, last_shard(&cluster));
+        split(&cluster, shard).await;
+        for load in [open_load(&cluster, 2).await, dump] {
+            LoadRecord::Step(load, LoadStep::Abort).answer(&cluster.node(2)).await.unwrap();
+        }
+        cluster.wait_until("it has split", || cluster.layout().placement.shard(shard).is_none()).await;
+    });
+}
+
+#[test]
+fn a_load_that_commits_on_full_disks_is_read_and_survives_a_crash() {
+    for crashes_while_full in [false, true] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::with_three_voters(6);
+            (config.settings.flush_interval, config.settings.hub_entries_min) = (60 * SECOND, Some(u64::MAX));
+            let cluster = TestCluster::start_with(world, config).await;
+            let (holders, shard) = ([4, 5, 6], last_shard(&cluster));
+            let triples: Vec<_> = (0..50).map(|it| [format!("<s{it}"), "<p".into(), "<o".into()]).collect();
+            cluster.insert(1, &triples).await.unwrap();
+            let entries = async |node, at: Commit| {
+                let snapshot = cluster.node(node).replicas().snapshot(shard, at).await.unwrap();
+                snapshot.quads_after(None, 10_000).unwrap().len() as u64
+            };
+            let record = stage(&cluster, 1, &holders).await;
+            let before = entries(4, cluster.node(4).log().read_commit().await.unwrap().commit).await;
+            holders.into_iter().for_each(|node| world.disk(node).set_capacity(Some(0)));
+            let Ok(LoadOutcome::Committed(commit)) = record.answer(&cluster.node(2)).await else { panic!() };
+
+            for is_full in [true, false] {
+                holders.into_iter().for_each(|node| world.disk(node).set_capacity(is_full.then_some(0)));
+                sleep(10 * SECOND).await;
+                if is_full == crashes_while_full {
+                    world.crash(4);
+                    cluster.restart(4).await.unwrap();
+                    sleep(10 * SECOND).await;
+                }
+                for node in holders {
+                    assert_eq!(entries(node, commit).await, before + LOADED_QUADS);
+                    assert_eq!(world.disk(node).files().iter().any(|it| it.starts_with("loads/")), is_full);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn loads_wait_for_the_merging_of_their_runs() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.load_timeout = 3600 * SECOND;
+        let cluster = TestCluster::start_with(world, config).await;
+        let (mut records, disk) = (Vec::new(), world.disk(4));
+        for token in 0..40 {
+            records.push(stage(&cluster, token, &[4, 5, 6]).await);
+        }
+        // There is room to adopt a load, and none to merge two.
+        let run_bytes = disk.contents().values().map(Vec::len).max().unwrap() as u64;
+        disk.set_capacity(Some(disk.used_bytes() + 2 * run_bytes));
+        let mut waits = 0;
+        for record in records {
+            while let LoadOutcome::Wait(_) = record.clone().answer(&cluster.node(2)).await.unwrap() {
+                waits += 1;
+                disk.set_capacity(None);
+                sleep(SECOND).await;
+            }
+            sleep(3 * SECOND).await;
+        }
+        assert!(waits > 0);
+    });
+}

@@ -1,0 +1,13 @@
+# G1: One stalled disk makes the queries and updates of its whole zone time out
+
+Status: fixed
+
+A node whose reads blocked went on answering pings, so no attempt that waited for it was hedged, and routing kept it.
+
+Every call to the disk now goes through `runtime/src/disk/watched.rs`, which notes when it began. A read or a spill that has been blocked for 1 s is reported as
+the node's lag, which hedges the attempts that wait for it, and the node avoids its own replicas. Any call that has been blocked for 5 s, or writes that keep failing,
+make the disk *sick*, and the ping then says that the node is not ready. No call is ever failed on purpose, so a cluster whose disks are all slow or sick still serves what it can.
+
+It costs a clock reading and two short locks for each call. `NodeStatus` has a new field.
+
+Tests: repair: `queries_go_round_a_node_whose_disk_has_stalled`; replicas: `a_disk_that_is_full_or_slow_is_not_sick`. The script exited with 1 before, and with 0 after.

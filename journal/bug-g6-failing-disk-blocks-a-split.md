@@ -1,0 +1,12 @@
+# G6: One failing disk keeps a split from ever ending
+
+Status: fixed
+
+A split was called off only for a node that was dead or short of room, and no load opens while a shard splits.
+
+A split is now also called off once a node that it needs has been [sick](bug-g1-stalled-disk-stops-its-zone.md) for 15 s, and none starts by itself while one is. A move to a sick node is called off
+after `dead_after`. A disk that refuses writes for lack of room reports no free space, whatever the file system says, so a quota counts as a full disk does.
+
+A split is lost, and must be begun again, if one disk call takes 15 s.
+
+Tests: replicas: `a_sick_disk_keeps_no_split_waiting_and_so_no_load`. The script exited with 1 before, and with 0 after.

@@ -1,0 +1,10 @@
+# I5: On saturated cores, a reply can come more than a second after its `timeout=`
+
+Status: fixed
+
+The deadline was a timer in the future that did the work, so it was not looked at while that computed, or was kept from its thread.
+
+It now stays [outside the task that does the work](bug-g2-request-outlives-its-timeout.md), and is served by the ordinary thread that never computes. Nothing can help a
+process that the kernel does not run at all. The late reply was seen once in 16,000 requests, and that run has not been repeated.
+
+Tests: repair: `a_request_that_waits_for_the_disk_ends_at_its_timeout`, in which the work never returns. There is no script.

@@ -1,0 +1,103 @@
+//! A node whose reads of the disk block, while its process goes on answering.
+
+use std::fs;
+
+use hexad_tests::{Cluster, NodeId, preloadable, wait_until};
+
+/// Reads of a node's files block while its folder holds a file called `stalled`. Nothing is in the page cache.
+const STALLING_READS: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+/* The reads that try the page cache bypass the C library. */
+__attribute__((constructor)) static void miss_the_page_cache(void) {
+    struct sock_filter filter[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_preadv2, 1, 0),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EAGAIN),
+    };
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, filter});
+}
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    char link[32], path[4096] = "", *shards;
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, 4000) > 0 && (shards = strstr(path, "/shards/"))) {
+        strcpy(shards, "/stalled");
+        while (access(path, F_OK) == 0) usleep(10000);
+    }
+    return syscall(SYS_pread64, file, bytes, count, offset);
+}"#;
+
+/// It reads every term, which are more than a node has cached.
+const SCAN: &str = "SELECT ?s { ?s ?p ?o FILTER (STRENDS(STR(?o), ':value77')) }";
+
+/// Six nodes that hold a bulk load. The disk of node 1 has stalled, and node 4 is the other node of its zone.
+fn with_a_stalled_disk(test: impl FnOnce(&Cluster)) {
+    let folder = tempfile::tempdir().unwrap();
+    let library = preloadable(folder.path(), STALLING_READS);
+    let cluster = Cluster::builder().nodes(6).set("threads", "1").env("LD_PRELOAD", library).start();
+    let triples: String = (0..20_000).map(|it| format!("<urn:s{it}> <urn:p> <urn:value{it}> .\n")).collect();
+    let path = folder.path().join("data.nt");
+    fs::write(&path, triples).unwrap();
+    let loaded = cluster.hexad(&["load", path.to_str().unwrap()]);
+    assert!(loaded.status.success(), "{}", String::from_utf8_lossy(&loaded.stderr));
+    wait_until("node 1 has the load", || cluster.query(1, "ASK { <urn:s1> ?p ?o }").is_ok());
+    cluster.wait_ready();
+
+    let marker = cluster.data_dir(1).join("stalled");
+    fs::write(&marker, "").unwrap();
+    test(&cluster);
+    fs::remove_file(marker).unwrap();
+    cluster.wait_ready();
+}
+
+fn readiness(cluster: &Cluster, node: NodeId) -> String {
+    cluster.request(node, "GET", "/ready").send().text()
+}
+
+#[test]
+fn queries_go_round_a_node_whose_disk_has_stalled() {
+    with_a_stalled_disk(|cluster| {
+        wait_until("node 1 is not ready", || {
+            assert_eq!(cluster.select(4, SCAN).len(), 1);
+            let update =
+                "INSERT { ?s <urn:seen> 1 } WHERE { ?s <urn:p> ?o FILTER (STRENDS(STR(?o), ':value77')) }";
+            cluster.update(4, update).ok();
+            // On a busy machine, node 4 may have other reasons to avoid node 1.
+            cluster.query_request(1, SCAN).parameter("timeout", "1").send();
+            readiness(cluster, 1).contains("its disk has not answered")
+        });
+    });
+}
+
+/// More requests block than the node has threads. Each is answered all the same, while the disk stays stalled.
+#[test]
+fn a_request_that_waits_for_the_disk_ends_at_its_timeout() {
+    with_a_stalled_disk(|cluster| {
+        wait_until("node 1 is not ready", || {
+            std::thread::scope(|scope| {
+                for number in 0..6 {
+                    scope.spawn(move || {
+                        let update = format!("DELETE WHERE {{ <urn:s{number}999> <urn:none> ?o }}");
+                        let request = if number % 2 == 0 {
+                            cluster.query_request(1, SCAN)
+                        } else {
+                            cluster.update_request(1, &update)
+                        };
+                        let reply = request.parameter("timeout", "1").send();
+                        assert!([200, 204, 429, 503, 504].contains(&reply.status), "{}", reply.text());
+                    });
+                }
+            });
+            readiness(cluster, 1).contains("its disk has not answered")
+        });
+    });
+}
