@@ -174,6 +174,14 @@ impl Placement {
             .find(|zone| zones.iter().filter(|other| *other == zone).count() * 2 > zones.len())
     }
 
+    /// A zone that would take the majority of the voters with it if it failed, although three zones vote. Votes change
+    /// one at a time, so there is such a zone on the way between three voters and five.
+    pub fn indispensable_zone(&self) -> Option<&str> {
+        let zones: Vec<&str> = self.voters().map(|voter| voter.zone.as_str()).collect();
+        let has_half = |zone: &&str| zones.iter().filter(|other| *other == zone).count() * 2 >= zones.len();
+        zones.iter().copied().find(has_half).filter(|_| BTreeSet::from_iter(&zones).len() >= 3)
+    }
+
     pub fn zone_of(&self, node: NodeId) -> Option<&str> {
         self.member(node).map(|member| member.zone.as_str())
     }

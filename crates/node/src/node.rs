@@ -32,6 +32,7 @@ pub struct Node {
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
     pub(crate) lease: placement::Lease,
+    pub(crate) pending_votes: placement::PendingVotes,
 }
 
 impl Node {
@@ -74,6 +75,7 @@ impl Node {
             queries,
             arrival: OnceLock::new(),
             lease: placement::Lease::default(),
+            pending_votes: placement::PendingVotes::default(),
         });
 
         let (net, tasks) = (&node.env.net, &node.env.tasks);

@@ -113,7 +113,8 @@ impl Node {
         let is_serving = is_current || (can_vote && self.holds_current(&layout, &replicas, is_needed));
         let me = &self.config().me;
         let voter = layout.placement.member(me.id).is_some_and(|member| member.voter);
-        let is_vote_secure = !voter || self.lease.is_held();
+        let is_vote_secure = (!voter || self.lease.is_held())
+            && !self.pending_votes.hold_back(me.id, &layout.placement, self.settings().voters_max);
         // Or a rolling restart could go on to the next zone while this one does not count for writes yet.
         let is_unmarked = |shard: &Shard| {
             let needs_it = shard.replicas.iter().any(|it| it.node == me.id && is_needed(shard, it));

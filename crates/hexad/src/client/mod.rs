@@ -116,12 +116,22 @@ impl Endpoint {
         self.attend(async { checked(request.send().await?, "").await }).await
     }
 
-    /// Gives an order again and again, for as long as the cluster answers that it is under way.
+    /// Gives an order again and again, for as long as the cluster answers that it is under way. It shows what the
+    /// cluster says it is waiting for.
     pub async fn see_through(&self, method: Method, path: &str) -> Result<()> {
-        while self.call(method.clone(), path).await?.status() == StatusCode::ACCEPTED {
+        let mut shown = String::new();
+        loop {
+            let response = self.call(method.clone(), path).await?;
+            if response.status() != StatusCode::ACCEPTED {
+                return Ok(());
+            }
+            let waits = response.text().await.unwrap_or_default();
+            if waits != shown {
+                eprint!("{waits}");
+                shown = waits;
+            }
             tokio::time::sleep(ORDER_INTERVAL).await;
         }
-        Ok(())
     }
 
     fn post_sparql(

@@ -3,7 +3,7 @@
 //! Splits, spreading hubs and loads each move entries by rules that assume the others stand still, so each
 //! is refused while another is under way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
@@ -61,6 +61,10 @@ impl Sequencer {
                 return refuse(format!("shard {} is neither an old shard nor half of one", shard.id));
             }
             is_splitting |= whole != shard.id;
+            let holders: BTreeSet<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
+            if holders.len() < shard.replicas.len() {
+                return refuse(format!("shard {} lists a node twice", shard.id));
+            }
             if shard.replicas.iter().any(|replica| new.member(replica.node).is_none())
                 || shard.serving().next().is_none()
             {

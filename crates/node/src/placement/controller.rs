@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::{AskLease, Grant};
+use super::pending_votes::{VotersStay, due_a_vote};
 use super::review::{Observation, Review};
 use crate::status::AskStatus;
 use crate::{Node, NodeState, NodeStatus};
@@ -23,6 +24,8 @@ use crate::{Node, NodeState, NodeStatus};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The members are asked this far apart, so that a thousand answers do not hold up the log at one moment.
 const STATUS_GAP: Duration = Duration::from_micros(500);
+/// The time between reviews while the loss of one zone would stop the log, which the next change of a vote mends.
+const URGENT_INTERVAL: Duration = Duration::from_millis(200);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 /// Splits are no longer kept waiting for a disk that has been sick for this long. A split's own syncs can stall a slow
 /// disk for some seconds, and it must still end.
@@ -67,9 +70,16 @@ pub(crate) async fn control(node: Arc<Node>) {
             grant_lease(&node).await
         }
     });
+    let this = node.clone();
+    node.env().net.handle(move |_, word: VotersStay| {
+        this.pending_votes.note(word);
+        std::future::ready(Ok(()))
+    });
     loop {
         let (began, term) = (Instant::now(), node.log().status().term);
-        sleep(node.settings().review_interval).await;
+        let is_urgent = node.log().layout().placement.indispensable_zone().is_some();
+        let interval = node.settings().review_interval;
+        sleep(if is_urgent { interval.min(URGENT_INTERVAL) } else { interval }).await;
         if !node.log().status().is_leader {
             continue;
         }
@@ -93,6 +103,8 @@ pub(crate) async fn control(node: Arc<Node>) {
             shard_bytes_max: node.settings().shard_bytes_max,
             splits_from: layout.allows_splits().then_some(layout.version),
         };
+
+        release_those_due_a_vote(&node, &review, &layout.placement);
 
         // A vote goes in a record of its own, so that the log's refusing it holds up no repair. It is changed in the
         // same review, because writes may be waiting for it while the repairs go on for hours.
@@ -118,6 +130,15 @@ pub(crate) async fn control(node: Arc<Node>) {
 fn least_clear_room(statuses: &[(NodeId, Option<NodeStatus>)], asked_at: Commit) -> ClearRoom {
     let rooms = statuses.iter().filter_map(|(_, status)| Some(status.as_ref()?.clear_room));
     rooms.fold(ClearRoom { counted_through: asked_at, ..ClearRoom::UNLIMITED }, ClearRoom::shared_with)
+}
+
+/// Tells the nodes that expect a vote if none is coming, as when the nodes that would get one with them are dead.
+fn release_those_due_a_vote(node: &Node, review: &Review<'_>, placement: &Placement) {
+    let due = due_a_vote(placement, review.voters_max);
+    if !due.is_empty() && review.do_voters_stay(placement, &due) {
+        let word = VotersStay(placement.voters().map(|voter| voter.id).collect());
+        due.into_iter().for_each(|member| node.env().net.send(member, word.clone()));
+    }
 }
 
 fn tell_voters(node: &Node, silences: &Mutex<Silences>) {

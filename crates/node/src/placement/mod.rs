@@ -9,9 +9,11 @@ mod draft;
 mod initial;
 mod lease;
 mod orders;
+mod pending_votes;
 mod review;
 
 pub(crate) use self::controller::control;
 pub use self::initial::{choose_voters, initial_placement};
 pub(crate) use self::lease::{Lease, keep_lease};
 pub use self::orders::PlacementOrder;
+pub(crate) use self::pending_votes::PendingVotes;

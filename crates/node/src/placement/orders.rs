@@ -1,16 +1,20 @@
 //! Changes to the placement that somebody asks for. Each only states an intent; the controller carries it out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use hexad_log::{Outcome, Record};
 use hexad_model::{Commit, CopyCount, Error, Member, NodeId, Placement, Result, ShardId};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::draft::{Draft, ZONES_WANTED};
 use crate::Node;
+use crate::status::AskStatus;
 
 const RETRY_GAP_MAX: Duration = Duration::from_millis(300);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum PlacementOrder {
@@ -61,6 +65,26 @@ impl Node {
             }
         };
         timeout_at(deadline, tries).await.unwrap_or(Err(Error::Timeout(refusal)))
+    }
+
+    /// Fails if a split of `shard` would wait for a zone that does not answer. It would be called off and ordered again
+    /// for ever, and hold up every load meanwhile.
+    pub async fn check_can_split(&self, shard: ShardId) -> Result<()> {
+        let placement = self.log().layout().placement.clone();
+        let Some(holders) = placement.shard(shard).map(|shard| Vec::from_iter(shard.serving())) else {
+            return Ok(());
+        };
+        let ask = async |&node: &NodeId| {
+            let answer = timeout(ANSWER_TIMEOUT, self.env().net.call(node, AskStatus)).await;
+            matches!(answer, Ok(Ok(_))).then_some(node)
+        };
+        let answering: Vec<NodeId> = join_all(holders.iter().map(ask)).await.into_iter().flatten().collect();
+        let zones = |nodes: &[NodeId]| placement.count_zones(nodes.iter().copied());
+        if zones(&answering) >= zones(&holders).min(ZONES_WANTED) {
+            return Ok(());
+        }
+        let silent = Vec::from_iter(holders.iter().filter(|node| !answering.contains(node)));
+        Err(Error::Unavailable(format!("shard {shard} cannot be split while nodes {silent:?} do not answer")))
     }
 }
 
@@ -123,8 +147,9 @@ fn drain(draft: &mut Draft, nodes: &[NodeId], allows_fewer_zones: bool) -> Resul
                 zones.len()
             ));
         }
-        // Two voters in two zones can become one voter only in a cluster of one zone.
-        if leaving.voter && voters.len() == 2 && voters[0].zone != voters[1].zone && zones.len() > 1 {
+        // Of two voting zones, one would rule if the other had a vote less. That is allowed only if it is the last.
+        let voting_zones: BTreeSet<&str> = voters.iter().map(|voter| voter.zone.as_str()).collect();
+        if leaving.voter && voting_zones.len() == 2 && zones.len() > 1 {
             return Err(format!(
                 "while the vote of node {node} changed hands, one zone could acknowledge writes alone; \
                  add a node in a third zone first"

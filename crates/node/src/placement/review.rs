@@ -61,6 +61,7 @@ impl Review<'_> {
         self.drop_surplus_replicas(&mut draft);
         self.drop_leaving_zones(&mut draft);
         self.finish_splits(&mut draft);
+        let have_splits_ended = draft.splitting.is_empty() && !placement.splitting.is_empty();
         let copies = draft.nodes_by_copy();
         for purpose in [Purpose::Durability, Purpose::Throughput] {
             for copy in &copies {
@@ -71,6 +72,10 @@ impl Review<'_> {
             self.balance(&mut draft, copy);
         }
         self.split_large_shards(&mut draft);
+        // No load or backup opens during a split, so they get the time until the next review.
+        if have_splits_ended {
+            draft.splitting.clear();
+        }
         self.remove_drained(&mut draft, placement);
         Some(draft.finish()).filter(|next| next != placement)
     }
@@ -80,6 +85,14 @@ impl Review<'_> {
         let mut draft = Draft::of(placement);
         self.change_a_voter(&mut draft);
         Some(draft.finish()).filter(|next| next != placement)
+    }
+
+    /// Whether no vote changes now, and none will merely because a voter or one of `heirs` finishes starting.
+    pub fn do_voters_stay(&self, placement: &Placement, heirs: &[NodeId]) -> bool {
+        let is_starting = |node, voter| self.status(node).is_some_and(|it| !it.can_vote || it.voter != voter);
+        !placement.voters().any(|voter| is_starting(voter.id, true))
+            && !heirs.iter().any(|&heir| is_starting(heir, false))
+            && self.next_voters(placement).is_none()
     }
 
     fn is_dead(&self, node: NodeId) -> bool {
@@ -278,6 +291,8 @@ impl Review<'_> {
             let settled = || holdings[&heavy].iter().copied().filter(|&shard| draft.is_settled(shard));
             // A move must narrow the gap by enough to be worth its copy.
             let movable = settled()
+                // After two copies were joined, both nodes may hold it.
+                .filter(|shard| !holdings[&light].contains(shard))
                 .filter(|&shard| buckets(&[shard]) * 5 <= gap * 4 && self.can_build(draft, light, shard))
                 .min_by_key(|&shard| (buckets(&[shard]) * 2).abs_diff(gap));
             if let Some(shard) = movable {
@@ -286,9 +301,14 @@ impl Review<'_> {
                 && !self.founders.contains(&light)
                 && draft.copies.wanted != CopyCount::Auto
             {
-                // A newcomer, and too few shards to go round. A founder may have been left idle on purpose.
-                let widest = settled().max_by_key(|&shard| buckets(&[shard]));
-                widest.into_iter().for_each(|shard| self.start_split(draft, shard));
+                // A newcomer, and too few shards to go round. A founder may have been left idle on purpose. Shards are
+                // never merged, so one is split only if it is all that its node has, and a half would fit.
+                let room = self.status(light).map_or(0, |status| status.free_bytes);
+                if let [shard] = holdings[&heavy][..]
+                    && self.size_bytes(draft, shard).is_some_and(|bytes| room >= bytes)
+                {
+                    self.start_split(draft, shard);
+                }
             }
         }
     }

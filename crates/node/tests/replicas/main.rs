@@ -25,6 +25,7 @@ mod sick_disks;
 mod traffic;
 mod two_zones;
 mod unreadable;
+mod votes;
 mod writes;
 
 use hexad_model::NodeId;

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
-use hexad_model::{Error, Member, NodeId};
+use hexad_model::{Error, Member, NodeId, Placement};
 use hexad_node::{NodeStatus, PlacementOrder};
 use hexad_runtime::{Message, Pool, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -136,12 +136,12 @@ async fn cancel(
 }
 
 /// Retires one node, or several as in `2,5`: all of them, or with a refusal none. It answers 202 while they still
-/// hand over their replicas and votes, and 204 once none is a member.
+/// hand over their replicas and votes, with a line on each, and 204 once none is a member.
 async fn retire(
     State(server): State<Arc<Server>>,
     Path(nodes): Path<String>,
     RawQuery(query): RawQuery,
-) -> Result<StatusCode, Problem> {
+) -> Result<(StatusCode, String), Problem> {
     let nodes = nodes.split(',').map(node_id).collect::<Result<Vec<_>, _>>()?;
     let allows_fewer_zones = match query.as_deref() {
         None | Some("" | "fewer-zones=false") => false,
@@ -151,6 +151,25 @@ async fn retire(
     let order = PlacementOrder::DrainAll { nodes: nodes.clone(), allows_fewer_zones };
     server.node.order(&order, server.deadline(Instant::now(), None)).await?;
     let placement = &server.confirmed_layout().await?.placement;
-    let have_left = nodes.iter().all(|&node| placement.member(node).is_none());
-    Ok(if have_left { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED })
+    let mut waits: Vec<String> = nodes.iter().filter_map(|&node| what_keeps(placement, node)).collect();
+    waits.extend(placement.indispensable_zone().map(|zone| format!("zone {zone} has half of the votes\n")));
+    Ok((if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED }, waits.concat()))
+}
+
+/// A line on why a retiring node is still a member, if it is.
+fn what_keeps(placement: &Placement, node: NodeId) -> Option<String> {
+    let reason = match (placement.shards_of(node).count(), placement.member(node)?) {
+        (0, member) if member.voter => {
+            "has a vote, which moves only while most other voters are ready".to_owned()
+        }
+        (0, _) => {
+            "is kept until the rest of its zone, or two other zones, have synced all that it held".to_owned()
+        }
+        (count, member) => format!(
+            "holds {count} replicas. They move only to a node of zone {} that is ready and has room, or if that zone \
+             is leaving, go once the others have sound ones",
+            member.zone
+        ),
+    };
+    Some(format!("node {node} {reason}\n"))
 }

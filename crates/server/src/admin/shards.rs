@@ -61,6 +61,10 @@ async fn set_copies(
 async fn split(State(server): State<Arc<Server>>, Path(shard): Path<String>) -> Result<StatusCode, Problem> {
     let shard: ShardId = shard.parse()?;
     let deadline = server.deadline(Instant::now(), None);
+    // A split that is under way outlasts a node's restart.
+    if !server.node.log().layout().placement.splitting.contains(&shard) {
+        server.node.check_can_split(shard).await?;
+    }
     let ordered = server.node.order(&PlacementOrder::Split(shard), deadline).await;
     let placement = server.confirmed_layout().await?.placement.clone();
     if shard.halves().is_some_and(|halves| halves.iter().all(|&half| placement.shard(half).is_some())) {

@@ -22,7 +22,11 @@ impl Nemesis<'_> {
     /// beforehand, so either side may go on, but not both.
     pub(super) fn replace(&mut self, blow: &Blow) -> Result<()> {
         for is_seen_by_all in [true, false] {
-            let all = self.wait_for_voters(6)?;
+            let all = self.settle()?;
+            ensure!(
+                all.iter().filter(|node| node.voter).count() == 6,
+                "ready means that all votes are given out"
+            );
             let (old, _) = split(&all, |node| blow.struck.iter().any(|struck| struck.id == node.id));
             let [a, b, c] = blow.zones(&mut self.random)?;
             let (_, neighbours) = split(&a, |node| old.iter().any(|old| old.id == node.id));

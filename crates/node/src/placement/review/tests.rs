@@ -120,6 +120,8 @@ impl Model {
                 let serving = shard.replicas.iter().filter(|replica| replica.serving);
                 serving.map(|replica| placement.member(replica.node).unwrap().zone.clone()).collect()
             };
+            let holders: BTreeSet<NodeId> = shard.replicas.iter().map(|replica| replica.node).collect();
+            assert_eq!(holders.len(), shard.replicas.len(), "no node is listed twice");
             let zones = serving_zones(&next, shard);
             if !self.has_had_copies {
                 assert_eq!(zones.len(), zones.iter().collect::<BTreeSet<_>>().len(), "one to a zone");
@@ -205,6 +207,46 @@ fn a_new_zone_gets_a_whole_copy() {
     model.add(9, "z2");
     model.settle();
     assert_eq!(model.buckets_of(9), 4096);
+}
+
+#[test]
+fn a_newcomer_without_room_has_no_shard_split() {
+    let mut model = Model::new(&[1, 1, 1], None);
+    model.add(3, "z0");
+    model.full.insert(3);
+    model.settle();
+    assert_eq!(model.placement.shards().len(), 1);
+    model.full.clear();
+    model.settle();
+    assert_eq!([0, 3].map(|node| model.buckets_of(node)), [2048; 2]);
+}
+
+#[test]
+fn no_split_begins_in_the_review_that_ends_the_last() {
+    let mut model = Model::new(&[1, 1, 1], None);
+    model.bytes_per_bucket = SHARD_BYTES_MAX / 600;
+    assert!(model.step() && model.step());
+    assert!(model.placement.shards().len() == 2 && model.placement.splitting.is_empty());
+}
+
+#[test]
+fn a_shard_is_not_moved_to_a_node_that_holds_it() {
+    let mut model = Model::new(&[1, 1, 1], Some(8));
+    model.has_had_copies = true;
+    model.add(3, "z0");
+    // As after two copies were joined. Neither holder is sound, so neither replica is dropped.
+    let mut draft = Draft::of(&model.placement);
+    let mut first = draft.shards.first_entry().unwrap();
+    first.get_mut().push(Replica { node: 3, serving: true });
+    let shared = *first.key();
+    model.placement = draft.finish();
+    let mut observations = model.observe();
+    for node in [0, 3] {
+        let Some(Observation::Answered(status)) = observations.get_mut(&node) else { panic!() };
+        status.replicas.retain(|replica| replica.shard != shared);
+    }
+    let next = model.review(&observations).unwrap();
+    assert_eq!(next.shard(shared), model.placement.shard(shared));
 }
 
 #[test]

@@ -37,6 +37,18 @@ impl Review<'_> {
             {
                 return None;
             }
+            // Between two zones no vote can change hands, so the third stays until those that have to are done.
+            let must_move =
+                |&voter: &NodeId| draft.draining.contains(&voter) && zones.contains(draft.zone_of(voter));
+            if is_needed && zones.len() == 2 && voters.iter().any(must_move) {
+                return None;
+            }
+            // From two votes in each of two zones, the only way down is through the rule of the zone that stays.
+            let is_last_zone_next = is_zone_leaving
+                && zones.len() == 1
+                && staying.iter().filter(|&&it| zones.contains(draft.zone_of(it))).count() * 2
+                    > staying.len();
+            let is_allowed = is_last_zone_next || is_balanced(draft, voters, &staying);
             match (voters.len(), self.heirs(draft, zone).next()) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
                 (1, Some(heir)) => Some(vec![(heir, true)]),
@@ -46,7 +58,7 @@ impl Review<'_> {
                     is_zone_leaving.then(|| vec![(leaving, false)])
                 }
                 // The heir starts without a log, so for a while the others must make the majority.
-                (count, _) if ready <= count / 2 || !is_balanced(draft, voters, &staying) => None,
+                (count, _) if ready <= count / 2 || !is_allowed => None,
                 (_, Some(heir)) => Some(vec![(leaving, false), (heir, true)]),
                 // A dead voter only makes the majority larger, and a restart of the others would wait for it.
                 (_, None) if zone_keeps_a_vote || is_zone_leaving || self.is_dead(leaving) => {

@@ -1,0 +1,88 @@
+//! Votes on their way to or from six, as a cluster grows or shrinks.
+
+use std::time::Duration;
+
+use hexad_model::NodeId;
+use hexad_node::PlacementOrder;
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use tokio::time::{Instant, sleep};
+
+use crate::for_each_seed;
+use crate::membership::write;
+
+async fn order_retirement(cluster: &TestCluster, nodes: &[NodeId]) -> hexad_model::Result<u64> {
+    let order = PlacementOrder::DrainAll { nodes: nodes.to_vec(), allows_fewer_zones: true };
+    cluster.node(1).order(&order, Instant::now() + Duration::from_secs(30)).await
+}
+
+async fn retire(cluster: &TestCluster, nodes: &[NodeId]) {
+    order_retirement(cluster, nodes).await.unwrap();
+    let have_left = || nodes.iter().all(|&id| cluster.layout().placement.member(id).is_none());
+    cluster.wait_until("they have left", have_left).await;
+}
+
+#[test]
+fn a_cluster_that_grows_is_ready_only_once_any_zone_may_be_lost() {
+    for zone in [[1, 4], [2, 5], [3, 6]] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 3).await;
+            for id in 4..=6 {
+                cluster.restart(id).await.unwrap();
+            }
+            cluster
+                .wait_until("all are ready", || cluster.running().iter().all(|node| node.is_ready()))
+                .await;
+            assert_eq!(cluster.layout().placement.voters().count(), 6);
+            zone.into_iter().for_each(|id| world.kill(id));
+            sleep(Duration::from_secs(5)).await;
+            write(&cluster, zone[0] % 3 + 1, "without").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_node_is_ready_without_a_vote_if_dead_members_keep_it_from_getting_one() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(6);
+        config.settings.dead_after = Duration::from_secs(3);
+        let cluster = TestCluster::start_with(world, config).await;
+        for (dead, voters) in [(5, 5), (6, 3)] {
+            world.kill(dead);
+            let has_lost_its_vote = || cluster.layout().placement.voters().count() == voters;
+            cluster.wait_until("its vote has gone", has_lost_its_vote).await;
+        }
+        cluster.wait_ready().await;
+    });
+}
+
+#[test]
+fn six_nodes_retire_down_to_one_zone_and_refuse_what_they_could_not_finish() {
+    for steps in [&[&[3, 6][..], &[2, 5]][..], &[&[2, 3, 5, 6]], &[&[3, 6, 5], &[2]]] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start(world, 6).await;
+            write(&cluster, 1, "early").await.unwrap();
+            for nodes in steps {
+                retire(&cluster, nodes).await;
+                if !cluster.layout().placement.is_one_zone() {
+                    let voter = cluster.layout().placement.voters().next().unwrap().id;
+                    let refusal = order_retirement(&cluster, &[voter]).await;
+                    assert!(refusal.is_err_and(|it| it.to_string().contains("third zone")));
+                }
+            }
+            write(&cluster, 1, "late").await.unwrap();
+            assert_eq!(count_rows(&cluster.node(4), "?s <p> ?o").await, 2);
+        });
+    }
+}
+
+#[test]
+fn a_split_is_refused_beside_a_zone_that_is_down() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        let shard = cluster.layout().placement.shards()[0].id;
+        cluster.node(1).check_can_split(shard).await.unwrap();
+        world.kill(3);
+        let refusal = cluster.node(1).check_can_split(shard).await.unwrap_err().to_string();
+        assert!(refusal.contains("nodes [3] do not answer"), "{refusal}");
+    });
+}

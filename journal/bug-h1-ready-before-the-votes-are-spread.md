@@ -1,0 +1,16 @@
+# H1: every node said `ready` while one zone held half of the votes
+
+Status: fixed
+
+**How it showed.** Three nodes grew to six, and all were ready with the votes 1, 1 and 2. Losing the third zone then stopped the log for good.
+
+**Cause.** Readiness asked only whether three zones vote. Votes change one at a time, so they pass through four.
+
+**Fix.** In each zone that has fewer votes than its size calls for, the first member without one says `catching-up`, until it votes or the leader tells it that no vote is coming (`placement/pending_votes.rs`). While a zone has half
+of the votes of three zones, its last voter says so too, `retire` goes on waiting, and the leader reviews every 200 ms. The step through four votes is shorter, but is still there: a zone that is lost in it stops the log until it returns.
+
+**Cost.** A few seconds of readiness on one node of each zone.
+
+**Tests.** replicas: `a_cluster_that_grows_is_ready_only_once_any_zone_may_be_lost`, `a_node_is_ready_without_a_vote_if_dead_members_keep_it_from_getting_one`. The reproduction script showed the bug before, and holds now.
+
+**A test that was changed** (J5). The checker's `replace` no longer waits for six votes. It waits for `ready`, and then demands that there are six.
