@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** The command asks every machine that it gives up, refuses if one answers as a member, and names those that are silent. A recovered node asks them again at every start, before it serves.
 When two epochs meet, each node asks all that it knows how far they have come (`membership/epochs.rs`). The log now tracks its last *write*, since elections make commits too, and every folder of a recovered epoch notes where that left the old one.
-If an old voter's log holds a write that the recovery lacks, and a majority of the recovered voters has none of its own, the recovered nodes stop and leave `contested.json`. Otherwise the old nodes stop, as before. Both sides name the commits.
+If an old voter's log holds a write that the recovery lacks, and a majority of the recovered voters has none of its own, the recovered nodes stop and leave `contested.json`. Old nodes that are serving then go on. Those that are not stop too: at first they went on, and seed 128 of the simulated operator showed them forming a quorum and taking writes that the operator, who kept the recovery, then dropped. Otherwise all old nodes stop, as before. Both sides name the commits.
 
 The evidence is the voters' logs. An old node without a vote that turns up alone just stops, keeps its files, and says that it may hold such writes. So does a folder from before two recoveries.
 Beyond any fix: while a cut lasts, the recovered zone answers reads without the others' writes.

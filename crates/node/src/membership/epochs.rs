@@ -2,7 +2,8 @@
 //!
 //! Usually the old nodes do. But the operator may have given up zones that were only out of reach, and those may hold
 //! acknowledged writes that the recovery lacks. If so, and the recovered cluster has taken no write of its own, then
-//! nothing is lost by going back. The recovered cluster stops instead, and the operator chooses.
+//! nothing is lost by going back. The recovered cluster stops instead, and the operator chooses. Old nodes that are
+//! serving go on meanwhile. Those that are not stop too, or they would take writes that the operator may yet drop.
 //!
 //! Both sides put the same question to every node that they know, and so come to the same answer. Whoever stops leaves a note in its
 //! folder, which keeps it stopped while the other side is out of reach, and changes nothing else.
@@ -176,13 +177,23 @@ impl Bootstrap {
         Some(Standing { epoch: identity.epoch, recovery: identity.recovery.clone(), last_write, voters })
     }
 
-    /// Answers a node that has met this one's epoch. If it is from an earlier one, this node has now met that too.
+    /// Answers a node that has met this one's epoch. It may stop on the answer, so this node keeps what it was told.
     pub(super) async fn answer_standing(&self, theirs: Standing) -> Option<Standing> {
         let own = self.standing().await?;
-        if own.epoch.supersedes(theirs.epoch) {
-            self.0.earlier_caller.send_replace(Some(theirs));
+        // A caller from a later epoch may be a drill, and so never stops a node that serves, or that lacks later writes.
+        let meeting =
+            Meeting { old: own.epoch, new: theirs.epoch, standings: vec![own.clone(), theirs.clone()] };
+        if own.epoch.supersedes(theirs.epoch) || (meeting.is_contested() && !self.is_serving()) {
+            let progress = |it: &Standing| (it.epoch, it.last_write.map(|write| write.commit));
+            self.0
+                .caller
+                .send_modify(|kept| *kept = kept.take().into_iter().chain([theirs]).max_by_key(progress));
         }
         Some(own)
+    }
+
+    fn is_serving(&self) -> bool {
+        self.0.log.get().is_some_and(|log| log.status().is_in_touch)
     }
 
     /// Compares this node's epoch with `other`, an earlier or a later one of the same cluster. Fails if this node is to
@@ -192,7 +203,7 @@ impl Bootstrap {
         let is_old = other.supersedes(own.epoch);
         let (old, new) = if is_old { (own.epoch, other) } else { (other, own.epoch) };
         // The caller may be out of this node's reach, or not in its file.
-        let caller = self.0.earlier_caller.borrow().clone();
+        let caller = self.0.caller.borrow().clone();
         let mut meeting = Meeting { old, new, standings: caller.into_iter().chain([own.clone()]).collect() };
         let ask = |seed| timeout(ANSWER_TIMEOUT, self.env().net.call(seed, own.clone()));
         let mut peers = BTreeSet::from_iter(self.other_seeds());
@@ -207,10 +218,10 @@ impl Bootstrap {
         }
         drop(calls);
 
+        // Recovered nodes that are silent may have stopped for this very reason. If not, they are met again.
+        let may_be_contested = meeting.recovery().is_none() || meeting.is_contested();
         match (is_old, meeting.reason_to_go_back(), meeting.lacks()) {
-            // Recovered nodes that are silent may have stopped for this very reason. If not, they are met again.
-            (true, None, _) if meeting.recovery().is_none() || meeting.is_contested() => Ok(()),
-            (true, None, lacks) => {
+            (true, _, lacks) if !(may_be_contested && self.is_serving()) => {
                 let note = Superseded { by: new, lacks };
                 Err(self.give_way(note.error(old), move |disk| note.write(disk)).await)
             }
@@ -242,16 +253,15 @@ impl Bootstrap {
 
     /// Meets each other epoch that shows itself to the running node. Returns only if the node is to stop.
     pub(super) async fn watch_epochs(&self) -> Result<Infallible> {
-        let (mut later, mut earlier) =
-            (self.env().net.watch_later_epoch(), self.0.earlier_caller.subscribe());
+        let (mut later, mut caller) = (self.env().net.watch_later_epoch(), self.0.caller.subscribe());
         // Either may have been set while the node was starting.
         later.mark_changed();
-        earlier.mark_changed();
+        caller.mark_changed();
         loop {
             let other = tokio::select! {
                 biased;
                 Ok(()) = later.changed() => *later.borrow_and_update(),
-                Ok(()) = earlier.changed() => earlier.borrow_and_update().as_ref().map(|it| it.epoch),
+                Ok(()) = caller.changed() => caller.borrow_and_update().as_ref().map(|it| it.epoch),
             };
             if let Some(other) = other {
                 self.meet(other).await?;

@@ -63,8 +63,8 @@ struct Shared {
     /// What the folder held at the start. They stand in for the log until the node runs.
     saved_layout: OnceLock<Option<Arc<Layout>>>,
     saved_last_write: OnceCell<Option<LastWrite>>,
-    /// The last node from before a recovery that has called on this one.
-    earlier_caller: watch::Sender<Option<Standing>>,
+    /// Of the nodes of other epochs that have called on this one, the one that has come furthest.
+    caller: watch::Sender<Option<Standing>>,
     /// Why the node cannot start yet.
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
@@ -88,7 +88,7 @@ impl Bootstrap {
             log: OnceLock::new(),
             saved_layout: OnceLock::new(),
             saved_last_write: OnceCell::new(),
-            earlier_caller: watch::Sender::default(),
+            caller: watch::Sender::default(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
         }))

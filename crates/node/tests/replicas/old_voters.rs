@@ -122,10 +122,20 @@ fn a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_u
             stopped.iter().for_each(|&id| world.crash(id));
             world.heal();
             for &id in stopped.iter().rev() {
-                assert_eq!(cluster.launch(id).await.is_err(), id == 1);
+                let _ = cluster.launch(id).await;
             }
             sleep(LONG).await;
-            assert_eq!([1, 2, 3].map(|id| world.is_running(id)), [false, true, true]);
+            assert!(!world.is_running(1));
+            if stopped.contains(&2) {
+                assert!(!world.is_running(2) || !world.is_running(3), "they would begin to serve");
+                for id in [2, 3] {
+                    let disk = world.start(id).disk;
+                    Undo::plan(&disk, 2).unwrap().apply(&disk).unwrap();
+                    cluster.launch(id).await.unwrap();
+                }
+            } else {
+                write(&cluster, 2, "late").await.unwrap();
+            }
             world.isolate(1);
             let refusal = cluster.restart(1).await.err().expect("it remembers").to_string();
             assert!(refusal.contains("hexad recover --undo 2"), "{refusal}");
