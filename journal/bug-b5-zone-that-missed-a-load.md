@@ -28,11 +28,12 @@ Where this differs from the design that it was built from:
 
 **The tests.** replicas: `a_zone_that_missed_a_load_counts_for_no_write_until_it_has_copied_the_shard`, `a_write_that_only_one_whole_zone_has_is_not_acknowledged_when_it_is_repeated`,
 `a_node_that_is_short_of_room_discards_nothing_until_two_other_zones_have_it`, `an_idle_cluster_makes_no_commits`; log: `two_copies_that_each_missed_another_load_do_not_make_their_zone_whole`,
-`files_are_offered_again_if_a_holder_has_restarted_since_it_was_asked`. The reproduction script showed the bug before, and holds now.
+`files_are_offered_again_if_a_holder_has_restarted_since_it_was_asked`. The reproduction script showed the bug before, and holds now. The checker's seed 7011 passes unchanged, with its `recover` fault.
 
 **Tests that were steered around it.**
 
-- The simulation now checks at every recovery that two zones could each recover every acknowledged write and load (`two_zones.rs`). A new scenario cuts the power while a zone refills its disks under faults.
+- The simulation now checks at every recovery that two zones could each recover every acknowledged write and load (`two_zones.rs`). One zone fewer will do only if the recovery blames a file
+  that the simulation has corrupted: in seed 20131 of the test with several copies, such damage lay unnoticed in a log. With the rule taken out, the new tests of B5 to B8 fail, and so do 8 of 60 seeds of the new scenario. That scenario cuts the power while a zone refills its disks under faults.
 - The simulated operator accepted any refusal of a recovery from one zone. It now accepts one only from a zone that is new or being retired, and is not one of those two. A zone that is one of the two must keep every acknowledged write. Bulk loads run
   beside its changes and recoveries.
 - The checker's `recover-lagging` kept loads out. They now run. A node that is cut off then misses one, so its zone is rightly not one of the two while the third zone still votes. In that case alone, and only if the refusal names the load's files,

@@ -13,4 +13,6 @@ loss of its vote. A new replica or half takes over only once its mark is cleared
 **What it cost.** A node does not finish retiring while another node of its zone is down, until that one is back or has been replaced.
 
 **The tests.** replicas: `a_retired_nodes_folder_can_be_deleted_as_soon_as_it_has_left`, `a_retiring_voter_stays_and_keeps_its_log_while_a_neighbour_lags`. The reproduction script showed the bug before, and holds now.
+It starts one stopped node with another `flush_interval` by a plain `hexad cluster up`, which had come to refuse any difference from the running nodes. That now only warns if nothing but `[settings]` differs and it has nodes
+to start (access: `up_starts_a_node_that_is_down_with_other_tuning_but_with_no_other_change`).
 The unit test `a_drained_node_stays_until_the_only_replica_has_synced_what_it_had` now gives the review the log's verdict, in place of a replica's status.

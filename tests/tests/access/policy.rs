@@ -72,6 +72,16 @@ fn a_node_that_missed_the_coming_of_tokens_lets_nobody_in() {
 }
 
 #[test]
+fn up_starts_a_node_that_is_down_with_other_tuning_but_with_no_other_change() {
+    let (cluster, tuning) = (Cluster::start(3), "--set=flush_interval=7s");
+    assert!(try_up(&cluster, &[tuning]).is_err(), "no node would get it");
+    cluster.kill(3);
+    assert!(try_up(&cluster, &[tuning, "--memory=512MiB"]).is_err());
+    try_up(&cluster, &[tuning]).unwrap();
+    assert!(cluster.update(3, INSERT).is_ok());
+}
+
+#[test]
 fn up_applies_a_first_token_to_every_node_or_fails() {
     let cluster = Cluster::start(3);
     let file = || fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();

@@ -21,8 +21,8 @@ use crate::{clients, disaster, releases};
 
 const STORM_MAX: Duration = Duration::from_secs(20);
 
-/// Fails unless `needed` zones could each recover the commit `acknowledged`, and gives the nodes of all that could.
-/// Every node must be stopped.
+/// Fails unless `needed` zones, or one fewer if a fault has damaged one, could each recover the commit `acknowledged`.
+/// Gives the nodes of all that could. Every node must be stopped.
 pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<Vec<NodeId>, String> {
     let unreadable = |error| format!("a disk is unreadable: {error}");
     let mut logs = BTreeMap::new();
@@ -40,21 +40,29 @@ pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<V
                 != newest.terms.term_at(acknowledged.max(newest.trimmed_through))
     };
 
-    let (mut able, mut reasons) = (Vec::new(), String::new());
+    // A bit that a fault has flipped may lie unnoticed. That zone's copy did not survive, if the recovery blames the file.
+    let is_destroyed = |zone: &[NodeId], reason: &str| {
+        zone.iter().map(|&id| cluster.world.disk(id)).any(|disk| {
+            disk.files().iter().any(|file| disk.is_corrupted(file) && reason.contains(file.as_str()))
+        })
+    };
+
+    let (mut able, mut reasons, mut has_lost_one) = (Vec::new(), String::new(), false);
     for zone in BTreeSet::from_iter(cluster.ids().into_iter().map(|id| cluster.zone_of(id))) {
         let reports = disaster::reports(&cluster.world, &zone).map_err(unreadable)?;
-        match Plan::new(&reports) {
-            Ok(plan) if plan.commit < acknowledged => {
-                reasons += &format!("\n  {zone:?} get to commit {}: {:?}", plan.commit, plan.doubts);
+        let reason = match Plan::new(&reports) {
+            Ok(plan) if plan.commit < acknowledged => format!("commit {}, {:?}", plan.commit, plan.doubts),
+            Ok(plan) if plan.replays_log() && is_deposed(plan.voter()) => "a deposed leader's entries".into(),
+            Ok(_) => {
+                able.push(zone);
+                continue;
             }
-            Ok(plan) if plan.replays_log() && is_deposed(plan.voter()) => {
-                reasons += &format!("\n  {zone:?} have a deposed leader's entries");
-            }
-            Ok(_) => able.push(zone),
-            Err(refusal) => reasons += &format!("\n  {zone:?}: {refusal}"),
-        }
+            Err(refusal) => refusal.to_string(),
+        };
+        has_lost_one |= is_destroyed(&zone, &reason);
+        reasons += &format!("\n  {zone:?}: {reason}");
     }
-    if able.len() < needed {
+    if able.len() + usize::from(has_lost_one) < needed {
         return Err(format!(
             "commit {acknowledged} was acknowledged, but only {able:?} can recover it{reasons}"
         ));

@@ -167,6 +167,13 @@ impl Folder {
         Ok(fs::read_to_string(self.settings_path(id)).is_ok_and(|old| old == settings))
     }
 
+    /// As [`Self::was_started_with`], whatever the table of `settings` held. Nodes need not agree on that.
+    pub fn differs_only_in_tuning(&self, id: NodeId, config: &Config) -> Result<bool> {
+        let old = fs::read_to_string(self.settings_path(id)).ok().and_then(|text| toml::from_str(&text).ok());
+        let Some(Config { settings, .. }) = old else { return Ok(false) };
+        self.was_started_with(id, &Config { settings, ..config.clone() })
+    }
+
     /// The node outlives us, and Ctrl-C in our terminal does not reach it. It keeps our CPU affinity.
     ///
     /// `config` is what the folder's file holds.

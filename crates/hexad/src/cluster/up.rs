@@ -244,16 +244,20 @@ fn check_access(folder: &Folder, config: &Config, here: &[&Entry<'_>]) -> Result
     }
 }
 
-/// A node reads its file once. So this fails if a node that is asked for is running with other settings.
+/// A node reads its file once. So this fails if a node that is asked for is running with other settings. Mere
+/// tuning does not keep it from starting the nodes that are down.
 fn check_running_settings(args: &Args, folder: &Folder, config: &Config, here: &[&Entry<'_>]) -> Result<()> {
-    let mut outdated = Vec::new();
+    let starts_some = here.iter().any(|entry| !folder.is_running(entry.member.id));
+    let (mut outdated, mut is_refused) = (Vec::new(), false);
     for id in here.iter().map(|entry| entry.member.id).filter(|&id| folder.is_running(id)) {
         if !folder.was_started_with(id, config)? {
             outdated.push(id);
+            is_refused |= args.only.contains(&id)
+                || (args.only.is_empty() && !(starts_some && folder.differs_only_in_tuning(id, config)?));
         }
     }
     ensure!(
-        !outdated.iter().any(|id| args.only.is_empty() || args.only.contains(id)),
+        !is_refused,
         "nodes {outdated:?} are running with other settings, and nothing has been changed. Run `hexad cluster down \
          --dir {}` and then this command again; or stop one node at a time, and start it with --only",
         args.dir.display()
