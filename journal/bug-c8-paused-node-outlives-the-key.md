@@ -27,3 +27,5 @@ cluster, a ready node answered keyed writes, and so every `hexad update`, with 5
 unless its clock shows a pause, and a node that answers clients while it waits knows that its backlog is new (server:
 `the_first_requests_after_a_start_are_new_unless_it_was_paused` and `a_listener_stays_new_through_a_slow_start_but_not_through_a_pause`). A pause during a start that the
 node's monotonic clock does not show is not noticed.
+
+Both cases were run again with the fixes, again after the keys had expired. The later write stayed, and every keyed write got a 204 after each of five kinds of restart.
