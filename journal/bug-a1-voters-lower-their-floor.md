@@ -12,4 +12,4 @@ An emptied voter stays a stand-in until it is admitted; its floor is in its hard
 
 **The cost.** As for [A2](bug-a2-start-without-the-last-copy.md).
 
-**The test.** log: `restarted_voters_do_not_lower_their_floor_while_the_voter_that_set_it_is_away`. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+**The test.** log: `restarted_voters_do_not_lower_their_floor_while_the_voter_that_set_it_is_away`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.

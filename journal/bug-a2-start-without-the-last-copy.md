@@ -12,7 +12,7 @@ must answer too, as a member. The 503 names the missing machines and the ways on
 **The cost.** Availability: a start of the whole cluster waits for every voter, and a voter of six that restarts while a zone is down waits, and the log with it. The
 folder's format is now 8 and the handshake's 4. A folder of format 7 is refused and left as it is.
 
-**The tests.** log: `voters_wait_for_the_one_whose_commits_they_would_go_on_without`, `voters_wait_for_a_node_that_was_being_given_a_vote_but_not_for_its_log`. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+**The tests.** log: `voters_wait_for_the_one_whose_commits_they_would_go_on_without`, `voters_wait_for_a_node_that_was_being_given_a_vote_but_not_for_its_log`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
 
 **Tests that were replaced.** These demanded that the cluster go on. Each keeps its faults, seeds and workload, and now demands that every request be refused with the missing machine's name, and that every write be there once it is back.
 

@@ -11,4 +11,4 @@ The two histories then have different terms, and a folder of one is not taken fo
 
 **The cost.** Three of six voters that are emptied at once wait for one of their disks, or for `hexad recover`.
 
-**The test.** replicas: `voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones`. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+**The test.** replicas: `voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.

@@ -10,4 +10,4 @@ Status: fixed
 
 **The cost.** A voter of six that restarts while a zone is down waits for that zone, and the log stops with it.
 
-**The test.** log: `of_six_voters_one_that_restarts_waits_for_a_zone_that_is_down_but_not_for_one_voter`. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+**The test.** log: `of_six_voters_one_that_restarts_waits_for_a_zone_that_is_down_but_not_for_one_voter`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.

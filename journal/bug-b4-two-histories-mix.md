@@ -24,7 +24,7 @@ or with its next entry. A store from an earlier *epoch* that is copied into a re
 at a start. A foreign folder keeps a cluster from starting until it is moved aside, and stops one whose voters are in one zone.
 
 **The tests.** replicas: `a_folder_of_another_history_does_not_start_beside_a_quorum_and_no_file_changes`, `a_folder_of_another_history_answers_nothing_and_stops_on_first_contact`,
-`at_a_cold_start_on_two_histories_all_wait_until_one_is_moved_aside`, `a_recovery_refuses_folders_of_two_histories_although_the_log_has_been_trimmed`. The reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+`at_a_cold_start_on_two_histories_all_wait_until_one_is_moved_aside`, `a_recovery_refuses_folders_of_two_histories_although_the_log_has_been_trimmed`. Each fails without the fix. The reproduction script showed the bug on `3cbfda1`, and holds with the fix.
 
 **Found on the way.** `full_or_failing_disks_refuse_writes_serve_reads_and_recover` began to fail, since another node now came to lead. A leader whose disk failed passed on the lead although half of the disks had failed too, and
 no election could follow. Its followers had had nothing to sync, and so had not noticed. It now gives them an empty entry first. The test is unchanged.

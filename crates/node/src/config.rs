@@ -46,7 +46,7 @@ pub struct Settings {
     /// How long a node may be silent before its replicas and its vote go to others in its zone.
     #[serde(with = "humantime_serde")]
     pub dead_after: Duration,
-    /// The most voters that the commit log has, from 3 to 6. With six, the cluster restarts without any one of them.
+    /// The most voters that the commit log has, from 3 to 6. With five or six, one can restart while another is down.
     /// With three, fewer nodes matter: it goes on while two voters run, whichever other nodes fail.
     pub voters_max: usize,
     /// A shard that is larger than this is split in two.

@@ -91,7 +91,7 @@ pub fn choose_voters(members: &mut [Member], voters_max: usize) {
 /// How many voters each zone should have, given how many nodes it has.
 ///
 /// Three zones or more get up to `voters_max` voters, and at most two each. Of six, a majority is four, of which two are
-/// outside any one zone. That lets the cluster restart without one voter while a zone's disks are old or empty.
+/// outside any one zone. One of them can restart while another is down.
 /// Two zones get one voter each: any odd number would let one of them acknowledge a write alone.
 pub(super) fn votes_by_zone(zone_sizes: &[usize], voters_max: usize) -> Vec<usize> {
     let deal = |total: usize, in_zone_max: usize| {
