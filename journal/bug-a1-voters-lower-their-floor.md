@@ -13,3 +13,6 @@ An emptied voter stays a stand-in until it is admitted; its floor is in its hard
 **The cost.** As for [A2](bug-a2-start-without-the-last-copy.md).
 
 **The test.** log: `restarted_voters_do_not_lower_their_floor_while_the_voter_that_set_it_is_away`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+
+**Attempts to break it.** With real processes: one old disk and two empty ones among a write's four holders, and the fourth killed 0.2 to 1.4 s into four starts in a row, while an emptied voter restarted too.
+The cluster refused each time, and had every write once the fourth was back.

@@ -26,3 +26,5 @@ folder's format is now 8 and the handshake's 4. A folder of format 7 is refused 
 | checker: `cold-start`, `restart-in-outage` | the same names | 12 s |
 
 The last three refuse for less long than they were allowed for going on (one and a half to three minutes), which CI could not afford. The old code went on after 4 s, and no timer is left in a survey.
+
+**Attempts to break it.** With real processes: the last holder frozen instead of dead, and a second restart of another voter during the wait. The cluster refused until it woke, and then had the write.

@@ -20,3 +20,5 @@ It works on stopped folders, can be repeated, and begins an epoch that every han
 - repair: `a_load_that_began_before_a_resumption_is_not_listened_to_after_it` is now the same across `hexad recover`.
 - The simulated operator's round `Resume` is `KeepVotersAway`. It fails if the log goes on, and excuses no loss.
 - The checker's `resume` and `resume-half` are `restart-without-zone` and `lose-half`, and wait. `unsafe-resume` is gone, and `resume-without-shard` is `lose-shard`.
+
+**Attempts to break it.** By reading only. The command and its endpoint are gone, and `quorum.rs` has no case left in which half of the voters count alone.

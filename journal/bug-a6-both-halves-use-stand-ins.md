@@ -12,3 +12,6 @@ The two histories then have different terms, and a folder of one is not taken fo
 **The cost.** Three of six voters that are emptied at once wait for one of their disks, or for `hexad recover`.
 
 **The test.** replicas: `voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+
+**Attempts to break it.** With real processes: the stand-ins restarted once before anything was written. Both halves waited. Then only `log/` was removed from three folders, which keep their identity and so count as old disks and not as stand-ins.
+The first half went on, and the second waited, so nothing was lost. Such folders fall under the limit on old disks.

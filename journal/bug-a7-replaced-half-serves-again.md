@@ -11,3 +11,5 @@ Status: fixed
 **The cost.** A voter of six that restarts while a zone is down waits for that zone, and the log stops with it.
 
 **The test.** log: `of_six_voters_one_that_restarts_waits_for_a_zone_that_is_down_but_not_for_one_voter`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
+
+**Attempts to break it.** By reading only. Both cases of `basis` that do without a voter count only admitted voters, and need a majority of them.

@@ -12,3 +12,5 @@ terms ([B4](bug-b4-two-histories-mix.md)), also if it has lost its vote. Its nod
 **The cost,** and the one case that cannot be recognised, are those of B4.
 
 **The test.** log: `a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them`, before and after a trim. It fails with A2's fix alone. The reproduction script showed the bug on `3cbfda1`, and holds with the fix, though by A2's part of it alone.
+
+**Attempts to break it.** See [B4](bug-b4-two-histories-mix.md). In each case the returning folder kept its copy of the write.

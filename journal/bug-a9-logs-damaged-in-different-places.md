@@ -1,6 +1,6 @@
 # A9: logs that were damaged in different places stopped the cluster
 
-Status: fixed
+Status: tried
 
 **How it showed.** One bit changed in each of three logs, each in another commit. The cluster answered 503 for good, although every entry had two intact copies.
 
@@ -13,7 +13,7 @@ Each frame now holds the term of the entry before it, so frames from any files c
 It was safe, but at a change of term it could not always tell which entry had filled a hole, and 9 of the test's 60 seeds stayed stopped.
 
 `hexad recover` joins the logs of one machine's folders in the same way (`recovery/joining.rs`). It tries that in copies first, so a refusal still changes nothing. With reports from several machines it cannot, and the nodes must be
-started first. An entry that is intact in no log stops both, even if the stores have synced it. The recovery then goes on from the stores, and says that later writes may be lost.
+started first. An entry that is intact in no log stops the running voters. For what the recovery does then, see the end.
 
 The file `base` holds the Raft snapshot twice, so a flipped bit there no longer costs a voter its log. A voter that has lost it altogether still lends its entries.
 
@@ -26,3 +26,17 @@ recover: `logs_that_are_damaged_in_different_places_are_joined_unless_the_recove
 `damaged_files_are_kept_for_as_long_as_there_is_no_good_copy` and `a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for` now damage both copies in `base`. Their demands are as they were.
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** Each file of the log was flipped, partly zeroed, cut and deleted on all three nodes at once. No answer lacked a write. Two things were found, and fixed.
+
+- A recovery that was refused because a node still ran had already joined the logs. It now asks first (recover: `logs_are_not_joined_if_the_recovery_is_refused_because_a_node_still_runs`).
+- One changed bit in an *old* entry, in the only surviving log or in all of them, cost every write that the stores had yet to sync, although each had an intact copy. `hexad recover` now puts a stand-in in the place of
+  an entry that the stores have synced, and keeps the entries behind it (`recovery/skipping.rs`; recover: `writes_after_an_entry_that_only_the_shards_still_hold_are_recovered`). The lost entry's idempotency key is gone, and it says so.
+
+**What is left.** The writes that the stores have yet to sync are intact in the log, and still need `--roll-back`, which drops them, if:
+
+- the entry that is intact in no log changed the layout, as the start and the commit of a load do; or a load that the stores have not synced follows it;
+- both copies in `base` are lost on every surviving voter;
+- the recovery is made from reports of several machines, or no one log has every entry that the stores lack.
+
+The cluster and the command say so in each case, and no file is deleted.

@@ -24,3 +24,6 @@ store: `a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common`,
 **A test that changed.** `the_only_copy_is_tried_again_for_as_long_as_reads_fail` demanded that a replica with a bad sector under an index stays out of service. The sector is now under the dictionary, and all else is as it was.
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** With real processes: a different file deleted or cut in half on each replica, the same byte or the footer of the same ordering changed on all three, and a flipped bit in every manifest. The shard came back each time.
+If *both* copies in the manifest are gone on all three (the file deleted, cut or zeroed), it stays out of service, with an error that names the file.

@@ -28,3 +28,6 @@ at a start. A foreign folder keeps a cluster from starting until it is moved asi
 
 **Found on the way.** `full_or_failing_disks_refuse_writes_serve_reads_and_recover` began to fail, since another node now came to lead. A leader whose disk failed passed on the lead although half of the disks had failed too, and
 no election could follow. Its followers had had nothing to sync, and so had not noticed. It now gives them an empty entry first. The test is unchanged.
+
+**Attempts to break it.** With real processes, after a fork of three nodes: two newer disks beside one of the second history; only `log/`, or only `log/voter/`, from the other history; a newer disk whose log is damaged before the fork,
+alone and with holes in the other two logs, so that they would mend from it; and a newer disk beside an empty one. No node gave a wrong answer, and no copy of the first history's write was deleted.

@@ -20,3 +20,5 @@ If other replicas survive, the running nodes [repair a dictionary](bug-b10-damag
 of random histories with clears, loads and merges; `a_large_ordering_is_sorted_in_several_passes`, and the rest of `repair.rs`. The judge of the simulation's recoveries is [stricter](bug-j4-simulation-seeds.md) now.
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** With the real binary: an ordering's file deleted, emptied, cut in half, and with a changed footer. Each zone was recovered whole, without `--roll-back`.

@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** None.
 
 **Test.** log: `a_read_that_races_a_cut_of_later_entries_finds_no_damage`, with two threads on a real file. There is no script.
+
+**Attempts to break it.** None: the race cannot be provoked from outside the process.

@@ -9,3 +9,5 @@ Status: fixed
 **The fix.** The default stays. The 503 and the README now say that the cluster waits for those nodes. It costs nothing more than [A3](bug-a3-interrupted-resume.md).
 
 **The test.** repair: `the_default_cluster_names_the_nodes_of_a_shard_that_is_down_and_serves_again_when_they_return`. There is no reproduction script.
+
+**Attempts to break it.** None beyond reading its test: the fix changes only what is said.

@@ -16,3 +16,5 @@ If a load has gone into the shard since, or the log has been trimmed past the ol
 **Tests.** replicas: `halves_are_cut_again_from_a_parent_on_any_node_if_no_replica_can_lend_them` (three old disks; one old and two empty), `a_parent_is_cut_before_a_hub_that_is_still_spreading`, `a_shard_whose_commits_are_gone_says_so`.
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** With real processes: three disks from before *two* splits, the second of one half. All three shards came back with every write.

@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** The voter owns the room, by `fallocate`, so no other program can take it.
 
 - The last segment holds 2 to 4 MiB beyond its end. On a full disk it is not closed for a new one. Writes that were under way may use that room, but the leader then hears at once that the disk is full, and takes no more.
-- The note of [A10](bug-a10-last-entry-after-a-power-cut.md) holds 320 KiB. If the ballot cannot be written, the term and the vote go there. That lasts for over a thousand elections.
+- The note of [A10](bug-a10-last-entry-after-a-power-cut.md) holds 640 KiB. If the ballot cannot be written, the term and the vote go there. That lasts for over a thousand elections.
 - A voter whose note shows that its whole log was synced no longer writes its last segment again when it starts.
 - The 503 names each voter that cannot write its log, and why.
 
@@ -20,3 +20,5 @@ On a file system that cannot allocate in advance, or that copies on write, an el
 **Test.** log: `voters_whose_disks_are_full_elect_one_leader_after_another`, on disks that give no freed byte back.
 
 **Script.** It exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** With real processes on full disks: three leaders killed in turn and each started again, and then a start of all three nodes. Reads were answered each time, and writes once there was room.

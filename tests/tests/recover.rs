@@ -316,16 +316,8 @@ fn logs_that_are_damaged_in_different_places_are_joined_unless_the_recovery_is_r
     let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
     (0..10).for_each(|number| _ = write(&cluster, 1, number));
     let nodes = cluster.status();
-    let logs_hold = |text: &[u8]| nodes.iter().all(|node| find_in_log(&node.data_dir, text).is_some());
-    wait_until("every log has every write", || logs_hold(b"urn:s9-0"));
+    wait_for_logs(&nodes, 9);
     cluster.kill_all(&cluster.ids());
-    let flip = |node: &NodeStatus, write: usize| {
-        let (path, at) = find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).unwrap();
-        let mut bytes = fs::read(&path).unwrap();
-        // Just before the text, so that it can be found again.
-        bytes[at - 1] ^= 1;
-        fs::write(path, bytes).unwrap();
-    };
     nodes.iter().zip([2, 4, 6]).for_each(|(node, write)| flip(node, write));
 
     nodes.iter().for_each(|node| flip(node, 8));
@@ -337,6 +329,71 @@ fn logs_that_are_damaged_in_different_places_are_joined_unless_the_recovery_is_r
     recover(&cluster, &[]).unwrap();
     cluster.up();
     assert_eq!(writes(&cluster, 2), Vec::from_iter(0..10));
+}
+
+#[test]
+fn logs_are_not_joined_if_the_recovery_is_refused_because_a_node_still_runs() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
+    (0..10).for_each(|number| _ = write(&cluster, 1, number));
+    let nodes = cluster.status();
+    wait_for_logs(&nodes, 9);
+    cluster.kill_all(&[1, 2]);
+    nodes.iter().zip([2, 4]).for_each(|(node, write)| flip(node, write));
+    // The folders and the file, as on a machine where node 3 is not.
+    let elsewhere = tempfile::tempdir().unwrap();
+    fs::copy(cluster.dir().join("cluster.toml"), elsewhere.path().join("cluster.toml")).unwrap();
+    for node in &nodes[..2] {
+        fs::rename(&node.data_dir, elsewhere.path().join(node.data_dir.file_name().unwrap())).unwrap();
+    }
+
+    let logs = || ["node-1", "node-2"].map(|name| contents(&elsewhere.path().join(name).join("log")));
+    let before = logs();
+    let refused = cluster.hexad(&["recover", "--dir", elsewhere.path().to_str().unwrap()]);
+    assert!(!refused.status.success() && logs() == before, "{refused:?}");
+}
+
+#[test]
+fn writes_after_an_entry_that_only_the_shards_still_hold_are_recovered() {
+    // In one case the voters have run since, and have set the later entries aside.
+    for (flags, has_run) in [(&[][..], true), (&["--zone", "a"], false)] {
+        let cluster = Cluster::builder().nodes(3).set("flush_interval", "2s").start();
+        let last_synced = (0..5).map(|number| write(&cluster, 1, number)).max().unwrap();
+        let nodes = cluster.status();
+        let has_synced =
+            |node: &NodeStatus| cluster.metric(node.id, "hexad_replica_durable_commit") >= last_synced as f64;
+        wait_until("every replica has synced them", || nodes.iter().all(has_synced));
+        let commits = Vec::from_iter((5..10).map(|number| write(&cluster, 1, number)));
+        wait_for_logs(&nodes, 9);
+        cluster.kill_all(&cluster.ids());
+        nodes.iter().for_each(|node| [1, 3].into_iter().for_each(|write| flip(node, write)));
+        if has_run {
+            cluster.ids().into_iter().for_each(|id| cluster.restart(id));
+            let has_set_aside = |node: &NodeStatus| find_in_log(&node.data_dir, b"urn:s9-0").is_none();
+            wait_until("the logs end at the damage", || nodes.iter().all(has_set_aside));
+            cluster.kill_all(&cluster.ids());
+        }
+
+        recover(&cluster, flags).unwrap();
+        cluster.up();
+        assert_eq!(write(&cluster, 1, 9), commits[4], "the later keys are kept");
+        write(&cluster, 2, 10);
+        cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..11)));
+    }
+}
+
+fn wait_for_logs(nodes: &[NodeStatus], write: usize) {
+    let has_it =
+        |node: &NodeStatus| find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).is_some();
+    wait_until("every log has every write", || nodes.iter().all(has_it));
+}
+
+/// Changes one bit of a write in a node's log.
+fn flip(node: &NodeStatus, write: usize) {
+    let (path, at) = find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    // Just before the text, so that it can be found again.
+    bytes[at - 1] ^= 1;
+    fs::write(path, bytes).unwrap();
 }
 
 /// The segment of a node's log that holds `text`, and the offset of that.

@@ -38,6 +38,11 @@ impl Stretch {
         Position { term: self.term, index: *self.indexes.end() }
     }
 
+    /// The entry before its first.
+    pub fn before(&self) -> Position {
+        Position { term: self.previous_term, index: self.indexes.start() - 1 }
+    }
+
     /// Its bytes, unchecked. This blocks.
     pub fn read(&self, disk: &Disk) -> Result<Bytes> {
         let file = disk.open(format!("{FOLDER}/{}", self.file))?;

@@ -2,7 +2,8 @@
 //!
 //! Nothing in a segment tells a damaged last frame from a write that a crash cut short. The difference matters,
 //! because only an entry that was synced can have been acknowledged. So after each sync, and before anybody is told of
-//! it, the writer appends the position of the last entry to a file of its own, and syncs that too.
+//! it, the writer appends the position of the last entry to a file of its own, and syncs that too. It writes each record
+//! twice, since the last one is the only witness of the last frame, and may be damaged with it.
 //!
 //! The file has its room in advance. So it also takes the voter's term and vote while the disk is too full for a new
 //! ballot file.
@@ -16,8 +17,9 @@ use super::Position;
 const FILE: &str = "log/voter/synced";
 /// The four numbers of a [`Synced`], and their checksum.
 const RECORD_BYTES: usize = 40;
+const COPIES: usize = 2;
 /// The file is begun again when it is this long, so that it stays small.
-const BYTES_MAX: u64 = 4096 * RECORD_BYTES as u64;
+const BYTES_MAX: u64 = (4096 * COPIES * RECORD_BYTES) as u64;
 /// On a full disk it cannot be begun again, and goes on into the second half of this.
 const ALLOCATED_BYTES: u64 = 2 * BYTES_MAX;
 
@@ -87,16 +89,16 @@ impl SyncedNote {
     }
 
     fn write(&mut self, synced: Synced) -> Result<()> {
-        let record = synced.encode();
+        let records = synced.encode().repeat(COPIES);
         // Taken, since a failed sync may have dropped pages that a second sync would not write.
         self.open = Some(match self.open.take() {
             Some((file, len)) if len < BYTES_MAX || !self.has_room_to_begin_again() => {
-                file.append(&record)?;
+                file.append(&records)?;
                 file.sync()?;
-                (file, len + RECORD_BYTES as u64)
+                (file, len + records.len() as u64)
             }
             _ => {
-                self.disk.write_atomically(FILE, &record)?;
+                self.disk.write_atomically(FILE, &records)?;
                 self.open_file()?
             }
         });

@@ -190,6 +190,23 @@ fn a_power_cut_does_not_hide_damage_to_the_last_acknowledged_entry() {
 }
 
 #[test]
+fn damage_to_the_end_of_the_note_does_not_hide_damage_to_the_last_acknowledged_entry() {
+    for (seed, damage) in (0..8).zip(DAMAGES.into_iter().cycle()) {
+        sim::run(seed, async |world| {
+            let mut cluster = cluster_killed_in_mid_stride(world, 3).await;
+            for node in 0..3 {
+                cluster.world.crash(node);
+                for file in [last_segment(&cluster, node), "log/voter/synced".into()] {
+                    cluster.world.disk(node).edit(file, damage);
+                }
+            }
+            restart_all(&mut cluster).await;
+            assert_only_errors(&cluster, &[0]).await;
+        });
+    }
+}
+
+#[test]
 fn damage_to_an_entry_that_was_never_committed_stops_nothing() {
     sim::run(1, async |world| {
         let mut cluster = stopped_cluster(world, 3).await;

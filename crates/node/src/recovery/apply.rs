@@ -182,6 +182,9 @@ impl Plan {
         }
         if node == self.restart.voter && self.restart.keeps_entries {
             link(log::VOTER_FOLDER)?;
+            if let Some(synced) = &report.skips_holes_in {
+                log::skip_holes(&work.disk, synced)?;
+            }
         }
         log::restart(&work.disk, node, &self.restart)
     }

@@ -16,9 +16,6 @@ pub fn join_logs(
     survivors: &mut [(&Disk, &mut Report)],
     is_accepted: impl Fn(&Plan) -> bool,
 ) -> Result<bool> {
-    let has_hole = |log: &LogReport| {
-        !log.damage.is_empty() || log.known_committed > log.entries.as_ref().map_or(0, |entries| entries.last)
-    };
     if survivors.len() < 2 || !survivors.iter().any(|(_, report)| has_hole(&report.log)) {
         return Ok(false);
     }
@@ -41,17 +38,24 @@ pub fn join_logs(
 
 /// The reports as they would be with the logs joined. The copies are left in the work folders.
 fn try_in_copies(survivors: &[(&Disk, &mut Report)]) -> Result<Vec<Report>> {
-    for (disk, _) in survivors {
-        let original = format!("{}/{}", original_files(disk)?.as_deref().unwrap_or("."), log::FOLDER);
-        disk.remove_dir(WORK_FOLDER)?;
-        if disk.exists(&original)? {
-            disk.hard_link_all(original, format!("{WORK_FOLDER}/{}", log::FOLDER))?;
-        }
-    }
-    let copies = Vec::from_iter(survivors.iter().map(|(disk, _)| disk.within(WORK_FOLDER)));
+    let copies = survivors.iter().map(|(disk, _)| copy_log(disk)).collect::<Result<Vec<_>>>()?;
     log::join(&copies)?;
     let joined = |((_, report), copy): (&(_, &mut Report), _)| {
         Ok(Report { log: log::inspect(copy)?, ..Report::clone(report) })
     };
     survivors.iter().zip(&copies).map(joined).collect()
+}
+
+pub(super) fn has_hole(log: &LogReport) -> bool {
+    !log.damage.is_empty() || log.known_committed > log.entries.as_ref().map_or(0, |entries| entries.last)
+}
+
+/// Gives a folder's work folder, with nothing in it but hard links to the files of its log.
+pub(super) fn copy_log(disk: &Disk) -> Result<Disk> {
+    let original = format!("{}/{}", original_files(disk)?.as_deref().unwrap_or("."), log::FOLDER);
+    disk.remove_dir(WORK_FOLDER)?;
+    if disk.exists(&original)? {
+        disk.hard_link_all(original, format!("{WORK_FOLDER}/{}", log::FOLDER))?;
+    }
+    Ok(disk.within(WORK_FOLDER))
 }

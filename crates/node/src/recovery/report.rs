@@ -2,7 +2,7 @@
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, History, Id, RandomId, Result, ShardId};
 use hexad_runtime::Env;
 use hexad_store::{Cache, DamagedStore, Lineage, ShardStore, Unreadable};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub struct Report {
     /// The later epoch that the folder's node has met, if any.
     pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
+    /// If `log` is as it will be once its [holes are skipped](super::skipping), the stores' history that allows it.
+    pub(super) skips_holes_in: Option<History>,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
     /// The others, each with its lineage and durable commit if those can still be read.
@@ -106,6 +108,7 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
         nonce: RandomId(env.random.u128()),
         superseded_by: later,
         log,
+        skips_holes_in: None,
         stores,
         damaged_stores,
         damage,

@@ -3,6 +3,8 @@
 //! One survivor becomes the only voter. It keeps its entries as far as the plan says, which may be past those that
 //! it knew to be committed, since they may have been acknowledged elsewhere. One more entry brings in the new layout.
 
+mod holes;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -11,6 +13,7 @@ use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
+pub use self::holes::skip_holes;
 use crate::client::SavedLayout;
 use crate::config::SEGMENT_BYTES;
 use crate::entry::{Effect, effect_of, encode_payload, slices_of};
