@@ -3,6 +3,7 @@
 # caught. No switch for any of them exists in the real code.
 #
 #   tests/tests/simulation/plant-bugs.sh [BUG…]
+#   tests/tests/simulation/plant-bugs.sh --patterns     only checks that each can still be planted
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 copy=$root/target/planted
@@ -21,9 +22,9 @@ acknowledge_before_sync() {
 
 # All attempts of a query share one id, and the batches of one that was given up are still taken.
 no_attempt_check() {
-    replace crates/node/src/query/mod.rs 'let now_unix_ms = ' 'let now_unix_ms = self.env().random.below(1 << 40) as i64; let _ = '
-    replace crates/exec/src/coordinator/mod.rs 'self.begin()' 'self.begin(attempt.now_unix_ms as u64)'
-    replace crates/exec/src/worker/mod.rs 'fn begin(&self)' 'fn begin(&self, nonce: u64)'
+    replace crates/node/src/query/attempts.rs 'let now_unix_ms = ' 'let now_unix_ms = self.node.env().random.below(1 << 40) as i64; let _ = '
+    replace crates/exec/src/coordinator/mod.rs 'self.begin(' 'self.begin(attempt.now_unix_ms as u64, '
+    replace crates/exec/src/worker/mod.rs 'fn begin(&self,' 'fn begin(&self, nonce: u64,'
     replace crates/exec/src/worker/mod.rs 'nonce: self.env.random.u64()' 'nonce'
     replace crates/exec/src/worker/mod.rs 'attempts.abandoned.contains(&id)' 'false'
 }
@@ -70,7 +71,7 @@ found_on_an_empty_folder() {
         'if !silent.is_empty() && config.founders.len() > 1 {'
     replace crates/node/src/membership/founding.rs 'RandomId(self.env().random.u128())' \
         'RandomId(if config.founders.len() > 1 { self.env().random.u128() } else { 1 })'
-    replace crates/node/src/membership/discovery.rs 'was_alone && seed.zone' 'false && seed.zone'
+    replace crates/node/src/membership/witnesses.rs 'if roster.is_in_touch ||' 'if true ||'
 }
 
 # Voters whose disks are unmounted count as if they had never held anything.
@@ -105,6 +106,8 @@ declare -A tests=(
     [accept_a_stale_report]=an_operator_loses_only
 )
 
+only_patterns=false
+[[ ${1:-} != --patterns ]] || { only_patterns=true; shift; }
 bugs=("$@")
 [[ $# -gt 0 ]] || mapfile -t bugs < <(printf '%s\n' "${!tests[@]}" | sort)
 mkdir -p "$copy"
@@ -117,6 +120,10 @@ for bug in "${bugs[@]}"; do
     done
     cd "$copy"
     "$bug"
+    if $only_patterns; then
+        echo "$bug: can be planted"
+        continue
+    fi
     test=(cargo test --quiet --target-dir "$root/target/planted-build" -p hexad-tests --test simulation "${tests[$bug]}")
     "${test[@]}" --no-run 2>build.log || { cat build.log; exit 2; }
     if HEXAD_SEEDS=${HEXAD_SEEDS:-0..200} "${test[@]}" >"$bug.log" 2>&1; then
