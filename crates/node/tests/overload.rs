@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::{Error, NodeId, Result};
+use hexad_node::UpdateRequest;
 use hexad_node::testing::{TestCluster, try_count_rows};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
@@ -118,4 +119,36 @@ fn a_node_that_freezes_under_load_costs_no_error() {
 #[test]
 fn a_node_that_is_slowed_to_a_quarter_under_load_costs_no_error() {
     lose_a_node_under_load(|world| world.set_slowness(NODES, 4 * SLOWNESS));
+}
+
+#[test]
+fn updates_that_outrun_the_cores_are_slowed_and_not_refused() {
+    sim::run(3, async |world| {
+        let cluster = loaded(&world).await;
+        let rate = 2 * capacity(&cluster).await;
+        let update = async |number: u32| {
+            sleep(SECOND * number / rate).await;
+            let chain = format!(
+                "<x:{}> <x:p> ?a . ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d",
+                number as usize % SUBJECTS
+            );
+            let text = format!(
+                "INSERT {{ <x:r{number}> <x:n> ?n }} WHERE {{ SELECT (COUNT(?d) AS ?n) {{ {chain} }} }}"
+            );
+            let request = UpdateRequest {
+                id: number.into(),
+                update: hexad_sparql::parse_update(&text, None).unwrap(),
+                key: None,
+                precondition: None,
+                union_default_graph: false,
+                client: "test".into(),
+                deadline: Instant::now() + 120 * SECOND,
+                held_bytes: 0,
+            };
+            cluster.node(number % NODES + 1).update(request).await
+        };
+        let outcomes = join_all((0..rate * SECONDS).map(update)).await;
+        let refusals: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+        assert!(refusals.is_empty(), "{} were refused: {}", refusals.len(), refusals[0]);
+    });
 }

@@ -65,7 +65,7 @@ found_on_an_empty_folder() {
     replace crates/node/src/membership/mod.rs 'let Some((member, epoch)) = census.member_to_join() else {' \
         'let Some((member, epoch)) = census.member_to_join() else {
             if self.0.config.founders.len() == 1 && self.coordinator() == Some(self.env().node) {
-                return self.found_here().await.map(drop);
+                return self.found_here(self.0.config.access.clone()).await.map(drop);
             }'
     replace crates/node/src/membership/founding.rs 'if !silent.is_empty() {' \
         'if !silent.is_empty() && config.founders.len() > 1 {'

@@ -44,7 +44,7 @@ pub struct QueryRequest {
     /// False if the sink passes rows on at once. A failure after its first rows is then final.
     pub restartable: bool,
     pub client: String,
-    /// The snapshot to read, if not the latest.
+    /// The snapshot to read, if it is part of an update. Any other query reads the latest.
     pub at: Option<ReadPoint>,
     pub overlay: Option<Arc<SharedOverlay>>,
     /// How much of this node's query memory the request holds already, for its text and syntax tree.
@@ -179,9 +179,12 @@ impl Node {
         let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
         let route = router.choose(&layout.placement)?;
         let backlog = route.backlog.max(scheduler.total_delay(estimate.main_class));
-        admission
-            .admit(&estimate, backlog)
-            .map_err(|refusal| router.explain_refusal(&layout.placement, refusal))?;
+        // Writers are slowed, not dropped: an update's query waits in the queues, within the update's own timeout.
+        if request.at.is_none() {
+            admission
+                .admit(&estimate, backlog)
+                .map_err(|refusal| router.explain_refusal(&layout.placement, refusal))?;
+        }
         retry_budget.deposit();
 
         let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));

@@ -86,3 +86,19 @@ fn a_split_is_refused_beside_a_zone_that_is_down() {
         assert!(refusal.contains("nodes [3] do not answer"), "{refusal}");
     });
 }
+
+/// An open bug: this test is expected to fail, and says so when it no longer does.
+#[test]
+#[should_panic(expected = "H2 is open")]
+fn a_dead_voter_is_replaced_while_only_two_zones_vote() {
+    hexad_runtime::sim::run(0, async |world| {
+        let mut config = TestConfig::new(9);
+        config.settings.dead_after = Duration::from_secs(3);
+        let cluster = TestCluster::start_with(&world, config).await;
+        retire(&cluster, &[3, 6, 9]).await;
+        let dead = cluster.layout().placement.voters().last().unwrap().id;
+        world.kill(dead);
+        sleep(Duration::from_secs(60)).await;
+        assert!(cluster.layout().placement.voters().all(|voter| voter.id != dead), "H2 is open");
+    });
+}
