@@ -13,4 +13,4 @@ A third zone that leaves keeps its vote until the others' retiring voters have h
 
 **Cost.** None.
 
-**Test.** replicas: `six_nodes_retire_down_to_one_zone_and_refuse_what_they_could_not_finish`. The reproduction script showed the bug before, and holds now.
+**Test.** replicas: `six_nodes_retire_down_to_one_zone_and_refuse_what_they_could_not_finish`. The reproduction script showed the bug before, and holds now. What is left is shown by `a_dead_voter_is_replaced_while_only_two_zones_vote`, which is expected to fail.

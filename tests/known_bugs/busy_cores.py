@@ -8,7 +8,7 @@ LOOK_UP = "ASK { ?s ?p :nothing }"
 
 
 def start_on_one_core(cluster, nodes):
-    cluster.up("--nodes", nodes, "--memory", "256MiB", "--threads", 2)
+    cluster.up("--nodes", nodes, "--memory", "256MiB", "--set", "threads=2")
     cluster.hexad("load", cluster.file("graph.nt", cluster.hexad("generate", "--triples", "300k").stdout), check=True)
     cores = sorted(os.sched_getaffinity(0))
     for node in cluster.status():
