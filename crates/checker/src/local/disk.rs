@@ -41,7 +41,9 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
 pub fn fill(dir: &Path) -> Result<()> {
     let shrink = || {
         let used = run(Command::new("df").args(["--output=used", "-k"]).arg(dir))?;
-        resize(dir, &format!("size={}k", used.split_whitespace().last().context("df says nothing")?))
+        let used_kib: u64 = used.split_whitespace().last().context("df says nothing")?.parse()?;
+        // A size of 0 would mean no limit, and for good.
+        resize(dir, &format!("size={}k", used_kib.max(1)))
     };
     (0..100).find_map(|_| shrink().ok()).map_or_else(shrink, Ok)
 }

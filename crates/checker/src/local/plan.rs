@@ -102,6 +102,8 @@ pub enum Kind {
     RecoverMissedLoad,
     /// Two zones are lost for good, and the third runs alone for a while.
     RecoverAlone,
+    /// `hexad recover` on a stopped zone, while the others run.
+    RecoverInError,
     /// Every node stops during a storm, and two zones must each be able to recover every write.
     StormyPowerCut,
     /// The same, just after a node has retired while a zone was cut off.
@@ -160,8 +162,8 @@ const TAKEOVERS: &str = "replace:leader,replace:zone,replace:leader-zone,lose-ha
     recover-lagging:node,recover-lagging:leader";
 /// Harm to more than one zone at a time. It needs six voters.
 const DISASTERS: &str = "last-copy:zone,stand-ins,fork:node,fork:zone,drill,recover-copying:zone,\
-    recover-missed-load:zone,recover-alone,recover-damaged-ordering,damage-every-log,damage-every-replica,\
-    damage-identity:all,stormy-power-cut,stormy-power-cut,retire-power-cut";
+    recover-missed-load:zone,recover-alone,recover-in-error,recover-damaged-ordering,damage-every-log,\
+    damage-every-replica,damage-identity:all,stormy-power-cut,stormy-power-cut,retire-power-cut";
 /// No machine fails.
 const REQUESTS: &str = "hostile-queries,race-refusals,failing-service,cut-copies";
 /// Some of each, for clusters so large that all of them would take too long.

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread::{self, sleep};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
 
 use super::{Blow, HOLD, Nemesis, isolate, split};
-use crate::history::{Due, Event};
+use crate::history::{Due, Event, Promise};
 use crate::local::cluster::{Node, ids};
 use crate::local::plan::Kind;
 use crate::local::{disk, network, run};
@@ -64,8 +65,27 @@ impl Nemesis<'_> {
         self.start_recovered(&blow.all)
     }
 
-    /// Every node stops in the middle of a storm, in which a shard was to split.
+    /// One zone stops, and the others go on. Its operator takes them for lost, and tries to recover it on a machine
+    /// whose launcher does not know their processes. That must be refused, since it would drop their later writes.
+    pub(super) fn recover_in_error(&self, blow: &Blow) -> Result<()> {
+        let zone = &blow.struck[0].zone;
+        let (stopped, _) = split(&blow.all, |node| node.zone == *zone);
+        let copy = self.copy_cluster(&stopped)?;
+        ensure!(self.clients.wait_for_writes(), "two zones commit");
+        let outcome = run(self.cluster.hexad().args(["recover", "--zone", zone, "--dir"]).arg(&copy));
+        let what = format!("a recovery is refused while the other zones answer: {outcome:?}");
+        self.recorder.observe(Promise::Durable, what, outcome.is_err());
+        std::fs::remove_dir_all(copy)?;
+        self.cluster.start(&stopped)
+    }
+
+    /// Every node stops in the middle of a storm, in which a shard was to split. Half of the time copies are slow,
+    /// so that a node which misses a load does not make up for it.
     pub(super) fn stormy_power_cut(&mut self, blow: &Blow) -> Result<()> {
+        if self.random.random() {
+            self.restart_all_with(&blow.all, SLOW_COPIES)?;
+            self.settle()?;
+        }
         let mut command = self.split_command(blow)?;
         thread::scope(|scope| {
             // The command may lose its node. The split then happens or not, and either is right.
@@ -79,9 +99,11 @@ impl Nemesis<'_> {
     pub(super) fn retire_and_power_cut(&mut self, blow: &Blow) -> Result<()> {
         self.cluster.grow(3, &[])?;
         let all = self.settle()?;
-        let [_, _, c] = blow.zones(&mut self.random)?;
-        let (c, rest) = split(&all, |node| node.zone == c[0].zone);
         let (leaving, staying) = split(&all, |node| node.id == blow.struck[0].id);
+        // The command asks the first node that stays, so that one must not be cut off.
+        let is_apart = |node: &&Node| node.zone != leaving[0].zone && node.zone != staying[0].zone;
+        let zone = &all.iter().find(is_apart).context("there are three zones")?.zone;
+        let (c, rest) = split(&all, |node| node.zone == *zone);
         isolate(&c, &rest)?;
         self.cluster.excuse(&leaving);
         self.cluster.manage("retire", &[&leaving[0].id.to_string()])?;
@@ -103,7 +125,7 @@ impl Nemesis<'_> {
                 .args(["recover", "--roll-back", "--zone", &zone, "--dir"])
                 .arg(&copy));
             let said = said.unwrap_or_else(|refusal| refusal.to_string());
-            eprintln!("zone {zone}: {said}");
+            eprintln!("zone {zone}: {}", said.lines().next().unwrap_or_default());
             let commit = said
                 .split_once("Recovered up to commit ")
                 .and_then(|(_, rest)| rest.split('.').next()?.parse().ok());
@@ -111,7 +133,7 @@ impl Nemesis<'_> {
             std::fs::remove_dir_all(copy)?;
         }
         self.recorder.add(&Event::Recoverable { at_us, reached });
-        self.cluster.start(all)
+        self.restart_all_with(all, USUAL_COPIES)
     }
 
     /// Afterwards each of the two zones holds every acknowledged write.

@@ -204,6 +204,7 @@ impl Nemesis<'_> {
             Kind::Drill => self.drill(blow),
             Kind::RecoverCopying | Kind::RecoverMissedLoad => self.recover_while_copying(blow),
             Kind::RecoverAlone => self.recover_alone(blow),
+            Kind::RecoverInError => self.recover_in_error(blow),
             Kind::StormyPowerCut => self.stormy_power_cut(blow),
             Kind::RetirePowerCut => self.retire_and_power_cut(blow),
             Kind::RecoverDamagedOrdering => self.recover_damaged_ordering(blow),
