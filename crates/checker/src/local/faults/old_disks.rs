@@ -7,6 +7,7 @@ use std::thread::sleep;
 
 use anyhow::{Result, ensure};
 use rand::prelude::*;
+use serde_json::Value;
 
 use super::mistakes::contents;
 use super::{Blow, HOLD, Nemesis, isolate, split};
@@ -106,12 +107,14 @@ impl Nemesis<'_> {
                 disk::wipe(&node.data_dir)?;
                 disk::copy(&copy.join(format!("node-{}", node.id)), &node.data_dir)?;
             }
-            let before = contents(&blow.struck)?;
+            let (mut files, reports) = (contents(&blow.struck)?, self.reports(&blow.struck)?);
             self.window(blow, Due::Shunned, || self.start_in_vain(&blow.struck))?;
+            // A node may clear away a run that it had not finished. The report shows if one that was in use has gone.
             let after = contents(&blow.struck)?;
-            let changed: Vec<_> =
-                before.keys().filter(|path| before.get(*path) != after.get(*path)).collect();
-            ensure!(changed.is_empty(), "another history's files are kept: {changed:?}");
+            let is_cleared = |path: &Path| path.extension() == Some("run".as_ref()) && !path.exists();
+            files.retain(|path, hash| after.get(path) != Some(hash) && !is_cleared(path));
+            ensure!(files.is_empty(), "another history's files are kept: {:?}", files.keys());
+            ensure!(self.reports(&blow.struck)? == reports, "another history's folders hold what they did");
             blow.struck.iter().try_for_each(|node| self.restore(node, "own"))?;
             self.cluster.start(&blow.struck)?;
         }
@@ -153,6 +156,20 @@ impl Nemesis<'_> {
         all.iter()
             .try_for_each(|node| disk::copy(&node.data_dir, &copy.join(format!("node-{}", node.id))))?;
         Ok(copy)
+    }
+
+    /// What `hexad recover` finds in each folder, by reading all that is in use.
+    fn reports(&self, nodes: &[Node]) -> Result<Vec<Value>> {
+        let file = self.cluster.dir().join("cluster.toml");
+        let report = |node: &Node| {
+            let mut command = self.cluster.hexad();
+            command.args(["recover", "--report", "--config"]).arg(&file).arg("--dir").arg(&node.data_dir);
+            let mut report: Value = serde_json::from_str(&run(&mut command)?)?;
+            // This is drawn anew each time.
+            report[0]["nonce"].take();
+            Ok(report)
+        };
+        nodes.iter().map(report).collect()
     }
 
     fn manage_copy(&self, copy: &Path, arguments: &[&str]) -> Result<String> {
