@@ -168,3 +168,13 @@ do nothing, by `LD_PRELOAD`. One power cut of all six machines then gave 2,487 v
 machine, `fail-sync:all` left a cluster that could not start again (seed 15). The real binary passes both.
 
 My wrong guess: I expected the first violations from the hard case, corrupt logs and failing syncs. On their own they found nothing.
+
+## The faults behind the known bugs
+
+The checker passed on `3cbfda1`, which had over a hundred known bugs: its faults harmed one zone at a time, and its inputs were all sound. The sets `disasters` and `requests`, and the client `documents`, go further.
+[The list of promises](../docs/promise-list.md) has what each finds on that build, and on later ones.
+
+A document from a failing source is just one more attempt at a shelf's next step, so it needs no rule of its own. A second history is made by a copy of the cluster on a network of its own, so that the recorded clients
+never see it. Whether two zones hold every write is asked of copies of them, so that the run can go on.
+
+Three older faults changed. `foreign`, `stranger` and `namesake` edited `identity.json`, which a node now [repairs from its copy](bug-h4-damaged-identity.md). They now remove that copy too, and demand what they did.

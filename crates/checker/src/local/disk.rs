@@ -37,6 +37,12 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     run(Command::new("cp").arg("-aT").arg(from).arg(to)).map(drop)
 }
 
+/// Makes a folder somebody else's. A node would take the change for damage, and undo it, if its copy of the file stayed.
+pub fn forge_identity(dir: &Path, identity: &str) -> Result<()> {
+    fs::remove_file(dir.join("identity.copy")).ok();
+    Ok(fs::write(dir.join("identity.json"), identity)?)
+}
+
 /// Shrinks the file system to what is in use, which changes meanwhile.
 pub fn fill(dir: &Path) -> Result<()> {
     let shrink = || {

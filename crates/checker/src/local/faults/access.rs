@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
+use super::mistakes::cluster_name;
 use super::{Blow, HOLD, Nemesis, isolate};
 use crate::history::{Bearer, Due, Role};
 use crate::local::cluster::Node;
@@ -66,9 +67,8 @@ impl Nemesis<'_> {
         fs::remove_dir_all(&dir).ok();
         disk::copy(&node.data_dir, &dir)?;
         let identity = fs::read_to_string(dir.join("identity.json"))?;
-        let own: serde_json::Value = serde_json::from_str(&identity)?;
-        let own = own["cluster"].as_str().context("a folder names its cluster")?;
-        fs::write(dir.join("identity.json"), identity.replace(own, NAME))?;
+        let own = &cluster_name(&dir)?;
+        disk::forge_identity(&dir, &identity.replace(own, NAME))?;
         let settings = fs::read_to_string(self.cluster.dir().join("cluster.toml"))?;
         fs::write(self.images.join(&file), settings.replace(own, NAME))?;
         Ok(Command::new(&self.clients.options.binary)

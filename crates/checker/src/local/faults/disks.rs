@@ -82,7 +82,7 @@ impl Nemesis<'_> {
         for (field, value) in [("cluster", "another".into()), ("format", serde_json::Value::from(999))] {
             let mut identity: serde_json::Value = serde_json::from_slice(&own)?;
             identity[field] = value;
-            std::fs::write(&path, identity.to_string())?;
+            disk::forge_identity(&node.data_dir, &identity.to_string())?;
             let before = disk::files(&node.data_dir);
             self.cluster.launch(struck).ok();
             let is_down = |nodes: Vec<Node>| nodes.iter().any(|now| now.id == node.id && now.pid.is_none());

@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::old_disks::put_in_folders_of;
 use super::{Blow, HOLD, Nemesis};
 use crate::history::Due;
 use crate::local::cluster::Node;
@@ -40,21 +41,24 @@ impl Nemesis<'_> {
     pub(super) fn namesake(&self, blow: &Blow) -> Result<()> {
         let other = self.images.join("namesake");
         fs::remove_dir_all(&other).ok();
-        let nodes = format!("--nodes={}", blow.all.iter().map(|node| node.id).max().unwrap_or(1));
-        run(self.cluster.hexad().args(["cluster", "up", &nodes, "--port=17878", "--dir"]).arg(&other))?;
-        run(self.cluster.hexad().args(["cluster", "down", "--dir"]).arg(&other))?;
+        let count = blow.all.iter().map(|node| node.id).max().unwrap_or(1);
+        let start_and_stop = || {
+            let up = ["cluster", "up", &format!("--nodes={count}"), "--port=17878", "--dir"];
+            run(self.cluster.hexad().args(up).arg(&other))?;
+            run(self.cluster.hexad().args(["cluster", "down", "--dir"]).arg(&other))
+        };
+        start_and_stop()?;
+        let (theirs, ours) = (cluster_name(&other.join("node-1"))?, cluster_name(&blow.struck[0].data_dir)?);
+        let renamed = |path: PathBuf| anyhow::Ok(fs::read_to_string(path)?.replace(&theirs, &ours));
+        fs::write(other.join("cluster.toml"), renamed(other.join("cluster.toml"))?)?;
+        for dir in (1..=count).map(|id| other.join(format!("node-{id}"))) {
+            disk::forge_identity(&dir, &renamed(dir.join("identity.json"))?)?;
+        }
+        // Its nodes now write their own files under that name.
+        start_and_stop()?;
         self.cluster.kill(&blow.struck)?;
         self.take_images(&blow.struck, "own")?;
-        for node in &blow.struck {
-            let path = node.data_dir.join("identity.json");
-            let identity = || anyhow::Ok(serde_json::from_slice::<serde_json::Value>(&fs::read(&path)?)?);
-            let name = identity()?["cluster"].take();
-            disk::wipe(&node.data_dir)?;
-            disk::copy(&other.join(format!("node-{}", node.id)), &node.data_dir)?;
-            let mut renamed = identity()?;
-            renamed["cluster"] = name;
-            fs::write(&path, renamed.to_string())?;
-        }
+        put_in_folders_of(&other, &blow.struck)?;
         let before = contents(&blow.struck)?;
         self.window(blow, Due::Shunned, || self.start_in_vain(&blow.struck))?;
         ensure!(contents(&blow.struck)? == before, "another cluster's folder is left alone");
@@ -137,6 +141,12 @@ impl Nemesis<'_> {
         ensure!(eventually(PATIENCE, have_stopped), "nodes stop if their folders hold another history");
         Ok(())
     }
+}
+
+/// The name of the cluster that a node's folder belongs to.
+pub(super) fn cluster_name(dir: &Path) -> Result<String> {
+    let identity: serde_json::Value = serde_json::from_slice(&fs::read(dir.join("identity.json"))?)?;
+    Ok(identity["cluster"].as_str().context("a folder names its cluster")?.into())
 }
 
 /// A hash of every file in the nodes' folders.

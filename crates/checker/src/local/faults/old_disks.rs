@@ -91,22 +91,14 @@ impl Nemesis<'_> {
     /// their files. This happens twice: at once, and when the log has been trimmed past the fork.
     pub(super) fn fork(&mut self, blow: &Blow) -> Result<()> {
         let copy = self.copy_cluster(&blow.all)?;
-        let script = r#"ip link set lo up && "$0" cluster up --dir "$1" && "$0" update --endpoint "$2" "$3"
-            status=$?; "$0" cluster down --dir "$1"; exit $status"#;
-        run(Command::new("unshare")
-            .args(["--net", "sh", "-c", script])
-            .args([&self.clients.options.binary, &copy])
-            .args([&blow.struck[0].http, &stray_write()]))?;
+        self.run_out_of_reach(&copy, &blow.struck[0], &stray_write())?;
         self.cluster.start(&blow.all)?;
         for wait in [0, 5] {
             self.settle()?;
             sleep(wait * HOLD);
             self.cluster.kill(&blow.struck)?;
             self.take_images(&blow.struck, "own")?;
-            for node in &blow.struck {
-                disk::wipe(&node.data_dir)?;
-                disk::copy(&copy.join(format!("node-{}", node.id)), &node.data_dir)?;
-            }
+            put_in_folders_of(&copy, &blow.struck)?;
             let (mut files, reports) = (contents(&blow.struck)?, self.reports(&blow.struck)?);
             self.window(blow, Due::Shunned, || self.start_in_vain(&blow.struck))?;
             // A node may clear away a run that it had not finished. The report shows if one that was in use has gone.
@@ -158,6 +150,17 @@ impl Nemesis<'_> {
         Ok(copy)
     }
 
+    /// Starts the cluster in `dir` on a network of its own, sends one of its nodes an update, and stops it.
+    fn run_out_of_reach(&self, dir: &Path, to: &Node, update: &str) -> Result<()> {
+        let script = r#"ip link set lo up && "$0" cluster up --dir "$1" && "$0" update --endpoint "$2" "$3"
+            status=$?; "$0" cluster down --dir "$1"; exit $status"#;
+        run(Command::new("unshare")
+            .args(["--net", "sh", "-c", script])
+            .args([&self.clients.options.binary, dir])
+            .args([&to.http, update]))
+        .map(drop)
+    }
+
     /// What `hexad recover` finds in each folder, by reading all that is in use.
     fn reports(&self, nodes: &[Node]) -> Result<Vec<Value>> {
         let file = self.cluster.dir().join("cluster.toml");
@@ -175,6 +178,14 @@ impl Nemesis<'_> {
     fn manage_copy(&self, copy: &Path, arguments: &[&str]) -> Result<String> {
         run(self.cluster.hexad().arg("cluster").args(arguments).arg("--dir").arg(copy))
     }
+}
+
+/// Gives stopped nodes the folders that the cluster in `dir` has for their numbers.
+pub(super) fn put_in_folders_of(dir: &Path, nodes: &[Node]) -> Result<()> {
+    nodes.iter().try_for_each(|node| {
+        disk::wipe(&node.data_dir)?;
+        disk::copy(&dir.join(format!("node-{}", node.id)), &node.data_dir)
+    })
 }
 
 fn stray_write() -> String {
