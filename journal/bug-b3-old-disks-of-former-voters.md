@@ -20,3 +20,6 @@ either. So the limit is the same: every node that the start waits for is an imag
 
 **A test that was changed.** `a_folder_from_when_the_cluster_had_shrunk_to_one_zone_waits_for_the_zones_that_joined_since` demanded a cold start without node 4, which the file lists but which never ran. It now demands that the start
 waits and names node 4, then starts that node, and checks as before.
+
+**A fault of this fix.** At first an answer from a node of another cluster counted too. In seed 20563 of the simulated operator, a smaller cluster's folders were mounted on half of the machines, heard from the other half, and served their own data.
+Such an answer no longer counts (replicas: `the_folders_of_a_smaller_cluster_do_not_start_on_the_word_of_this_ones_machines`).

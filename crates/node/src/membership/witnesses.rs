@@ -5,7 +5,8 @@
 //! added. So a voter waits for each *witness*: a machine that its file lists, and that the layout knows nothing of.
 //!
 //! Any answer counts, also from a node that is empty or is waiting itself, so no two nodes wait for each other. The
-//! answer brings the version of that node's layout, and the commit log does not go on from less.
+//! answer brings the version of that node's layout, and the commit log does not go on from less. Only a node of
+//! another cluster vouches for nothing.
 
 use std::collections::BTreeSet;
 
@@ -118,6 +119,10 @@ impl Bootstrap {
             && let Some((node, answer)) = calls.next().await
         {
             let Ok(Ok(roster)) = answer else { continue };
+            // It is this folder that may be the stranger, and then it must not start a cluster of its own here.
+            if roster.as_ref().is_some_and(|it| it.epoch.cluster_id != identity.epoch.cluster_id) {
+                continue;
+            }
             heard.insert(node);
             let is_better =
                 |it: &Roster| it.epoch == identity.epoch && (it.is_in_touch || it.version > newest.version);

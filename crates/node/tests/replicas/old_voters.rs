@@ -182,3 +182,25 @@ fn a_recovered_zone_that_has_taken_a_write_goes_on_and_the_old_nodes_name_what_i
         assert!(recovery::inspect(&world.start(2)).is_ok());
     });
 }
+
+/// They are half of the machines in the file, so no majority tells them that they are the strangers.
+#[test]
+fn the_folders_of_a_smaller_cluster_do_not_start_on_the_word_of_this_ones_machines() {
+    for_each_seed(async |world| {
+        TestCluster::start(world, 3).await;
+        let foreign = [1, 2, 3].map(|node| {
+            world.crash(node);
+            let image = world.disk(node).image();
+            world.disk(node).wipe();
+            (node, image)
+        });
+        let cluster = TestCluster::start(world, 6).await;
+        for (node, image) in &foreign {
+            world.crash(*node);
+            world.disk(*node).restore(image);
+        }
+        futures::future::try_join_all([1, 2, 3].map(|node| cluster.launch(node))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(cluster.running().iter().all(|node| node.env().node > 3));
+    });
+}
