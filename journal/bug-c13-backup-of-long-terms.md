@@ -19,3 +19,7 @@ input has lines as long as before, with a longer escape, and its limit is the sa
 **Test.** memory: `the_longest_term_that_a_large_node_takes_is_restored_into_the_smallest`, which fails on 3cbfda1. In load:
 `long_terms_are_merged_read_and_dumped_within_the_budget_and_longer_ones_are_refused`, only the expected words of the refusal have
 changed. `C13-backup-that-cannot-be-restored.py` exited with 1 before, and with 0 now.
+
+**Attempts to break it.** A backup that 3cbfda1 made of literals of 3 and 9 MiB was restored on nodes of 1 GiB, backed up again
+and restored again, with the same checksums. The long terms could still be copied to another graph, and deleted by pattern and by
+their text.

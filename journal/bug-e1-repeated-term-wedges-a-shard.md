@@ -10,3 +10,6 @@ for distinct terms that share a hash. So the merge is linear too. It compares an
 It costs the memory for one more term while a list is received. The calls and the lists' format are unchanged.
 
 Tests: `a_list_that_repeats_a_term_is_refused` (replicas) and `many_entries_of_one_hash_are_merged_and_looked_up_in_linear_time` (store). The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** The merge and the look-up were read for a way in which a repeat beyond the first 16 of a hash could win
+over the oldest id. Entries keep their order of age, so there is none. No terms with a common hash were made.

@@ -8,3 +8,6 @@ A first name that is `ca` in any case, is empty or holds a slash is now refused 
 Keys are put in place by renaming, and the authority's only if there is none. Such a machine must go by its address or its full name; `ca` may still be a further name.
 
 Test: `no_machines_name_overwrites_the_authority` in `tests/tests/access/launcher.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** The names `CA`, `./ca`, `../x`, `ca,127.0.0.1` and the empty one were refused. `ca.` and `ca.key` were
+taken. The authority's files never changed.

@@ -12,3 +12,6 @@ It costs each replica two look-ups for each distinct subject and object of a con
 
 Test: `an_id_that_lost_its_term_to_an_older_one_is_refused_in_every_position_and_every_load` (replicas). In `a_confined_client_can_store_only_valid_triples_of_terms_that_exist`, an object without a term is now refused with the list in which objects come first, and
 no longer with the SPO list; so the test sends all six. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** Two open loads each adopted a second id for a stored term. One was aborted, and the other used its id.
+That was refused, and so was an id without a term that was only in the orderings whose ids are not looked up.

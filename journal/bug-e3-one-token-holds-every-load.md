@@ -11,3 +11,6 @@ Costs: more than sixteen loads, or four of one token, take turns at numbering th
 
 Tests: `a_client_leaves_room_for_others_and_all_clients_for_administrators`, `a_confined_load_that_holds_up_a_split_holds_up_no_other_load` (log) and `a_confined_load_that_is_kept_alive_ends_all_the_same` (replicas). `a_confined_client_cannot_spoil_the_dictionary` now aborts the loads that it has done with.
 The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** The limits were read, and not attacked again. The 3 MiB of counters were not part of the load under
+which [L4](bug-l4-connections-outside-the-budget.md) was tried.

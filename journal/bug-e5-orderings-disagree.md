@@ -10,3 +10,7 @@ survives a restart. The node that takes the commit asks the holders for the sums
 It costs a hash for each entry, and two more syncs for each list. The log's format and the peers' messages changed; the client's calls did not.
 
 Test: `a_commit_is_refused_unless_all_orderings_hold_the_same_triples` (replicas). The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** A loader swapped the columns of one ordering, crossed the objects of two triples, left three orderings
+empty, named no holders, named a shard that does not exist, and sent half of its lists under another load. Each was refused. An
+honest list through the same client was committed.

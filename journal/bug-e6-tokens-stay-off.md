@@ -11,3 +11,6 @@ before saving, settings for tokens that the nodes would refuse ([E7](bug-e7-node
 It costs a restart for a change of settings, as it always did in fact; and a running cluster can no longer be grown with other settings in one command, except by `--only`.
 
 Test: `up_applies_a_first_token_to_every_node_or_fails` in `tests/tests/access/policy.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** `up` on a running cluster with a new `anonymous_role`, and with another `--memory`, failed and left the
+file as it was.

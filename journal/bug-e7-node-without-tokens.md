@@ -14,3 +14,7 @@ Costs: the folder's format and the peers' messages changed. A node with a stale 
 touch answers 503 to all but `/metrics`, the cluster's page and the probes, which go by the last policy that it knows. A running node follows a change when it hears of it, and not at the instant of the commit.
 
 Tests: `a_node_whose_file_would_let_others_in_does_not_run` and `a_node_that_missed_the_coming_of_tokens_lets_nobody_in` in `tests/tests/access/policy.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** A node was started without the hash but with a higher `access_version`, and with `anonymous_role =
+"admin"`, on its own folder and on an empty one. It stopped each time, and answered none of the anonymous requests that were sent
+to it meanwhile. Doubled slashes, `..`, escapes and the prefix `/confined` reached no administrator's path.

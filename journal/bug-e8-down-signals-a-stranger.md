@@ -10,3 +10,6 @@ stops the right process from outside a container too. If the holder has no numbe
 It costs one more file for each node. Nodes that an older version started must be stopped by that version.
 
 Test: `down_stops_the_node_and_not_the_process_whose_number_is_in_its_file` in `tests/tests/access/launcher.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** Another process's number was written into the pid files of a running and of a stopped node. `down`
+stopped the node, and left that process alone.

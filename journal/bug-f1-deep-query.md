@@ -16,3 +16,7 @@ stack every 64 operators. Stacks are 16 MiB of address space instead of 8.
 
 **Test.** memory: `the_deepest_nesting_pipeline_and_expression_fit_in_the_stack_together`, which fails on 3cbfda1.
 `F1-deep-query.py` exited with 1 before, and with 0 now.
+
+**Attempts to break it.** 27 shapes (nested groups, chains of operators, long sums, lists, paths and regular expressions) were
+sent to two nodes of 128 MiB in sizes from 100 to 30,000, alone and inside 100 `EXISTS`, and at 1,100 as updates. None gave a 500
+or stopped a node, and the peak was 49 MiB.

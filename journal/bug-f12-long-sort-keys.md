@@ -13,3 +13,6 @@ also followed the node's memory, and now goes 16 MiB at a time.
 
 **Test.** memory: `long_sort_keys_are_cut_into_batches_that_fit_in_a_message`, which fails on 3cbfda1. `F12-long-sort-keys.py`
 exited with 1 before, and with 0 now.
+
+**Attempts to break it.** On nodes of 128 MiB, 100 sort keys of 2 MB each got a 422 or a 429 within the budget. Large nodes were
+not tried again.

@@ -17,3 +17,6 @@ The overlay that a later operation of the same update reads lists the clears for
 
 **Test.** memory: `drops_count_once_for_each_shard_towards_the_size_of_a_commit`, which fails on 3cbfda1.
 `F2-many-drops-stop-the-log.py` exited with 1 before, and with 0 now.
+
+**Attempts to break it.** 3,000 `COPY`s in one update got a 422 or a 429, and the log went on. So did templates of 5,000 triples
+over 30,000 rows. Many shards were not tried again.

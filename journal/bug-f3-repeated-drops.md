@@ -16,8 +16,15 @@ back.
 by its shards. A new leader takes 256 until its first review, and holds larger updates for those two seconds. A node's status has
 a new field.
 
-**Limit.** A node that does not answer is not counted, or no graph could be dropped while one is down. When it returns it replays
-the clears that the log has kept.
+**A node that is down.** The leader works its room out from the budget in the layout and from what the others keep. When it
+returns, it meets the clears of its whole absence. So a replica waits with further clears while the node holds three times their
+share, until older ones are forgotten. Catching up can therefore take several times `query_time_max`. A replica whose shard has
+been split meanwhile does not wait.
 
 **Test.** memory: `drops_are_refused_once_they_fill_their_share_of_memory_but_a_few_still_get_through`, which fails on 3cbfda1,
 and `drops_are_taken_again_once_the_old_ones_are_forgotten`. `F3-repeated-drops.py` exited with 1 before, and with 0 now.
+
+**Attempts to break it.** A node of 128 MiB was down while voters of 8 GiB took two million clears in 45 s. Nothing counted it,
+and it took 91 MiB when it returned. That led to the paragraph above. Its tests are memory:
+`drops_are_limited_by_a_small_node_even_while_it_is_down`, which fails without the change, and replicas:
+`a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once`, which was not run without it.

@@ -16,3 +16,7 @@ reference. Not timed.
 **Test.** memory: `a_row_that_repeats_a_long_literal_is_escaped_piece_by_piece`, which fails on 3cbfda1, and
 `a_long_literal_reads_back_from_every_format`. The writer's property tests now take both ways. `F4-escaped-answers.py` exited with
 1 before, and with 0 now.
+
+**Attempts to break it.** Six clients at once asked nodes of 128 MiB for literals of 2 MB of control characters in nine columns,
+for `DESCRIBE` and a `CONSTRUCT` of 5,000 triples, and for a variable whose name has 100 KB, in JSON, XML, JSON-LD and RDF/XML.
+They also grew such literals with `CONCAT`, `REPLACE`, `ENCODE_FOR_URI` and `GROUP_CONCAT`. The peak was 100 MiB.

@@ -14,3 +14,6 @@ which a full line of them multiplied. That is now refused (429) once the pool ho
 **Test.** memory: `the_graphs_of_the_protocol_are_not_copied_for_every_operation`, which fails on 3cbfda1; server:
 `short_updates_that_all_grow_as_they_are_parsed_cannot_overfill_the_pool_without_limit`. `F5-using-graph-uri.py` exited with 1
 before, and with 0 now.
+
+**Attempts to break it.** An IRI of 100 KB was multiplied by 3,000 to 5,000 as a prefix, a base, a shared subject, a `WITH` and a
+`GRAPH`, by six clients at once. All got a 422 or a 429, and the peak was 91 MiB of 128.

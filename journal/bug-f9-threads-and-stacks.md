@@ -17,3 +17,11 @@ poll of a task reads the clock twice, and a long one makes a system call. Not ti
 **Test.** memory: `many_threads_that_run_deep_queries_stay_within_the_budget` and
 `many_threads_that_plan_long_chains_stay_within_the_budget`, which fail on 3cbfda1. `F9-threads-64.py` exited with 1 before, and
 with 0 now.
+
+**Attempts to break it.** A node of 128 MiB ran sorts, groups, deep queries and the largest updates together on a busy machine. It
+held, until every call to the disk began to hand its thread's tasks over (G2). The thread then took them back before the new one
+had started, and the next call started another: 300 threads, and 477 MiB. A task now waits until the thread that it asked for has
+begun, and the same load gave 33 threads and 107 MiB. That costs a wait for a thread in each poll that calls the disk. The test is
+runtime: `brief_calls_to_the_disk_start_few_threads_although_threads_are_slow_to_start`. The `madvise` was read and is sound: only
+threads with a stack of 16 MiB note their top, the range begins 512 KiB above the stack's end and ends 64 KiB below the live
+frame, both ends are aligned, and a paused task keeps nothing on the stack.

@@ -7,3 +7,5 @@ The launcher wrote a node's pid after it had started it. Killed in between, it l
 A locked file now means a running node, whatever it holds. The node writes its own number, and the launcher learns it from the kernel ([E8](bug-e8-down-signals-a-stranger.md)). The file is emptied only once it is locked, and the wait for the lock has a limit. It costs nothing.
 
 Test: `a_node_whose_number_was_never_written_counts_as_running` in `tests/tests/access/launcher.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** The pid file of a running node was emptied. `down` still stopped it.

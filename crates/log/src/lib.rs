@@ -51,3 +51,4 @@ pub use record::{
 };
 pub use sequencer::ClearRoom;
 pub use state::StoreId;
+pub use voter::refuse_oversized_entries;

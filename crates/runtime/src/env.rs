@@ -46,11 +46,12 @@ impl Env {
     pub async fn start(config: EnvConfig) -> Result<Self> {
         let tasks = Tasks::with_own_threads()
             .map_err(|error| Error::Invalid(format!("cannot start threads: {error}")))?;
+        let memory = Memory::new(config.memory_bytes);
         Ok(Self {
             node: config.node,
             disk: Disk::exclusive(&config.folder)?,
-            net: Network::listen(&config, &tasks).await?,
-            memory: Memory::new(config.memory_bytes),
+            net: Network::listen(&config, &tasks, &memory).await?,
+            memory,
             cpu: Cpu::default(),
             tasks,
             random: Random::from_entropy(),

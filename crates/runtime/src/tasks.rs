@@ -21,7 +21,7 @@ use tracing::Span;
 
 use crate::sim::Delays;
 use crate::stack;
-use crate::threads::{ThreadPool, Threads};
+use crate::threads::{self, ThreadPool, Threads};
 
 /// Most blocking work waits for a disk, so this does not follow the number of cores.
 const BLOCKING_THREADS: usize = 16;
@@ -154,6 +154,7 @@ impl Tasks {
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
                 let work = move || {
                     let _permit = permit;
+                    threads::begin_blocking_work();
                     stack::release_after(work)
                 };
                 let thread = match &self.0.threads {
@@ -227,6 +228,7 @@ async fn while_node_runs<F: Future>(shared: Arc<Shared>, future: Pin<Box<F>>) ->
             return Poll::Pending;
         }
         let _entered = shared.span.enter();
+        threads::begin_poll();
         let poll = || stack::release_after(|| future.as_mut().poll(context).map(Some));
         catch_unwind(AssertUnwindSafe(poll)).unwrap_or_else(|panic| {
             shared.panics.fetch_add(1, Relaxed);

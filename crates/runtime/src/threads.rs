@@ -25,6 +25,8 @@ const CORES_PER_CONTROL_THREAD: usize = 4;
 thread_local! {
     /// Whether this is an ordinary thread or a control thread.
     static SERVES_SOCKETS: Cell<bool> = const { Cell::new(false) };
+    /// How often the task that is being polled has called [`without_stalling_sockets`]. `None` during blocking work.
+    static BLOCKING_CALLS: Cell<Option<u32>> = const { Cell::new(Some(0)) };
 }
 
 /// Which of a node's threads run a task.
@@ -59,7 +61,37 @@ pub(crate) fn serves_sockets() -> bool {
 
 /// Runs `call`, which may block for any time. If sockets and timers depend on this thread, another takes them over.
 pub(crate) fn without_stalling_sockets<T>(call: impl FnOnce() -> T) -> T {
-    if serves_sockets() { tokio::task::block_in_place(call) } else { call() }
+    if !serves_sockets() {
+        return call();
+    }
+    BLOCKING_CALLS.set(BLOCKING_CALLS.get().map(|calls| calls.wrapping_add(1)));
+    tokio::task::block_in_place(|| {
+        let output = call();
+        // If no thread has taken over by now, this one takes its tasks back, and the next call asks for yet another.
+        // On a busy machine that starts hundreds. Once one has taken over, the rest of the poll asks for none. That is
+        // nearly sure after one wait, and the later ones are for the exceptions.
+        if BLOCKING_CALLS.get().is_some_and(u32::is_power_of_two) {
+            wait_for_requested_threads();
+        }
+        output
+    })
+}
+
+/// Returns once all that was given to the pool of blocking threads has begun. The pool goes in order.
+fn wait_for_requested_threads() {
+    let (begun, has_begun) = std::sync::mpsc::channel::<()>();
+    Handle::current().spawn_blocking(move || drop(begun));
+    let _ = has_begun.recv();
+}
+
+/// To be called before a task is polled.
+pub(crate) fn begin_poll() {
+    BLOCKING_CALLS.set(Some(0));
+}
+
+/// To be called before work that has a blocking thread to itself, on which no socket depends.
+pub(crate) fn begin_blocking_work() {
+    BLOCKING_CALLS.set(None);
 }
 
 fn own_niceness() -> i32 {
@@ -172,6 +204,9 @@ impl Drop for Threads {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::SeqCst;
+
     use super::*;
     use crate::Tasks;
 
@@ -188,5 +223,20 @@ mod tests {
                 assert_eq!(tasks.in_pool(pool).spawn(names).await, [name, "hexad"]);
             }
         });
+    }
+
+    #[test]
+    fn brief_calls_to_the_disk_start_few_threads_although_threads_are_slow_to_start() {
+        static STARTED: AtomicUsize = AtomicUsize::new(0);
+        let begin = || {
+            STARTED.fetch_add(1, SeqCst);
+            SERVES_SOCKETS.set(true);
+            std::thread::sleep(Duration::from_millis(50));
+        };
+        builder("hexad", 1).on_thread_start(begin).build().unwrap().block_on(async {
+            let calls = async { (0..400).for_each(|_| without_stalling_sockets(|| ())) };
+            Tasks::new().spawn(calls).await;
+        });
+        assert!(STARTED.load(SeqCst) < 40, "{STARTED:?} threads");
     }
 }

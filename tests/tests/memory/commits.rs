@@ -1,5 +1,7 @@
 //! A replica cannot refuse a commit, so none is made that the smallest node could not hold.
 
+use std::time::Instant;
+
 use hexad_tests::{Cluster, wait_until};
 
 use crate::{assert_within_budget, pieces};
@@ -60,6 +62,22 @@ fn drops_are_taken_again_once_the_old_ones_are_forgotten() {
 }
 
 #[test]
+fn drops_are_limited_by_a_small_node_even_while_it_is_down() {
+    let builder = Cluster::builder().nodes(4).flag("--shards=16").memory("128MiB");
+    let cluster = builder.set("voter_memory", "8GiB").set("voters_max", "3").start();
+    let small = cluster.status().iter().find(|node| !node.voter).unwrap().id;
+    add_graphs(&cluster, 4_000);
+    cluster.kill(small);
+    // For long enough that the leader reviews the members without it. The voters alone have room for hundreds.
+    let (text, since) = (drops(2_000), Instant::now());
+    let replies =
+        std::iter::repeat_with(|| cluster.update(1, &text)).take_while(|_| since.elapsed().as_secs() < 8);
+    let taken = replies.filter(|reply| reply.is_ok()).count();
+    assert!(taken < 30, "{taken} updates were taken");
+    wait_until("a single graph is dropped", || cluster.update(1, "DROP SILENT GRAPH <urn:g3000>").is_ok());
+}
+
+#[test]
 fn a_large_node_takes_no_write_that_a_small_one_could_not_hold() {
     let builder = Cluster::builder().nodes(4).memory("128MiB");
     let cluster = builder.set("voter_memory", "8GiB").set("voters_max", "3").start();
@@ -109,16 +127,9 @@ fn the_longest_term_that_a_large_node_takes_is_restored_into_the_smallest() {
     assert_eq!(lengths.concat(), [TERM_BYTES_MAX.to_string(), TERM_BYTES_MAX.to_string()]);
 }
 
-#[test]
-fn a_node_that_returns_with_too_little_memory_for_a_commit_stops_and_says_so() {
-    let builder = Cluster::builder().nodes(4).flag("--shards=2").memory("2GiB");
-    let cluster = builder.set("voters_max", "3").start();
-    let node = cluster.status().iter().find(|node| !node.voter).unwrap().id;
-    cluster.kill(node);
-    let text = "x".repeat(2_000_000);
-    let literals = pieces(12, |n| format!("<urn:s> <urn:p> '{n}{text}' ."));
-    cluster.update(1, &format!("INSERT DATA {{ {literals} }}")).ok();
-
+/// Starts a node that is down with 128 MiB, and expects it to stop with these words.
+#[track_caller]
+fn assert_stops_with_less_memory(cluster: &Cluster, node: u32, words: &str) {
     let mut smaller = hexad_tests::hexad();
     smaller.args([
         "node",
@@ -130,10 +141,41 @@ fn a_node_that_returns_with_too_little_memory_for_a_commit_stops_and_says_so() {
     let mut process = smaller.stderr(std::process::Stdio::piped()).spawn().unwrap();
     wait_until("the node has stopped", || process.try_wait().unwrap().is_some());
     let complaint = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
-    assert!(complaint.contains("too large for its memory"), "{complaint}");
+    assert!(complaint.contains(words), "{complaint}");
+}
 
+#[test]
+fn a_node_that_returns_with_too_little_memory_for_a_commit_stops_and_says_so() {
+    let builder = Cluster::builder().nodes(4).flag("--shards=2").memory("2GiB");
+    let cluster = builder.set("voters_max", "3").start();
+    let node = cluster.status().iter().find(|node| !node.voter).unwrap().id;
+    cluster.kill(node);
+    let text = "x".repeat(2_000_000);
+    let literals = pieces(12, |n| format!("<urn:s> <urn:p> '{n}{text}' ."));
+    cluster.update(1, &format!("INSERT DATA {{ {literals} }}")).ok();
+
+    assert_stops_with_less_memory(&cluster, node, "too large for its memory");
     cluster.up();
     assert_eq!(cluster.select(node, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["12"]]);
+}
+
+#[test]
+fn a_voter_that_returns_with_less_memory_neither_takes_nor_reads_an_entry_that_is_too_large() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=16").memory("4GiB").start();
+    cluster.kill(3);
+    // Each shard's slice is small, so only the whole entry is too large.
+    let text = "x".repeat(100_000);
+    let computed = format!(
+        "INSERT {{ <urn:s> <urn:p> ?o }} WHERE {{ VALUES ?n {{ {} }} BIND(CONCAT(STR(?n), '{text}') AS ?o) }}",
+        pieces(360, |n| n.to_string())
+    );
+    cluster.update(1, &computed).ok();
+    assert_stops_with_less_memory(&cluster, 3, "has an entry of");
+    cluster.kill(2);
+    assert_stops_with_less_memory(&cluster, 2, "has a segment of");
+
+    cluster.up();
+    assert_eq!(cluster.select(3, "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"), [["360"]]);
 }
 
 /// The second operation reads an overlay, which lists the clears of the first for every shard.

@@ -67,6 +67,13 @@ pub(crate) fn node_id(raft_id: u64) -> Option<NodeId> {
     raft_id.checked_sub(1).map(|node| node as NodeId)
 }
 
+/// The size of the largest segment. Files that cannot be read are left for the voter to report. This blocks.
+pub(crate) fn largest_segment_bytes(disk: &Disk) -> u64 {
+    let (disk, names) = (disk.read_only(), disk.list(FOLDER).unwrap_or_default());
+    let segments = names.iter().filter_map(|name| Segment::named(name));
+    segments.filter_map(|segment| disk.open(segment.path()).ok()?.len().ok()).max().unwrap_or(0)
+}
+
 pub(crate) struct Store {
     disk: Disk,
     pub key_files: KeyFiles,

@@ -25,6 +25,7 @@ mod leader;
 mod lifecycle;
 mod mending;
 pub(crate) mod messages;
+mod oversize;
 mod quorum;
 mod removal;
 mod replication;
@@ -51,6 +52,7 @@ use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
 use self::mending::Mending;
 use self::messages::{DiskHealth, News, SurveyReply};
+pub use self::oversize::refuse_oversized_entries;
 pub(crate) use self::quorum::allows_stand_ins;
 use self::removal::Removal;
 use self::replication::Syncs;
@@ -334,7 +336,8 @@ impl Voter {
             self.leader.iter_mut().for_each(|leader| leader.note_disk(message.from, disk));
         }
         // A follower whose disk has fallen behind drops entries; the leader sends them again.
-        let is_flooded = self.syncs.queued_bytes() > self.shared.limits.pending_bytes;
+        let unsynced_bytes = self.syncs.queued_bytes() + self.raw.raft.raft_log.unstable.entries_size;
+        let is_flooded = unsynced_bytes > self.shared.limits.pending_bytes;
         let is_data = matches!(message.get_msg_type(), MessageType::MsgAppend | MessageType::MsgSnapshot);
         let is_discounted = self.removal.discounts(&message, &self.raw.raft);
         let is_dropped = is_discounted || (is_flooded && is_data);

@@ -114,6 +114,7 @@ impl Bootstrap {
     async fn check_and_open(&self) -> Result<Arc<Node>> {
         let Shared { env, config, .. } = &*self.0;
         let survivors = env.retry_io(crate::recovery::check_finished).await?;
+        hexad_log::refuse_oversized_entries(env).await?;
         let own = config.clone();
         let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
         self.answer_survivors(found.as_ref().map(|identity| identity.epoch));

@@ -86,7 +86,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         let layout = node.log().layout();
         let (before, asked_at) = (node.log().status().term, node.log().known_commit());
         let statuses = ask_statuses(&node, &layout.placement).await;
-        node.log().note_clear_room(before, least_clear_room(&statuses, asked_at));
+        node.log().note_clear_room(before, least_clear_room(&layout.placement, &statuses, asked_at));
         let _deciding = deciding.lock().await;
         // One that has lost the lead meanwhile may itself be what is cut off.
         if !node.log().status().is_leader {
@@ -126,9 +126,18 @@ pub(crate) async fn control(node: Arc<Node>) {
     }
 }
 
-/// The room that all the members have who answered a question that was asked after the commit `asked_at`.
-fn least_clear_room(statuses: &[(NodeId, Option<NodeStatus>)], asked_at: Commit) -> ClearRoom {
-    let rooms = statuses.iter().filter_map(|(_, status)| Some(status.as_ref()?.clear_room));
+/// The room that all the members have, by their answers to a question that was asked after the commit `asked_at`.
+fn least_clear_room(
+    placement: &Placement,
+    statuses: &[(NodeId, Option<NodeStatus>)],
+    asked_at: Commit,
+) -> ClearRoom {
+    let reported = statuses.iter().filter_map(|(_, status)| Some(status.as_ref()?.clear_room));
+    let kept = reported.map(|room| room.capacity - room.free).max().unwrap_or(0);
+    let rooms = statuses.iter().map(|(node, status)| match status {
+        Some(status) => status.clear_room,
+        None => crate::replicas::clear_room::room_of_absent(placement, *node, kept),
+    });
     rooms.fold(ClearRoom { counted_through: asked_at, ..ClearRoom::UNLIMITED }, ClearRoom::shared_with)
 }
 

@@ -1,14 +1,30 @@
 //! How many more `CLEAR`s and `DROP`s this node's replicas can remember. The log's leader lets in no more than that.
 
 use hexad_log::ClearRoom;
-use hexad_model::{Commit, Layout};
-use hexad_runtime::Pool;
+use hexad_model::{Commit, Layout, NodeId, Placement};
+use hexad_runtime::{Memory, Pool};
 use hexad_store::CLEAR_BYTES_MAX;
 
 use crate::{Node, ReplicaState, ReplicaStatus};
 
 /// Clears may take one part in this many of the memory for memtables.
 const MEMORY_PARTS: usize = 2;
+/// A split makes three replicas of one, each with all its clears.
+const COPIES_MAX: usize = 3;
+
+/// More memory than the clears that the leader lets in can take on a node that keeps up.
+pub(super) fn replay_bytes_max(memory: &Memory) -> usize {
+    memory.limit(Pool::Memtable) / MEMORY_PARTS * COPIES_MAX
+}
+
+/// The room of a member that does not answer. When it returns, it replays or copies the `kept` clears of the others.
+pub(crate) fn room_of_absent(placement: &Placement, node: NodeId, kept: usize) -> ClearRoom {
+    let shards = placement.shards_of(node).count();
+    let Some(member) = placement.member(node).filter(|_| shards > 0) else { return ClearRoom::UNLIMITED };
+    let capacity =
+        Pool::Memtable.limit_within(member.memory_bytes) / MEMORY_PARTS / (shards * CLEAR_BYTES_MAX);
+    ClearRoom { capacity, free: capacity.saturating_sub(kept), ..ClearRoom::UNLIMITED }
+}
 
 impl Node {
     /// `replicas` must have been listed before this call, so that the clears of the commits they name are counted.

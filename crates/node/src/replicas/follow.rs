@@ -10,7 +10,7 @@ use hexad_store::ShardStore;
 use tokio::time::sleep;
 
 use super::upkeep::DISK_RETRY_GAP;
-use super::{Replica, Role, Shared};
+use super::{Replica, Role, Shared, clear_room};
 
 /// A tick with no more entries than this is applied without a change of thread.
 const INLINE_ENTRIES_MAX: usize = 256;
@@ -38,7 +38,9 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                 Ok(tick) => tick,
                 Err(Trimmed) => return store.applied() + 1,
             };
-            while store.flush_backlog() > BACKLOG_RUNS_MAX && !tick.events.is_empty() {
+            while !tick.events.is_empty()
+                && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, &tick))
+            {
                 replica.note_progress(false);
                 replica.compaction_wanted.notify_one();
                 sleep(DISK_RETRY_GAP).await;
@@ -61,6 +63,16 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
         replica.pin.lock().take();
         replica.flush_wanted.notify_one();
     }
+}
+
+/// Whether the tick has to wait until the node has forgotten some clears. The leader limits those of one
+/// `query_time_max`, but a node that was away meets those of its whole absence at once.
+fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> bool {
+    let has_clears = |event: &ShardEvent| matches!(event, ShardEvent::Changes(it) if !it.clears.is_empty());
+    // A retired replica forgets nothing, so it would wait for ever.
+    shared.env.memory.overhead_bytes(Pool::Memtable) > clear_room::replay_bytes_max(&shared.env.memory)
+        && !matches!(replica.role(), Role::Retired { .. })
+        && tick.events.iter().any(|(_, event)| has_clears(event))
 }
 
 /// With a full disk and no memory left for memtables, a replica falls behind rather than outgrow its budget.

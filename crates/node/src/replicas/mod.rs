@@ -14,7 +14,7 @@
 //! to recover by itself (`standing`).
 
 mod assignment;
-mod clear_room;
+pub(crate) mod clear_room;
 mod copy;
 pub(crate) mod folders;
 mod follow;

@@ -8,6 +8,7 @@
 
 mod absent;
 mod audit;
+mod clears;
 mod confined;
 mod damage;
 mod failover;

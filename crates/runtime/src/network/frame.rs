@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::backlog::{Backlog, TICK};
 use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
@@ -99,6 +99,31 @@ pub(super) fn malformed(reason: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.into())
 }
 
+/// The beginning of a frame, which no checksum has vouched for yet.
+pub(super) struct Header([u8; HEADER_BYTES]);
+
+impl Header {
+    fn word(&self, at: usize) -> u32 {
+        u32::from_le_bytes(self.0[at..at + 4].try_into().expect("four bytes"))
+    }
+
+    fn kind(&self) -> io::Result<Kind> {
+        KINDS.get(usize::from(self.0[20])).copied().ok_or_else(|| malformed("unknown kind of frame"))
+    }
+
+    fn verify(&self, checksum: u32) -> io::Result<()> {
+        if checksum == self.word(0) { Ok(()) } else { Err(malformed("a frame fails its checksum")) }
+    }
+
+    pub fn message_type(&self) -> u32 {
+        self.word(8)
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        payload_bytes(&self.0)
+    }
+}
+
 pub(super) struct FrameReader<R> {
     reader: ReadAhead<R>,
     backlog: Arc<Backlog>,
@@ -110,20 +135,38 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Reads a frame. `progressed` is called now and then while a large one arrives, or waits for room.
-    pub async fn next(
-        &mut self,
-        max_payload_bytes: usize,
-        mut progressed: impl FnMut(),
-    ) -> io::Result<Frame> {
-        let mut header = [0; HEADER_BYTES];
-        self.reader.read_exact(&mut header).await?;
-        let word = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
-        let kind = *KINDS.get(usize::from(header[20])).ok_or_else(|| malformed("unknown kind of frame"))?;
-        let payload_bytes = payload_bytes(&header);
-        if payload_bytes > max_payload_bytes {
+    pub async fn next(&mut self, max_payload_bytes: usize, progressed: impl FnMut()) -> io::Result<Frame> {
+        let header = self.header(max_payload_bytes).await?;
+        self.payload(header, progressed).await
+    }
+
+    /// Reads the beginning of a frame. [`Self::payload`] or [`Self::skip_payload`] must follow.
+    pub async fn header(&mut self, max_payload_bytes: usize) -> io::Result<Header> {
+        let mut header = Header([0; HEADER_BYTES]);
+        self.reader.read_exact(&mut header.0).await?;
+        header.kind()?;
+        if header.payload_bytes() > max_payload_bytes {
             return Err(malformed("a frame is too long"));
         }
+        Ok(header)
+    }
 
+    /// Reads the rest of a frame without keeping it. If this succeeds, the header was not damaged.
+    pub async fn skip_payload(&mut self, header: &Header, mut progressed: impl FnMut()) -> io::Result<()> {
+        let (mut hasher, mut buffer) = (Box::new(Xxh3::new()), vec![0; READ_STEP_BYTES]);
+        hasher.update(&header.0[4..]);
+        for offset in (0..header.payload_bytes()).step_by(READ_STEP_BYTES) {
+            let step = &mut buffer[..READ_STEP_BYTES.min(header.payload_bytes() - offset)];
+            self.backlog.unless_stalled(|| 0, self.reader.read_exact(step)).await?;
+            hasher.update(step);
+            progressed();
+        }
+        header.verify(hasher.digest() as u32)
+    }
+
+    /// Reads the rest of a frame.
+    pub async fn payload(&mut self, header: Header, mut progressed: impl FnMut()) -> io::Result<Frame> {
+        let payload_bytes = header.payload_bytes();
         let (backlog, frame_bytes) = (&self.backlog, HEADER_BYTES + payload_bytes);
         let mut _held = None;
         if payload_bytes > AHEAD_BYTES_MAX {
@@ -133,7 +176,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             _held = Some(backlog.hold(frame_bytes));
         }
         let mut bytes = Vec::with_capacity(HEADER_BYTES + payload_bytes.min(READ_STEP_BYTES));
-        bytes.extend_from_slice(&header);
+        bytes.extend_from_slice(&header.0);
         while bytes.len() < frame_bytes {
             let step_bytes = (frame_bytes - bytes.len()).min(READ_STEP_BYTES);
             bytes.reserve(step_bytes);
@@ -147,10 +190,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 progressed();
             }
         }
-        if checksum(&bytes) != word(0) {
-            return Err(malformed("a frame fails its checksum"));
-        }
-        let call = u64::from(word(12)) | u64::from(word(16)) << 32;
-        Ok(Frame { kind, message_type: word(8), call, bytes })
+        header.verify(checksum(&bytes))?;
+        let call = u64::from(header.word(12)) | u64::from(header.word(16)) << 32;
+        Ok(Frame { kind: header.kind()?, message_type: header.message_type(), call, bytes })
     }
 }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::frame::{Frame, decode, encode};
+use super::frame::{Frame, Header, decode, encode};
 use super::{Message, TrafficClass};
 use crate::Tasks;
 
@@ -77,8 +77,15 @@ impl<M: Message> AnyHandler for Handler<M> {
     }
 }
 
+/// Is told the size of a message that was too large to be kept.
+type OnExcess = Arc<dyn Fn(usize) + Send + Sync>;
+
+/// Both tables go by the type of message.
 #[derive(Default)]
-pub(super) struct Handlers(RwLock<FxHashMap<u32, Arc<dyn AnyHandler>>>);
+pub(super) struct Handlers {
+    functions: RwLock<FxHashMap<u32, Arc<dyn AnyHandler>>>,
+    size_limits: RwLock<FxHashMap<u32, (usize, OnExcess)>>,
+}
 
 impl Handlers {
     pub fn insert<M, Reply>(
@@ -91,22 +98,34 @@ impl Handlers {
     {
         let function = Box::new(move |from, message| function(from, message).boxed());
         let handler = Arc::new(Handler::<M> { function, tasks: tasks.in_pool(M::TRAFFIC_CLASS.pool()) });
-        let replaced = self.0.write().insert(message_type::<M>(), handler);
+        let replaced = self.functions.write().insert(message_type::<M>(), handler);
         let is_same_type = |old: Arc<dyn AnyHandler>| (&*old as &dyn Any).is::<Handler<M>>();
         assert!(replaced.is_none_or(is_same_type), "another type of message has the name {}", M::NAME);
     }
 
     pub fn clear(&self) {
-        let _dropped_outside_the_lock = std::mem::take(&mut *self.0.write());
+        let _dropped_outside_the_lock = std::mem::take(&mut *self.functions.write());
+        let _likewise = std::mem::take(&mut *self.size_limits.write());
+    }
+
+    pub fn limit_size<M: Message>(&self, bytes_max: usize, on_excess: OnExcess) {
+        self.size_limits.write().insert(message_type::<M>(), (bytes_max, on_excess));
+    }
+
+    /// Whom to tell, if the frame is larger than its type of message may be.
+    pub fn exceeded_limit(&self, header: &Header) -> Option<OnExcess> {
+        let limits = self.size_limits.read();
+        let (bytes_max, on_excess) = limits.get(&header.message_type())?;
+        (header.payload_bytes() > *bytes_max).then(|| on_excess.clone())
     }
 
     pub fn get(&self, node: NodeId, message_type: u32) -> Result<Arc<dyn AnyHandler>> {
-        let handler = self.0.read().get(&message_type).cloned();
+        let handler = self.functions.read().get(&message_type).cloned();
         handler.ok_or_else(|| Error::Unreachable { node, reason: "it is starting or stopping".to_owned() })
     }
 
     pub fn nth(&self, index: usize) -> Option<Arc<dyn AnyHandler>> {
-        self.0.read().values().nth(index).cloned()
+        self.functions.read().values().nth(index).cloned()
     }
 
     pub async fn call_locally<M: Message>(&self, node: NodeId, message: M) -> Result<M::Reply> {

@@ -85,8 +85,14 @@ impl Inbound {
     ) -> io::Result<()> {
         loop {
             self.outbox.has_room().await;
+            let header = reader.header(MESSAGE_BYTES_MAX).await?;
+            if let Some(on_excess) = self.network.handlers.exceeded_limit(&header) {
+                reader.skip_payload(&header, || self.pong()).await?;
+                on_excess(header.payload_bytes());
+                continue;
+            }
             // The peer's ping may be stuck behind a large request, so we answer it in advance.
-            let frame = reader.next(MESSAGE_BYTES_MAX, || self.pong()).await?;
+            let frame = reader.payload(header, || self.pong()).await?;
             self.heard.store(true, Relaxed);
             match frame.kind {
                 Kind::Call | Kind::Send => self.dispatch(frame),

@@ -301,6 +301,16 @@ impl Network {
         self.0.handlers.insert(&self.0.tasks, handler);
     }
 
+    /// Discards the one-way messages of this type that have more than `bytes_max`, as they arrive and so without
+    /// holding them. `on_excess` is told the size of each.
+    pub fn limit_size<M: Message<Reply = ()>>(
+        &self,
+        bytes_max: usize,
+        on_excess: impl Fn(usize) + Send + Sync + 'static,
+    ) {
+        self.0.handlers.limit_size::<M>(bytes_max, Arc::new(on_excess));
+    }
+
     /// Says where the cluster's membership has `node`. Later connections try that address among others.
     pub fn set_address(&self, node: NodeId, address: &str) {
         self.0.dialer.expect(address);

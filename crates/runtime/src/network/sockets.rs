@@ -3,6 +3,8 @@
 //! Each is charged for being open, and for the record and the frame that it is in the middle of. When they pass their
 //! part of the budget, those on which nothing has moved for longest are closed: the idle and the stalled. The next
 //! message dials again. Connections between voters carry heartbeats, and so are the last to go.
+//!
+//! A busy node has no memory to spare for hundreds of them. So all but the first few are taken out of its pools.
 
 use std::io;
 use std::sync::atomic::AtomicUsize;
@@ -14,9 +16,15 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::metered::Meter;
+use crate::{Memory, Pool, Reservation};
 
-/// The limit is this part of the node's memory budget, and comes out of what no pool gets.
+/// The limit is this part of the node's memory budget.
 const BUDGET_PARTS: usize = 8;
+/// They are taken out of the pools in whole steps of this size, so a small cluster's connections never are.
+const POOL_STEP_BYTES: usize = 2 << 20;
+/// Each gives the whole amount. Connections are small, long-lived and scattered among a busy node's other memory, and
+/// were measured to keep about twice their size resident.
+const GIVING_POOLS: [Pool; 2] = [Pool::Cache, Pool::Query];
 /// An idle connection's task, queues and socket, and with TLS its keys and its smallest buffer.
 pub(super) const PLAIN_BYTES: usize = 4 << 10;
 pub(super) const TLS_BYTES: usize = 12 << 10;
@@ -26,6 +34,10 @@ pub(super) struct Sockets {
     /// Of those that have not been told to close.
     bytes: AtomicUsize,
     open: Mutex<Vec<Weak<Socket>>>,
+    /// One for each of the [`GIVING_POOLS`].
+    reservations: Mutex<[Reservation; 2]>,
+    /// What each of them holds, to be read without the lock.
+    reserved_bytes: AtomicUsize,
 }
 
 struct Socket {
@@ -48,11 +60,13 @@ pub(super) struct SocketMeter {
 }
 
 impl Sockets {
-    pub fn new(budget_bytes: usize) -> Arc<Self> {
+    pub fn new(memory: &Memory) -> Arc<Self> {
         Arc::new(Self {
-            limit_bytes: budget_bytes / BUDGET_PARTS,
+            limit_bytes: memory.budget() / BUDGET_PARTS,
             bytes: AtomicUsize::new(0),
             open: Mutex::default(),
+            reservations: Mutex::new(GIVING_POOLS.map(|pool| memory.empty(pool))),
+            reserved_bytes: AtomicUsize::new(0),
         })
     }
 
@@ -69,6 +83,20 @@ impl Sockets {
         drop(open);
         socket.charge(0, idle_bytes);
         SocketMeter { socket, bytes: 0 }
+    }
+
+    /// Brings the reservations in line with what the connections take now.
+    fn update_reservations(&self) {
+        let due_bytes = || self.bytes.load(Relaxed) / POOL_STEP_BYTES * POOL_STEP_BYTES;
+        while due_bytes() != self.reserved_bytes.load(Relaxed) {
+            let mut reservations = self.reservations.lock();
+            let bytes = due_bytes();
+            for reservation in reservations.iter_mut() {
+                reservation.shrink(reservation.bytes().saturating_sub(bytes));
+                reservation.force_grow(bytes - reservation.bytes());
+            }
+            self.reserved_bytes.store(bytes, Relaxed);
+        }
     }
 
     /// Goes some way below the limit, so that the list is not sorted for every new connection.
@@ -99,6 +127,7 @@ impl Socket {
         if self.all.bytes.load(Relaxed) > self.all.limit_bytes {
             self.all.close_quietest();
         }
+        self.all.update_reservations();
     }
 
     /// What it holds stops counting at once, or others would be closed too while it winds down.
@@ -115,6 +144,7 @@ impl Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         self.all.bytes.fetch_sub(self.state.get_mut().bytes, Relaxed);
+        self.all.update_reservations();
     }
 }
 
@@ -166,7 +196,7 @@ mod tests {
     async fn idle_and_stalled_connections_make_way_for_one_that_is_in_use() {
         let frame = seal(encode(&vec![0u8; 16_000]).unwrap(), Kind::Send, 0, 0);
         for (sent_bytes, cost_bytes) in [(frame.len(), TLS_BYTES), (frame.len() - 1, TLS_BYTES + 16_000)] {
-            let sockets = Sockets::new(8 << 20);
+            let sockets = Sockets::new(&Memory::new(8 << 20));
             let connect = || {
                 let (ours, theirs) = duplex(64 << 10);
                 (Metered::frames(ours, sockets.add(TLS_BYTES)), theirs)
@@ -188,5 +218,15 @@ mod tests {
             drop((busy, crowd));
             assert_eq!(sockets.bytes.load(Relaxed), 0);
         }
+    }
+
+    #[tokio::test]
+    async fn many_connections_take_their_memory_out_of_the_pools() {
+        let memory = Memory::new(128 << 20);
+        let (sockets, used) = (Sockets::new(&memory), || GIVING_POOLS.map(|pool| memory.used(pool)));
+        let mut open: Vec<_> = (0..1024).map(|_| sockets.add(TLS_BYTES)).collect();
+        assert_eq!(used(), [12 << 20; 2]);
+        open.truncate(100);
+        assert_eq!(used(), [0; 2]);
     }
 }

@@ -23,7 +23,7 @@ use super::metered::{Metered, TLS_SEND_BYTES_MAX};
 use super::sockets::{PLAIN_BYTES, SocketMeter, Sockets, TLS_BYTES};
 use super::strangers::Strangers;
 use super::{Dialer, Names, Network, Stream, TrafficClass};
-use crate::{EnvConfig, Tasks, ThreadPool};
+use crate::{EnvConfig, Memory, Tasks, ThreadPool};
 
 /// Every node of a large cluster may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -43,7 +43,7 @@ pub struct PeerTls {
 }
 
 impl Network {
-    pub(crate) async fn listen(config: &EnvConfig, tasks: &Tasks) -> Result<Self> {
+    pub(crate) async fn listen(config: &EnvConfig, tasks: &Tasks, memory: &Memory) -> Result<Self> {
         let cannot_listen = |error| Error::Invalid(format!("cannot listen on {}: {error}", config.listen));
         // A socket belongs to the threads that made it, and this one must not wait for queries.
         let control = tasks.in_pool(ThreadPool::Control);
@@ -53,7 +53,7 @@ impl Network {
             own_address: address.ip(),
             tls: config.tls.clone(),
             names: Names::default(),
-            sockets: Sockets::new(config.memory_bytes),
+            sockets: Sockets::new(memory),
         };
         let network = Self::new(config.node, &config.cluster, config.memory_bytes, tasks, tcp.clone());
         network.set_address(config.node, &address.to_string());
