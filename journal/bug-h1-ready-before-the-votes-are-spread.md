@@ -14,3 +14,6 @@ of the votes of three zones, its last voter says so too, `retire` goes on waitin
 **Tests.** replicas: `a_cluster_that_grows_is_ready_only_once_any_zone_may_be_lost`, `a_node_is_ready_without_a_vote_if_dead_members_keep_it_from_getting_one`. The reproduction script showed the bug before, and holds now.
 
 **A test that was changed** (J5). The checker's `replace` no longer waits for six votes. It waits for `ready`, and then demands that there are six.
+
+**Attempts to break it.** The first of those tests failed for about one seed in three: all were ready with five voters. The first node to join held nothing yet, and still went by the layout of four members,
+in which no vote was due. The leader now tells a node that is due a vote to fetch the layout, at each review. The test then passed for the seeds 0 to 11.

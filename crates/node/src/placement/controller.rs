@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::{AskLease, Grant};
-use super::pending_votes::{VotersStay, due_a_vote};
+use super::pending_votes::{VoteIsDue, VotersStay, due_a_vote};
 use super::review::{Observation, Review};
 use crate::status::AskStatus;
 use crate::{Node, NodeState, NodeStatus};
@@ -75,6 +75,11 @@ pub(crate) async fn control(node: Arc<Node>) {
         this.pending_votes.note(word);
         std::future::ready(Ok(()))
     });
+    let this = node.clone();
+    node.env().net.handle(move |_, VoteIsDue(version)| {
+        let node = this.clone();
+        async move { node.log().layout_at_least(version).await.map(drop) }
+    });
     loop {
         let (began, term) = (Instant::now(), node.log().status().term);
         let is_urgent = node.log().layout().placement.indispensable_zone().is_some();
@@ -104,7 +109,7 @@ pub(crate) async fn control(node: Arc<Node>) {
             splits_from: layout.allows_splits().then_some(layout.version),
         };
 
-        release_those_due_a_vote(&node, &review, &layout.placement);
+        tell_those_due_a_vote(&node, &review, layout.version, &layout.placement);
 
         // A vote goes in a record of its own, so that the log's refusing it holds up no repair. It is changed in the
         // same review, because writes may be waiting for it while the repairs go on for hours.
@@ -141,9 +146,10 @@ fn least_clear_room(
     rooms.fold(ClearRoom { counted_through: asked_at, ..ClearRoom::UNLIMITED }, ClearRoom::shared_with)
 }
 
-/// Tells the nodes that expect a vote if none is coming, as when the nodes that would get one with them are dead.
-fn release_those_due_a_vote(node: &Node, review: &Review<'_>, placement: &Placement) {
+/// Tells nodes that they are due a vote, and if none is coming, as when the nodes that would get one with them are dead.
+fn tell_those_due_a_vote(node: &Node, review: &Review<'_>, version: Commit, placement: &Placement) {
     let due = due_a_vote(placement, review.voters_max);
+    due.iter().for_each(|&member| node.env().net.send(member, VoteIsDue(version)));
     if !due.is_empty() && review.do_voters_stay(placement, &due) {
         let word = VotersStay(placement.voters().map(|voter| voter.id).collect());
         due.into_iter().for_each(|member| node.env().net.send(member, word.clone()));

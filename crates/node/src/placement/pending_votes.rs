@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use hexad_model::{NodeId, Placement};
+use hexad_model::{Commit, NodeId, Placement};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,17 @@ pub(super) struct VotersStay(pub Vec<NodeId>);
 
 impl Message for VotersStay {
     const NAME: &'static str = "node.voters-stay";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    type Reply = ();
+}
+
+/// The leader's word that the layout of this version makes the receiver due a vote. A node that has neither a vote nor
+/// a replica hears of layouts late, and would call itself ready by an old one.
+#[derive(Serialize, Deserialize)]
+pub(super) struct VoteIsDue(pub Commit);
+
+impl Message for VoteIsDue {
+    const NAME: &'static str = "node.vote-is-due";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Reply = ();
 }
