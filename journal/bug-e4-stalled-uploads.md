@@ -11,3 +11,5 @@ A list of terms reserves for the longest term that it can hold, and no longer fo
 Costs: a confined loader sends at most four lists at once to a node. A node of 128 MiB refuses a confined load with more than about 80 million new terms. A very slow link cannot upload.
 
 Tests: `stalled_uploads_and_calls_leave_memory_for_other_clients` and `an_upload_that_trickles_is_ended` in `tests/tests/access/stalled_loads.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.

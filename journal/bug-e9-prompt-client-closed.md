@@ -11,3 +11,5 @@ Connections are now ranked by address, then by whole seconds of lag, then by the
 byte of each request. It costs nothing.
 
 Test: `a_prompt_client_outlasts_a_burst_of_larger_requests_that_stall` in `crates/server/src/connections.rs`. The reproduction script exited with 1 before, and exits with 0 now.
+
+**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.

@@ -13,3 +13,5 @@ Status: fixed
 
 **Test.** memory: `wide_rows_are_cut_into_batches_that_the_receiver_can_decode`, which fails on 3cbfda1. `F11-wide-rows.py` exited
 with 1 before, and with 0 now.
+
+**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.

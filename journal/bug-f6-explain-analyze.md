@@ -15,3 +15,6 @@ and an explanation waits for its client in a spool.
 
 **Test.** memory: `an_analysis_lists_the_first_stages_and_adds_up_the_rest`, which fails on 3cbfda1. `F6-explain-analyze.py`
 exited with 1 before, and with 0 now.
+
+**Attempts to break it.** Four clients analysed a path with a `UNION` in each round, along a chain of 60,000 edges, until their 15
+s were up. The peak was 29 MiB.

@@ -13,3 +13,6 @@ parts, their nodes are told to free them. An inbox reserves its own size, so wha
 
 **Test.** memory: `the_rows_that_a_union_shares_are_freed_while_the_query_runs`, which fails on 3cbfda1. `F7-stage-leak.py` exited
 with 1 before, and with 0 now.
+
+**Attempts to break it.** Four clients ran paths, a `UNION`, a `MINUS` and a `NOT EXISTS` inside two `GRAPH ?g` over 8,000 graphs,
+until their 15 s were up. The peak was 30 MiB.

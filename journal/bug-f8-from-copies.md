@@ -13,3 +13,6 @@ network, and each nested `GRAPH ?g` the list that it goes through.
 
 **Test.** memory: `the_graphs_of_a_query_are_not_copied_for_every_pattern`, which fails on 3cbfda1. `F8-from-copies.py` exited
 with 1 before, and with 0 now.
+
+**Attempts to break it.** Four clients sent 8,000 `FROM NAMED` with 40 nested `GRAPH ?g`, and 8,000 `USING` with a `UNION` of 400
+arms. The peak was 46 MiB.

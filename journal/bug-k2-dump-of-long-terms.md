@@ -15,3 +15,5 @@ that does not read is closed like any other.
 **Test.** memory: `the_long_terms_of_a_dump_that_does_not_read_stay_within_the_budget`, which fails on 3cbfda1.
 `K2-dump-of-long-terms.py` exited with 1 before, and with 0 now. It now runs with terms of 2.5 MB, since longer ones are refused
 (C13).
+
+**Attempts to break it.** Only the reproduction script was run again, on a later build and a busy machine. It held.
