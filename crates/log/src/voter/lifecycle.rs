@@ -114,7 +114,7 @@ async fn discard_log(shared: &Shared) {
         !shared.config.has_replicas || !is_member || shared.reporter.has_base(dismissed_by)
     };
     while shared.env.disk.exists(FOLDER) != Ok(false) && !has_vote() {
-        if let Ok(point) = shared.read_commit().await
+        if let Some(Ok(point)) = while_without_vote(shared, shared.read_commit()).await
             && point.commit > point.layout_version
             && shared.layouts.at_least(point.layout_version).await.is_ok()
             // First, or a restart would take this node for a voter with an empty disk.
@@ -125,7 +125,17 @@ async fn discard_log(shared: &Shared) {
             let disk = shared.env.disk.clone();
             let _ = shared.env.tasks.blocking(move || disk.remove_dir(FOLDER)).await;
         }
-        sleep(RESTART_PAUSE).await;
+        while_without_vote(shared, sleep(RESTART_PAUSE)).await;
+    }
+}
+
+/// Gives `wait` up once this node has a vote. The voter must then start at once, since a quorum may need it.
+async fn while_without_vote<T>(shared: &Shared, wait: impl Future<Output = T>) -> Option<T> {
+    let mut layouts = shared.layouts.watch();
+    tokio::select! {
+        biased;
+        _ = layouts.wait_for(|layout| voters(layout).contains(&shared.env.node)) => None,
+        result = wait => Some(result),
     }
 }
 
