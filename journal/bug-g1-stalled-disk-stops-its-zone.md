@@ -11,3 +11,7 @@ make the disk *sick*, and the ping then says that the node is not ready. No call
 It costs a clock reading and two short locks for each call. `NodeStatus` has a new field.
 
 Tests: repair: `queries_go_round_a_node_whose_disk_has_stalled`; replicas: `a_disk_that_is_full_or_slow_is_not_sick`. The script exited with 1 before, and with 0 after.
+
+**Attempts to break it.** Its script was run again on a busy machine, and exited with 0. Under reads and writes through three nodes, single nodes were paused for 7 s and 18 s and all six for 7 s; then every sync
+took 0.45 s for 15 s, and every disk blocked its writes for 8 s. None of 28,000 requests failed, and the counts were exact. Slow syncs made no node unready. A node that is paused inside a call
+to the disk can call its disk sick for a moment when it wakes. While all disks block, every `/ready` says 503, although queries are still answered.

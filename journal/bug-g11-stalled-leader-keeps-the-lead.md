@@ -10,3 +10,5 @@ provided that a majority is. A follower whose disk is sick does not count as pro
 With busy disks, writes stop for about 5 s. A leader whose sync takes that long may cause a needless election.
 
 Tests: replicas: `a_stalled_leader_hands_over_although_the_other_disks_are_busy`. The script exited with 1 before, and with 0 after.
+
+**Attempts to break it.** Every sync of all six disks was made to take 0.45 s for 15 s, and then all their writes blocked for 8 s, under load. No write failed or was lost.

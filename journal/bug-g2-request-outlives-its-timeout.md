@@ -11,3 +11,5 @@ how many queries can block, and look-ups of terms go to the bounded pool of bloc
 A write to a spill file now costs a change of thread. The free space in a node's status is up to a second old. A request that has itself blocked on its entry node's disk is not hedged, and gets a 504.
 
 Tests: repair: `a_request_that_waits_for_the_disk_ends_at_its_timeout`. The script exited with 1 before, and with 0 after.
+
+**Attempts to break it.** Its script was run again on a busy machine, and exited with 0. With the writes of all six disks blocked, `/ready` answered on every node, and a query gave the right count. No other case was tried.

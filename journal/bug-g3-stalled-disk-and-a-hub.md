@@ -8,3 +8,5 @@ A node whose disk is [sick](bug-g1-stalled-disk-stops-its-zone.md) now says that
 the hub's entries three times in a row is taken out of service and rebuilt, as after a failed scrub, which also passes the turn on. That second case has no test of its own.
 
 Tests: replicas: `a_sick_disk_holds_up_no_hub`. The script exited with 1 before, and with 0 after.
+
+**Attempts to break it.** Its script was run again on a busy machine, and exited with 0. The change was read, and nothing was found. The case of reads that fail was not run.

@@ -10,3 +10,5 @@ after `dead_after`. A disk that refuses writes for lack of room reports no free 
 A split is lost, and must be begun again, if one disk call takes 15 s.
 
 Tests: replicas: `a_sick_disk_keeps_no_split_waiting_and_so_no_load`. The script exited with 1 before, and with 0 after.
+
+**Attempts to break it.** Its script was run again on a busy machine, and exited with 0. The change was read. By that reading, a node that is paused for 15 s inside a call to the disk may have a split called off as it wakes, which loses no data.

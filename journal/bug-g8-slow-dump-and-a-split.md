@@ -11,3 +11,6 @@ A split is put off for as long as a dump stays open, or loads of over eight minu
 
 Tests: replicas: `a_load_that_stays_open_keeps_no_other_waiting_for_a_split`. The script exited with 1 before. Now its load
 commits, but it still exits with 1, wrongly: it counts the two comments that now begin and end a dump as triples. With those left out, it exits with 0.
+
+**Attempts to break it.** The claim about the script was checked independently, and is right. A copy of it that leaves out only the comment lines, and compares every other line with the
+input instead of counting, exits with 0. The dump had exactly two comments, its first and last lines, and the load exited with 0.

@@ -11,3 +11,12 @@ can adopt them again. This covers dictionaries, and disks that fail rather than 
 No merge starts in that store meanwhile. No format changes.
 
 Tests: replicas: `a_load_that_commits_on_full_disks_is_read_and_survives_a_crash`; store: `a_load_that_is_adopted_in_memory_is_read_at_once_and_durable_after_a_flush`. The script exited with 1 before, and with 0 after.
+
+**Attempts to break it.** One fault was found, and is fixed. The log clears a replica's mark once it has applied the commit that set it, which used to mean that a load was durable there.
+A node whose last sync of a staged file had failed, and which the load had therefore not counted, could now adopt that file in memory and be counted again, although a power cut might take the file away.
+A store with unlisted runs now reports only its durable commit as applied (replicas: `a_replica_that_a_load_did_not_count_stays_marked_until_it_has_synced_the_load`, which fails without that).
+So a node that restarts with such a load on a full disk serves reads, but is not ready and counts for no write until it has room.
+
+Nothing else was found. Random histories now adopt in memory after a full disk or a failed sync, with and without `--replace`, among merges, copies, splits, kills and power cuts
+(store: `loads_that_are_adopted_in_memory_are_exact_through_crashes_merges_and_splits`; 150 seeds were run). On a real cluster a `--replace` committed on full disks, and its graph was exact then,
+after all nodes were killed while full, once there was room, and after another kill. The staged files stayed until there was room. `hexad recover` in that state was read, and not run.

@@ -8,3 +8,5 @@ It now stays [outside the task that does the work](bug-g2-request-outlives-its-t
 process that the kernel does not run at all. The late reply was seen once in 16,000 requests, and that run has not been repeated.
 
 Tests: repair: `a_request_that_waits_for_the_disk_ends_at_its_timeout`, in which the work never returns. There is no script.
+
+**Attempts to break it.** The late reply was not reproduced, and no new case was run beyond those of [G2](bug-g2-request-outlives-its-timeout.md).

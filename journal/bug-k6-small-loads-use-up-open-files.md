@@ -10,3 +10,5 @@ can all pass, so a list is bounded by 32 and the number of loaders. A replica th
 Each commit costs one more round trip, and one more kind of message.
 
 Tests: replicas: `loads_wait_for_the_merging_of_their_runs`. There is no script.
+
+**Attempts to break it.** The change was read, and nothing was found. No new case was run.

@@ -165,7 +165,14 @@ impl Replica {
     pub fn progress(&self) -> Option<StoreProgress> {
         let view = self.view.borrow();
         let (id, store) = view.store_id.zip(view.store.as_ref())?;
-        Some(StoreProgress { id, applied: store.applied(), durable: store.durable() })
+        let (applied, durable) = (store.applied(), store.durable());
+        // A mark is cleared on this word. But a load that is adopted in memory may be read from files whose names
+        // were never synced, if it did not count this node among their holders.
+        Some(StoreProgress {
+            id,
+            applied: if store.has_unlisted_runs() { durable } else { applied },
+            durable,
+        })
     }
 
     /// Takes the store out of service at once.

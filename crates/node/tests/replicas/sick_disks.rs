@@ -238,6 +238,27 @@ fn a_load_that_commits_on_full_disks_is_read_and_survives_a_crash() {
     }
 }
 
+/// The loader does not count a node whose last sync failed. The node may see the file even so, until its power fails.
+#[test]
+fn a_replica_that_a_load_did_not_count_stays_marked_until_it_has_synced_the_load() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::with_three_voters(6);
+        (config.settings.dead_after, config.settings.hub_entries_min) = (3600 * SECOND, Some(u64::MAX));
+        let cluster = TestCluster::start_with(world, config).await;
+        let (mut record, shard) = (stage(&cluster, 1, &[4, 5, 6]).await, last_shard(&cluster));
+        let LoadRecord::Step(_, LoadStep::Commit(staged)) = &mut record else { panic!() };
+        staged[0].holders = vec![5, 6];
+        world.disk(4).fail_syncs(true);
+        let Ok(LoadOutcome::Committed(commit)) = record.answer(&cluster.node(2)).await else { panic!() };
+        let is_sound = || cluster.node(4).log().standing().sound.contains_key(&shard);
+
+        sleep(10 * SECOND).await;
+        assert!(cluster.node(4).replicas().applied(shard) >= Some(commit) && !is_sound());
+        world.disk(4).fail_syncs(false);
+        cluster.wait_until("its mark is cleared", is_sound).await;
+    });
+}
+
 #[test]
 fn loads_wait_for_the_merging_of_their_runs() {
     for_each_seed(async |world| {

@@ -29,6 +29,8 @@ struct History {
     held: Vec<(Snapshot, Quads)>,
     /// Whether each bulk load replaces a graph.
     replaces_graphs: bool,
+    /// Whether bulk loads are adopted in memory, as on a disk that is full.
+    adopts_in_memory: bool,
 }
 
 fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
@@ -59,6 +61,7 @@ impl History {
             next_counter: 0,
             held,
             replaces_graphs: false,
+            adopts_in_memory: false,
         }
     }
 
@@ -140,6 +143,9 @@ impl History {
         let mut quads = Quads::default();
         quads.apply(&changes);
         let files = stage(&self.env, &quads, &terms);
+        if self.adopts_in_memory && self.random.random_bool(0.8) {
+            return self.adopt_in_memory(commit, &files, cleared_graph);
+        }
         if self.random.random_bool(0.3) {
             self.world.disk(1).stop_process_after(self.random.random_range(0..40));
             self.store.adopt(commit, &files, cleared_graph).ok();
@@ -149,6 +155,31 @@ impl History {
         self.store.adopt(commit, &files, cleared_graph)?;
         assert_eq!(self.store.durable(), commit);
         files.iter().try_for_each(|file| self.env.disk.remove(file))
+    }
+
+    /// First an ordinary adoption fails, at one of its steps.
+    fn adopt_in_memory(
+        &mut self,
+        commit: Commit,
+        files: &[String],
+        cleared_graph: Option<Id>,
+    ) -> hexad_model::Result<()> {
+        // The files must stay until a flush, and the next load would take their names.
+        let kept = Vec::from_iter(files.iter().map(|file| format!("{file}-{}", self.next_counter)));
+        files.iter().zip(&kept).try_for_each(|(file, kept)| self.env.disk.rename(file, kept))?;
+        let disk = self.world.disk(1);
+        if self.random.random() {
+            disk.set_capacity(Some(disk.used_bytes() + self.random.random_range(0..20_000)));
+        } else {
+            disk.fail_syncs(true);
+        }
+        if self.store.adopt(commit, &kept, cleared_graph).is_err() {
+            self.store.adopt_in_memory(commit, &kept, cleared_graph)?;
+            assert!(self.store.durable() < commit && self.store.has_unlisted_runs());
+        }
+        disk.set_capacity(None);
+        disk.fail_syncs(false);
+        Ok(())
     }
 
     /// The log would replay the lost commits. Here they are forgotten, and others take their numbers.
@@ -304,6 +335,23 @@ fn a_load_that_replaces_a_graph_is_one_commit_through_crashes_merges_and_splits(
             for step in 0..STEPS / 2 {
                 history.step();
                 if step % 5 == 0 {
+                    history.commit(true).unwrap();
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn loads_that_are_adopted_in_memory_are_exact_through_crashes_merges_and_splits() {
+    for seed in sim::seeds(3000..3012) {
+        println!("seed {seed}");
+        sim::run(seed, async |world| {
+            let (replaces_graphs, adopts_in_memory) = (seed % 3 > 0, true);
+            let mut history = History { replaces_graphs, adopts_in_memory, ..History::new(world, seed) };
+            for step in 0..STEPS / 2 {
+                history.step();
+                if step % 3 == 0 {
                     history.commit(true).unwrap();
                 }
             }
