@@ -19,3 +19,7 @@ A file that keeps one of the original's addresses cannot be told from a move.
 
 **Tests.** membership: `a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_original_alone`, `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original` (both fail on 3cbfda1);
 replicas: `a_machine_that_moves_or_joins_needs_a_file_that_is_right_about_only_one_member`. The reproduction script showed the bug before, and holds now.
+
+**Attempts to break it.** A copy with new addresses was recovered from one zone and grown back beside the running original. In another, one node was killed, and then came a load, a retirement, a split and a backup.
+The original noticed neither. One fault was found: in a stopped copy whose file still had the original's addresses, `hexad cluster retire` retired the original's node. It now passes over a node that answers while its folder
+here is in no process's use (membership: `retiring_a_node_of_a_copy_that_has_the_same_addresses_leaves_the_original_alone`). Nodes on other machines are still taken to be those that the file names.

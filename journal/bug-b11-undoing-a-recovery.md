@@ -13,3 +13,6 @@ before it changes any, can be cut short and repeated, and takes `--roll-back` if
 
 **Tests.** recover: `undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_told_to`; replicas: `a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_undone`, which cuts the undoing short at every
 write. The reproduction script showed the bug before, and holds now.
+
+**Attempts to break it.** A recovery that had grown back and taken writes was not undone without `--roll-back`, was undone with it, and a second undoing did no harm. It was then made again, and two folders of the undone epoch were put
+beside the new one: nothing answered, the error named both recoveries, and with the right folders every write was there. An undoing with a damaged `identity.json` worked too.

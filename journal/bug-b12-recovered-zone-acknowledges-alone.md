@@ -19,3 +19,6 @@ replicas: `survivors_that_disagree_on_a_single_copy_do_not_start`. The reproduct
 **Tests that were changed,** because they demanded writes in the lone zone. Each now recovers with `--single-copy`, and is otherwise the same: recover's
 `one_zone_keeps_every_write_works_alone_and_grows_back_to_three`; membership's `after_a_recovery_empty_founders_join_the_survivor_and_old_folders_stay_out`; the tests in `replicas/membership.rs` that
 use `recover_from`; `tests/machines.sh`; and the checker's `recover-damaged`.
+
+**Attempts to break it.** A `PUT`, `CLEAR ALL`, `DELETE WHERE`, a keyed write and a load of three triples were sent to the lone zone: after the recovery, after a second one without `--zone`, while a second zone was copying,
+after that zone had died, and after a third recovery. None was acknowledged.

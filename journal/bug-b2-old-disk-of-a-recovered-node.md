@@ -13,3 +13,5 @@ that is still alone looks like. It answers reads from its old data while it reac
 
 **Test.** replicas: `an_old_copy_of_a_recovered_zone_that_went_on_alone_is_not_mixed_with_the_others` keeps its four cases, now with `--single-copy`. It has two more without the flag, in which the image must refuse every write
 and the others keep all ten. The reproduction script showed the bug before, and holds now.
+
+**Attempts to break it.** The ways to write that are listed under [B12](bug-b12-recovered-zone-acknowledges-alone.md) were all refused by a recovered node that was alone, which is what such an image is. No image of its own was tried.

@@ -1,6 +1,6 @@
 # B3: old disks of the former voters went on as a cluster of their own
 
-Status: fixed
+Status: tried
 
 **How it showed.** Three nodes were imaged and grew to six voters. After a power cut the first three started on their images, answered without five acknowledged writes, and acknowledged five that were then lost.
 
@@ -23,3 +23,12 @@ waits and names node 4, then starts that node, and checks as before.
 
 **A fault of this fix.** At first an answer from a node of another cluster counted too. In seed 20563 of the simulated operator, a smaller cluster's folders were mounted on half of the machines, heard from the other half, and served their own data.
 Such an answer no longer counts (replicas: `the_folders_of_a_smaller_cluster_do_not_start_on_the_word_of_this_ones_machines`).
+
+**Attempts to break it.** The images waited while the later machines were paused, and while one of those answered from an empty folder. Two ways through were found, both with `voters_max = 3` on six nodes, and in both the
+images answered from old data and acknowledged writes. Members that held no replica when the images were made were no heirs: now one that has never held any is
+(a second case of `old_disks_of_former_voters_wait_for_the_members_that_their_votes_went_to`). And a member that had once lost its vote was never an heir again: now it is, from when it begins to serve a replica
+(`old_disks_wait_for_former_voters_that_have_come_back`). So a cold start can also wait for an idle member, and the layout has one more set of nodes.
+
+**What is left.** A member that lost its vote or its last replica, and has not begun to serve one since, is taken for dead although it may run and be given a vote. If all members without a vote are such, images of the voters wait for
+nobody, and serve their old data until they meet the others. The leader would have to record in the layout that such a member answers it again. Nor is a member of a zone without a vote an heir: waiting for one
+kept a copy of a cluster from starting without that zone.

@@ -41,3 +41,6 @@ Where this differs from the design that it was built from:
 
 With the new commits, seed 44 of `a_recovery_from_one_zone_gives_whole_writes_or_refuses` met [an old fault of the planner](hunts.md): beside a damaged store lay only the blank target of a copy, and the planner did not offer the one state that was
 left, the empty one. It now does, with `--roll-back`.
+
+**Attempts to break it.** On six nodes with slow copies, one node in each zone in turn was killed amid loads and writes and started again, and then all were killed. Each zone was recovered from a copy of its folders: two had all 442
+acknowledged writes and 11 loads. For ordinary use, writes, reads and loads ran through growth from three nodes to six, a restart of each node, two outages of a zone, a retirement and a third outage. None of about 490 writes and 24 loads failed.

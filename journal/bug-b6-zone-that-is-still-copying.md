@@ -22,3 +22,6 @@ once another is built in the place of one, which happens when it is retired or a
 test raises the pace after the refusal.
 
 These tests also found that a slow `copy_bytes_per_second` could make one chunk outlast its call, so that a copy never ended. Writes now wait for copies, so a chunk holds at most one second's worth.
+
+**Attempts to break it.** In the run described under [B5](bug-b5-zone-that-missed-a-load.md), one node came back empty while another zone was still copying after a missed load. From two seconds after its return, while only one zone was whole,
+no write or load was acknowledged.

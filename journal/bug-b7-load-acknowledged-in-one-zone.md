@@ -15,3 +15,6 @@ the loader offers its files to the replicas that it had passed over as slow, and
 
 **Tests that were replaced.** `a_replica_that_is_still_being_built_does_not_stand_in_for_a_serving_one` and `files_are_durable_by_zones_and_not_on_the_word_of_a_replica_that_is_being_built` demanded that a load commit with one serving zone.
 They now demand that it waits, unless the cluster has one zone, and keep their other cases. Three tests that expected the answer `Wait` for missing files expect `TooFewZones`.
+
+**Attempts to break it.** Loads ran without pause through two splits, growth to four, five and seven nodes, three retirements, and the loss of a zone after each change of members. None of 44 failed. A recovered zone refused a load while the second
+zone was copying, and after that zone had died.

@@ -16,3 +16,6 @@ loss of its vote. A new replica or half takes over only once its mark is cleared
 It starts one stopped node with another `flush_interval` by a plain `hexad cluster up`, which had come to refuse any difference from the running nodes. That now only warns if nothing but `[settings]` differs and it has nodes
 to start (access: `up_starts_a_node_that_is_down_with_other_tuning_but_with_no_other_change`).
 The unit test `a_drained_node_stays_until_the_only_replica_has_synced_what_it_had` now gives the review the log's verdict, in place of a replica's status.
+
+**Attempts to break it.** A node was retired over HTTP under large writes, with a zone down and flushes a minute apart. It waited for that zone, and after the 204 its neighbour alone was recovered without `--roll-back`. A cluster was also cut down
+from three nodes to one, each folder deleted as the command returned, and the last node killed. It lost nothing.

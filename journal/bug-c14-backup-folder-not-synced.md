@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** A few syncs for each backup and each start of a node.
 
 **Test.** `a_backup_syncs_the_name_of_every_folder_that_it_makes` in tests/tests/cut_short.rs. The reproduction script exits with 1 on 3cbfda1, and with 0 now.
+
+**Attempts to break it.** Under strace, a backup went to a relative path through a symbolic link, with `..` and two new folders in it. The backup's folder and every real folder above it were synced.

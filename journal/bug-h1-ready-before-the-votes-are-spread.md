@@ -17,3 +17,5 @@ of the votes of three zones, its last voter says so too, `retire` goes on waitin
 
 **Attempts to break it.** The first of those tests failed for about one seed in three: all were ready with five voters. The first node to join held nothing yet, and still went by the layout of four members,
 in which no vote was due. The leader now tells a node that is due a vote to fetch the layout, at each review. The test then passed for the seeds 0 to 11.
+
+**Attempts to break it.** A zone was killed as soon as `cluster up` had returned, at four, five and seven nodes, and as soon as each of three retirements had. Every write and load went through.

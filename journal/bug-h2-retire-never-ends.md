@@ -14,3 +14,5 @@ A third zone that leaves keeps its vote until the others' retiring voters have h
 **Cost.** None.
 
 **Test.** replicas: `six_nodes_retire_down_to_one_zone_and_refuse_what_they_could_not_finish`. The reproduction script showed the bug before, and holds now. What is left is shown by `a_dead_voter_is_replaced_while_only_two_zones_vote`, which is expected to fail.
+
+**Attempts to break it.** Three nodes were retired down to one with `--fewer-zones`, and seven down to four under loads. Each command ended. A voter's retirement beside a zone that is down waits for that zone, and says that its vote cannot move yet.

@@ -14,3 +14,6 @@ the folder is, and it is still refused.
 
 **Tests.** node: `no_changed_bit_of_the_file_changes_what_is_read`, `a_note_outlasts_any_changed_bit_and_is_never_misread`; replicas: `a_node_starts_from_the_copy_of_a_damaged_identity_and_writes_both_again`.
 The simulation's corruption no longer spares `identity.json`. Two unit tests of the identity that expected a refusal now remove the copy first. The reproduction script showed the bug before, and holds now.
+
+**Attempts to break it.** The node started with the file emptied, cut short, overwritten with other bytes, and naming an older format. With the file deleted it refuses the folder and changes nothing, which is meant: the rest may be gone
+too. `hexad recover` on a damaged file still asks for `--roll-back`, and then keeps everything.

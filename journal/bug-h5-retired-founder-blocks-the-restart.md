@@ -11,3 +11,5 @@ Status: fixed
 **Cost.** None beyond B3's.
 
 **Test.** replicas: `a_cluster_that_has_left_its_first_zone_starts_with_or_without_the_retired_founder`. The reproduction script showed the bug before, and holds now.
+
+**Attempts to break it.** By reading only: a node that waits or is empty answers the question, so no two can wait for each other. The waits that were tried under [B3](bug-b3-old-disks-of-former-voters.md) ended once every node ran.

@@ -20,3 +20,6 @@ A recovered node's start waits up to 3 s for silent machines that were given up.
 `a_recovered_zone_that_has_taken_a_write_goes_on_and_the_old_nodes_name_what_it_lacks`. The reproduction script showed the bug before, and holds now.
 
 **A test that was changed.** The simulated operator, who keeps every recovery, now also does what the new error says: moves the old folders aside, and deletes `contested.json`. Its checks are the same.
+
+**Attempts to break it.** A zone was recovered while the other two were paused, so that the command found them silent. Once they had later writes and a load; once only a load, behind a cut, against `--single-copy`. Both times the recovered
+node stopped when they met, and the other two went on with everything.

@@ -35,3 +35,25 @@ Each was compared with 3cbfda1, by somebody who did not change it.
   still must not commit; the answer is `TooFewZones` in place of `Wait`.
 - replicas: `a_confined_client_cannot_spoil_the_dictionary`. **As strict.** Every bad list must still be refused. Each load is aborted
   after its assertion, and `Wait` has become `TooFewZones`.
+
+## Two zones, histories and recovery
+
+Each old test was read beside its replacement. Three had lost something, and have it back.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| b513654 | recover, membership, replicas' `recover_from`, `tests/machines.sh`, the checker's `recover-damaged` | As strict: only `--single-copy` is added. `an_old_copy_of_a_recovered_zone_…` keeps its four cases and has two more. |
+| 7ea6b75, 1a554c0, a884ec1 | | They change no existing test's demands. |
+| f854949 | replicas: `after_a_recovery_writes_are_in_two_zones_…` | Stricter. It has the same pace until the write, which must now be refused and leave nothing. Two zones must then recover a write, and not only have it in their logs. |
+| | log, `loads/tests.rs`: three tests; replicas, `confined.rs` | As strict. Every refusal is kept, and the two cases that demanded B7 are refusals now. |
+| | node: `a_drained_node_stays_until_the_only_replica_has_synced_what_it_had` | **Weaker, and made good.** It now hands the review the verdict that it used to test, and the new tests of that verdict had three zones. replicas: `the_only_replica_has_synced_what_a_retired_node_had_before_that_leaves` has one. |
+| | checker: `recover-lagging` | The cuts and timing are the same, and loads now run. Where zone B has missed a load it may refuse, and zone C must then keep every write. B must still do so whenever C was cut off. |
+| | simulation: `disaster.rs`, `releases`, the operator | Stricter: a further check at each recovery, fewer refusals excused, and loads beside the operator. |
+| 250f24e | simulation: `two_zones::check` | The check, which was new, was wrong. It excuses one zone at most, and only if the recovery names a file that the simulation has corrupted there. |
+| d9fc923 | replicas: `a_folder_from_when_the_cluster_had_shrunk_…` | As strict. It also demands the wait for node 4, and ends as before. |
+| | simulation: `faults.rs`, the operator; node: two tests of the identity | As strict or stricter. `identity.json` is no longer spared, and the old refusals are still demanded once the copy is gone. |
+| 58c2d23 | checker: `replace` | Stricter: six voters are demanded at `ready`, and not waited for. |
+| fe20a60 | replicas: `a_recovered_zone_that_has_taken_no_write_…` | Old nodes that are starting now stop by design. But it had also stopped demanding that the recovered node refuses to start beside two that serve. **That is restored.** |
+| 63e507f | log: `a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them` | Stricter in comparing the segments, and in a case with a trimmed log. But the first case had got that one's small segments too. **Its settings are restored.** |
+| 6a2633d | load_operation: `a_compressed_download_keeps_its_charset_…` | As strict. The responses have a `Content-Length`, and the demands are the same. The refusal of one without it has a test of its own. |
+| | server: `what_is_read_soon_after_a_pause_…` | As strict: the same notes and answers, through the changed calls. |

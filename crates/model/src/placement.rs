@@ -235,13 +235,15 @@ pub struct Layout {
     pub access: Option<Arc<AccessPolicy>>,
 }
 
-/// The nodes that have ever left a role. They may be gone for good, so no start of the cluster waits for them.
+/// The nodes that have left a role. They may be gone for good, so no start of the cluster waits for them.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departures {
     /// Those that were retired. A cluster's file may still list them.
     pub members: BTreeSet<NodeId>,
-    /// Those that lost their vote.
+    /// Those that lost their vote, and have not begun to serve a replica since.
     pub voters: BTreeSet<NodeId>,
+    /// Those that lost their last replica.
+    pub holders: BTreeSet<NodeId>,
 }
 
 impl Layout {
@@ -262,14 +264,19 @@ impl Layout {
     /// For each zone that votes, the member that is next in line for a vote there, if it has one.
     ///
     /// A member that has long been dead has lost its replicas or its vote, so it is passed over, like one that is being
-    /// retired.
+    /// retired. One that has never had either comes last, since nothing shows that it is alive.
     pub fn heirs(&self) -> Vec<NodeId> {
-        let placement = &self.placement;
-        let mut fit: BTreeSet<NodeId> = placement.shards.iter().flat_map(Shard::serving).collect();
-        fit.retain(|node| !placement.draining.contains(node) && !self.departures.voters.contains(node));
+        let Self { placement, departures, .. } = self;
+        let serving: BTreeSet<NodeId> = placement.shards.iter().flat_map(Shard::serving).collect();
+        let mut candidates = Vec::from_iter(placement.members.iter().filter(|it| {
+            !it.voter
+                && !placement.draining.contains(&it.id)
+                && !departures.voters.contains(&it.id)
+                && (serving.contains(&it.id) || !departures.holders.contains(&it.id))
+        }));
+        candidates.sort_by_key(|it| !serving.contains(&it.id));
         let mut zones: BTreeSet<&str> = placement.voters().map(|voter| voter.zone.as_str()).collect();
-        let candidates = placement.members.iter().filter(|it| !it.voter && fit.contains(&it.id));
-        candidates.filter(|it| zones.remove(it.zone.as_str())).map(|it| it.id).collect()
+        candidates.iter().filter(|it| zones.remove(it.zone.as_str())).map(|it| it.id).collect()
     }
 
     /// A split assumes that entries stay where they are, which they do not while a hub spreads or a load is open.

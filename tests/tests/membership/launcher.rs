@@ -62,6 +62,21 @@ fn retiring_several_nodes_changes_nothing_unless_all_may_go() {
 }
 
 #[test]
+fn retiring_a_node_of_a_copy_that_has_the_same_addresses_leaves_the_original_alone() {
+    let cluster = Cluster::start(3);
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["cluster.toml", "node-1/identity.json", "node-2/identity.json", "node-3/identity.json"] {
+        let path = copy.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::copy(cluster.dir().join(name), path).unwrap();
+    }
+    let retire = ["cluster", "retire", "--dir", copy.path().to_str().unwrap(), "3", "--fewer-zones"];
+    assert!(said(cluster.hexad(&retire)).unwrap_err().contains("may be a copy"));
+    let overview = cluster.request(1, "GET", "/admin/cluster").send().ok().json();
+    assert_eq!(overview["nodes"][2]["retiring"], false);
+}
+
+#[test]
 fn a_cluster_of_one_grows_into_more_zones_and_shrinks_only_when_told_to() {
     let cluster = Cluster::builder().nodes(1).set("review_interval", "200ms").start();
     cluster.update(1, INSERT).ok();

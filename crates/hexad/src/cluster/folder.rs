@@ -156,6 +156,11 @@ impl Folder {
         PidFile::new(self.pid_path(id)).is_locked()
     }
 
+    /// Whether the node has data here that no process is using, however it may have been started.
+    pub fn has_idle_data(&self, id: NodeId) -> bool {
+        self.has_data(id) && !self.is_running(id) && Disk::exclusive(self.data_dir(id)).is_ok()
+    }
+
     /// The node's process, if it runs where we can signal it. Without one it may still [run](Self::is_running).
     pub fn pid(&self, id: NodeId) -> Option<Pid> {
         PidFile::new(self.pid_path(id)).pid()

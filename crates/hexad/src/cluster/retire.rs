@@ -39,8 +39,12 @@ pub async fn run(args: Args) -> Result<()> {
         || entries.iter().map(|entry| &entry.member).filter(|member| !args.nodes.contains(&member.id));
     let answers = Prober::new(&config)?.ask(staying()).await;
     let is_member = |answer: &Option<Readiness>| answer.as_ref().is_some_and(|it| it.epoch.is_some());
-    let (member, _) =
-        staying().zip(answers).find(|(_, answer)| is_member(answer)).context("no other node answers")?;
+    let mut answering = staying().zip(answers).filter(|(_, answer)| is_member(answer)).peekable();
+    answering.peek().context("no other node answers")?;
+    // A copy of a cluster's folder has the original's addresses, until its file is changed.
+    let (member, _) = answering.find(|(member, _)| !folder.has_idle_data(member.id)).context(
+        "the nodes that answer at this cluster's addresses do not run on its folders, so it may be a copy of theirs",
+    )?;
     let endpoint =
         Endpoint { endpoint: member.http.clone(), token: args.token.clone(), ca: config.authority() };
 

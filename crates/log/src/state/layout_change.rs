@@ -92,6 +92,11 @@ impl LayoutChange {
         self.departures.members.extend(&change.departed);
         let keeps_vote = |node: &NodeId| new.member(*node).is_some_and(|member| member.voter);
         self.departures.voters.extend(old.voters().map(|voter| voter.id).filter(|node| !keeps_vote(node)));
+        let [before, after] =
+            [old, new].map(|it| BTreeSet::from_iter(it.shards().iter().flat_map(Shard::serving)));
+        self.departures.holders.extend(before.difference(&after));
+        // A member that begins to serve again is evidently alive, and may get its vote back.
+        self.departures.voters.retain(|node| before.contains(node) || !after.contains(node));
         let awaits_second_zone = self.awaits_second_zone && new.is_one_zone();
         Self { placement: Some(change), awaits_second_zone, ..self }
     }

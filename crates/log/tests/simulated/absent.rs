@@ -219,8 +219,10 @@ fn voters_wait_for_the_one_whose_commits_they_would_go_on_without() {
 fn a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them() {
     for is_trimmed in [false, true] {
         sim::run(1, async |world| {
-            let config =
-                LogConfig { segment_bytes: 4 << 10, retained_bytes: 0, ..LogConfig::new(placement(6, 6)) };
+            let mut config = LogConfig::new(placement(6, 6));
+            if is_trimmed {
+                (config.segment_bytes, config.retained_bytes) = (4 << 10, 0);
+            }
             let mut cluster = Cluster::start_with(world, config, 128 << 20).await;
             let images = write_on_four_and_cut_power(&cluster).await;
             let newer = cluster.world.disk(0).image();

@@ -63,20 +63,55 @@ fn old_disks_of_the_founders_wait_for_the_machines_that_joined_since() {
 
 #[test]
 fn old_disks_of_former_voters_wait_for_the_members_that_their_votes_went_to() {
+    // With one shard, those members hold nothing when the disks are copied.
+    for shards in [None, Some(1)] {
+        for_each_seed(async |world| {
+            let config = TestConfig { shards, ..TestConfig::with_three_voters(6) };
+            let cluster = TestCluster::start_with(world, config).await;
+            write(&cluster, 1, "early").await.unwrap();
+            let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
+            retire(&cluster, &[1, 2, 3]).await;
+            write(&cluster, 4, "late").await.unwrap();
+            (1..=6).for_each(|id| world.crash(id));
+            images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
+
+            launch(&cluster, 1..=3).await;
+            assert_nothing_is_served(&cluster).await;
+            let refusal = cluster.node(1).log().read_commit().await.unwrap_err().to_string();
+            assert!(refusal.contains("waits for node 4"), "{refusal}");
+            launch(&cluster, 4..=6).await;
+            assert_all_have(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
+fn old_disks_wait_for_former_voters_that_have_come_back() {
     for_each_seed(async |world| {
-        let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+        let mut config = TestConfig::with_three_voters(6);
+        config.settings.dead_after = Duration::from_secs(10);
+        let cluster = TestCluster::start_with(world, config).await;
         write(&cluster, 1, "early").await.unwrap();
-        let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
-        retire(&cluster, &[1, 2, 3]).await;
-        write(&cluster, 4, "late").await.unwrap();
+        for id in 1..=3 {
+            let serves =
+                || cluster.layout().placement.shards().iter().any(|it| it.serving().any(|it| it == id));
+            let votes = || cluster.layout().placement.voters().any(|it| it.id == id);
+            world.kill(id);
+            cluster.wait_until("it is replaced", || !serves() && !votes()).await;
+            cluster.restart(id).await.unwrap();
+            cluster.wait_until("it serves again", serves).await;
+            cluster.wait_ready().await;
+        }
+        sleep(LONG).await;
+        let images = [4, 5, 6].map(|id| (id, world.disk(id).image()));
+        retire(&cluster, &[4, 5, 6]).await;
+        write(&cluster, 1, "late").await.unwrap();
         (1..=6).for_each(|id| world.crash(id));
         images.iter().for_each(|(id, image)| world.disk(*id).restore(image));
 
-        launch(&cluster, 1..=3).await;
-        assert_nothing_is_served(&cluster).await;
-        let refusal = cluster.node(1).log().read_commit().await.unwrap_err().to_string();
-        assert!(refusal.contains("waits for node 4"), "{refusal}");
         launch(&cluster, 4..=6).await;
+        assert_nothing_is_served(&cluster).await;
+        launch(&cluster, 1..=3).await;
         assert_all_have(&cluster, 2).await;
     });
 }
@@ -122,7 +157,9 @@ fn a_recovered_zone_that_has_taken_no_write_gives_way_to_later_ones_and_can_be_u
             stopped.iter().for_each(|&id| world.crash(id));
             world.heal();
             for &id in stopped.iter().rev() {
-                let _ = cluster.launch(id).await;
+                let is_refused = cluster.launch(id).await.is_err();
+                // Old nodes that are starting may stop before the recovered one has met them.
+                assert!(stopped.contains(&2) || is_refused, "it would answer without the later write");
             }
             sleep(LONG).await;
             assert!(!world.is_running(1));

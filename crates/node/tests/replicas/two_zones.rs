@@ -272,6 +272,22 @@ fn a_retired_nodes_folder_can_be_deleted_as_soon_as_it_has_left() {
     });
 }
 
+/// The successor would flush only after an hour, and the retired node's log goes with its folder.
+#[test]
+fn the_only_replica_has_synced_what_a_retired_node_had_before_that_leaves() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { zones: 1, shards: Some(2), ..forgetful(TestConfig::new(2)) };
+        config.settings.flush_interval = Duration::from_secs(3600);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 0..10).await;
+        retire(&cluster, 1).await;
+        cluster.wait_until("it has left", || cluster.layout().placement.member(1).is_none()).await;
+        world.crash(1);
+        world.crash(2);
+        assert_eq!(start_and_read(&cluster, &[2]).await, written(0..10));
+    });
+}
+
 /// Node 2's log is all that leads from node 5's store to the latest writes. Its heir, node 8, gets a shorter one.
 #[test]
 fn a_retiring_voter_stays_and_keeps_its_log_while_a_neighbour_lags() {
