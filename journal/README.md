@@ -54,3 +54,131 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Conformance](conformance.md), and [what reading the engine found](reading-the-engine.md)
 - [Other people's queries](unseen-queries.md), and [tuning the peers](tuning-the-peers.md)
 - The benchmark's [graph](benchmark-graph.md) and [oracle](benchmark-oracle.md), and [a mix of queries that nobody has tuned for](varied-mix.md)
+
+## Bugs
+
+The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](replaced-tests.md) says which tests had to change, and [docs/benchmarks.md](../docs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
+
+**Tried, and still open in part**
+- [A9: logs that were damaged in different places stopped the cluster](bug-a9-logs-damaged-in-different-places.md)
+- [B3: old disks of the former voters went on as a cluster of their own](bug-b3-old-disks-of-former-voters.md)
+- [H2: `hexad cluster retire` accepted an order that it could never finish](bug-h2-retire-never-ends.md)
+- [J5: faults that were steered around known bugs](bug-j5-tests-that-looked-away.md)
+- [J6: checks that nobody ran](bug-j6-checks-that-nobody-runs.md)
+- [L4: Connections are outside the budget, and take a node of 128 MiB to 199 MiB](bug-l4-connections-outside-the-budget.md)
+
+**Not reached**
+- [I1: on busy cores, a fault stops reads for more than 2 s](bug-i1-fault-on-busy-cores.md)
+- [I2: an export on busy cores can run out of time](bug-i2-export-on-busy-cores.md)
+- [I4: overload is reported as an unreachable shard](bug-i4-overload-as-outage.md)
+- [L1: a refused write can appear after a recovery](bug-l1-refused-write-returns.md)
+
+**Fixed**
+- [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bug-a1-voters-lower-their-floor.md)
+- [A2: Six voters start without the one that holds the last copy of a write](bug-a2-start-without-the-last-copy.md)
+- [A3: A `hexad cluster resume` that is cut short loses a shard for good](bug-a3-interrupted-resume.md)
+- [A4: After a repeated `hexad cluster resume`, a node refuses to start, taking two resumptions for rivals](bug-a4-false-rival.md)
+- [A5: Each half of a partitioned cluster can be resumed, and both acknowledge writes](bug-a5-both-halves-resumed.md)
+- [A6: Each half of the voters can go on with empty stand-ins for the other half](bug-a6-both-halves-use-stand-ins.md)
+- [A7: Three voters that have been replaced serve again, once one more voter restarts beside them](bug-a7-replaced-half-serves-again.md)
+- [A8: A voter that returns with the only copy of a write deletes it, if the log has been trimmed meanwhile](bug-a8-returning-voter-deletes-its-log.md)
+- [A10: the last acknowledged write vanished without an error if it was damaged after a power cut](bug-a10-last-entry-after-a-power-cut.md)
+- [A11: The half that a `hexad cluster resume` left behind gets a majority from one zone's old disks](bug-a11-forgotten-resumption.md)
+- [B1: a copy of a cluster took over the original's nodes, and wrote into its data](bug-b1-copy-joins-the-original.md)
+- [B2: an old disk of a recovered zone acknowledged writes that were then lost](bug-b2-old-disk-of-a-recovered-node.md)
+- [B4: A folder from another history is accepted, so that nodes disagree or one history destroys the other](bug-b4-two-histories-mix.md)
+- [B5: a zone that missed a bulk load counted as one of the two zones of later writes](bug-b5-zone-that-missed-a-load.md)
+- [B6: a zone that was still copying counted as one of the two zones of a write](bug-b6-zone-that-is-still-copying.md)
+- [B7: a bulk load exited with 0 while most of its files were in one zone](bug-b7-load-acknowledged-in-one-zone.md)
+- [B8: `hexad cluster retire` said that a folder could be deleted before its successor had synced the data](bug-b8-retire-ends-before-synced.md)
+- [B9: one damaged ordering of six made `hexad recover` give up the whole shard](bug-b9-one-damaged-ordering.md)
+- [B10: a shard whose replicas were each damaged in a different file stayed out of service](bug-b10-damaged-on-every-replica.md)
+- [B11: undoing a recovery as the manual said left the other nodes stopped](bug-b11-undoing-a-recovery.md)
+- [B12: a recovered zone acknowledged writes that were in one zone only](bug-b12-recovered-zone-acknowledges-alone.md)
+- [C1: with a union default graph, an update acted on other triples than a query finds](bug-c1-union-default-graph.md)
+- [C2: a failed producer emptied a graph](bug-c2-empty-replacement.md)
+- [C3: Ctrl-C on a pipeline could commit the part that was read](bug-c3-interrupted-pipeline.md)
+- [C4: `LOAD` committed a response that was cut off](bug-c4-cut-off-load.md)
+- [C5: a killed dump loaded as if it were whole](bug-c5-killed-dump.md)
+- [C6: `SERVICE SILENT` mixed the rows of requests that worked with those of requests that failed](bug-c6-service-silent.md)
+- [C7: the `VALUES` that were sent to a `SERVICE` changed what real endpoints answer](bug-c7-service-values.md)
+- [C8: a request that waited in a paused node outlived its key](bug-c8-paused-node-outlives-the-key.md)
+- [C9: a jump of the leader's clock made a repeated update apply twice](bug-c9-clock-jump-forgets-keys.md)
+- [C10: a proxy's 503 was reported as "nothing changed"](bug-c10-proxy-refusal.md)
+- [C11: a `PUT` that was sent again with its key was told that it had failed](bug-c11-resent-put.md)
+- [C12: an update was refused because of a state that never existed](bug-c12-refused-for-a-state-that-never-was.md)
+- [C13: a backup of acknowledged writes cannot be restored](bug-c13-backup-of-long-terms.md)
+- [C14: a backup reported success before its folder was durable](bug-c14-backup-folder-not-synced.md)
+- [C15: a node deleted other people's files in its folder](bug-c15-other-peoples-files.md)
+- [D1: JSON-LD in which a type has its own context was stored with missing or wrong triples](bug-d1-json-ld-subset.md)
+- [D2: JSON-LD lists lost members, or were made up](bug-d2-json-ld-lists.md)
+- [D3: JSON-LD maps lost their contexts, and a value with an unmapped key became a blank node](bug-d3-json-ld-maps-and-values.md)
+- [D4: `--lenient` made up triples from damaged Turtle and TriG](bug-d4-lenient-turtle.md)
+- [D5: `--lenient` dropped valid JSON-LD triples without naming them](bug-d5-lenient-json-ld.md)
+- [D6: `--replace` with a failed download removed a graph's triples and exited with 0](bug-d6-failed-download.md)
+- [D7: A file that shrank or was rewritten during a load was committed in part](bug-d7-file-that-changes.md)
+- [D8: One JSON-LD document killed a node](bug-d8-json-ld-crash.md)
+- [D9: A small JSON-LD document took a node far over its memory budget](bug-d9-json-ld-memory.md)
+- [D10: A bzip2 body kept a node working long after its timeout](bug-d10-empty-streams.md)
+- [D11: A slow server of JSON-LD contexts stopped a node's other work](bug-d11-slow-context-server.md)
+- [D12: Later frames of compressed files took `hexad load` over its `--memory`](bug-d12-later-frames.md)
+- [E1: A dictionary that repeats one term stops a shard from merging and splitting, and then blocks every load](bug-e1-repeated-term-wedges-a-shard.md)
+- [E2: A confined load can give a term a second id, and queries then treat it as two terms](bug-e2-second-id-for-a-term.md)
+- [E3: One write token can hold every load slot, which stops backups and takes four times the voters' memory](bug-e3-one-token-holds-every-load.md)
+- [E4: Uploads that stall hold a node's memory for ever, and everybody else gets a 429](bug-e4-stalled-uploads.md)
+- [E5: A confined load can make the six orderings disagree, so an answer depends on the plan](bug-e5-orderings-disagree.md)
+- [E6: `hexad cluster up` reports success when it is given a token for a running cluster, and tokens stay off](bug-e6-tokens-stay-off.md)
+- [E7: One node that is started without the tokens setting opens the whole cluster to anybody](bug-e7-node-without-tokens.md)
+- [E8: `hexad cluster down` can signal an unrelated process](bug-e8-down-signals-a-stranger.md)
+- [E9: A prompt client loses its connection in place of the ones that are stalling](bug-e9-prompt-client-closed.md)
+- [E10: Making certificates for a machine named `ca` destroys the authority](bug-e10-machine-named-ca.md)
+- [E11: The workbench puts data from the store into the page as HTML](bug-e11-workbench-html.md)
+- [E12: A look-up of a repeated term takes memory without limit](bug-e12-repeated-term-blows-up-look-ups.md)
+- [F1: one query within every limit overflows the stack](bug-f1-deep-query.md)
+- [F2: one update with many DROPs stops the commit log for good](bug-f2-many-drops-stop-the-log.md)
+- [F3: repeated DROPs fill a node's memory](bug-f3-repeated-drops.md)
+- [F4: answers are escaped outside the memory accounting](bug-f4-escaped-answers.md)
+- [F5: using-graph-uri is copied into every operation](bug-f5-using-graph-uri.md)
+- [F6: explain=analyze keeps a record of every stage](bug-f6-explain-analyze.md)
+- [F7: rows that a stage shares are not freed until the query ends](bug-f7-stage-leak.md)
+- [F8: the list of FROM graphs is copied for each triple pattern](bug-f8-from-copies.md)
+- [F9: threads' stacks are not in the budget](bug-f9-threads-and-stacks.md)
+- [F10: a large node commits writes that the small ones cannot hold](bug-f10-mixed-budgets.md)
+- [F11: a valid query with wide rows gets a 500 on large nodes](bug-f11-wide-rows.md)
+- [F12: ORDER BY on long keys fails on large nodes](bug-f12-long-sort-keys.md)
+- [G1: One stalled disk makes the queries and updates of its whole zone time out](bug-g1-stalled-disk-stops-its-zone.md)
+- [G2: A request to a node whose disk has stalled outlives its `timeout=`](bug-g2-request-outlives-its-timeout.md)
+- [G3: One stalled disk keeps a hub spreading for ever](bug-g3-stalled-disk-and-a-hub.md)
+- [G4: with a slow name server, no peer could be dialled](bug-g4-slow-name-server.md)
+- [G5: a silent name server made a healthy cluster fail every request](bug-g5-silent-name-server.md)
+- [G6: One failing disk keeps a split from ever ending](bug-g6-failing-disk-blocks-a-split.md)
+- [G7: A node whose disk fails every write keeps its replicas and its vote for ever](bug-g7-failing-disk-is-never-repaired.md)
+- [G8: A dump whose reader pauses holds up a split, and so every bulk load](bug-g8-slow-dump-and-a-split.md)
+- [G9: A load that commits as disks fill up stops all reads of the shard](bug-g9-load-commits-on-full-disks.md)
+- [G10: a read of the log that raced a truncation was taken for damage](bug-g10-read-races-a-truncation.md)
+- [G11: A leader whose disk has stalled keeps the lead if the other disks are ever slow](bug-g11-stalled-leader-keeps-the-lead.md)
+- [H1: every node said `ready` while one zone held half of the votes](bug-h1-ready-before-the-votes-are-spread.md)
+- [H3: the balancer could list one node twice among a shard's replicas](bug-h3-node-listed-twice.md)
+- [H4: one changed bit in `identity.json` kept a node from starting](bug-h4-damaged-identity.md)
+- [H5: a cluster that had left its first zone could wait for itself after a restart](bug-h5-retired-founder-blocks-the-restart.md)
+- [H6: A launcher that is interrupted leaves a node that `up` waits on for ever, and `down` does not stop](bug-h6-interrupted-launcher.md)
+- [H7: commands waited for ever on a frozen node](bug-h7-frozen-endpoint.md)
+- [H8: a `LOAD` that was reading its document was not listed, and could not be cancelled](bug-h8-running-load-is-not-listed.md)
+- [H9: On six nodes, losing all replicas of one shard stops the other shard too](bug-h9-a-shard-takes-the-log-with-it.md)
+- [H10: a newcomer without room had every shard split again and again](bug-h10-newcomer-without-room.md)
+- [I3: writers got a 429 for having waited for a core](bug-i3-writers-refused.md)
+- [I5: On saturated cores, a reply can come more than a second after its `timeout=`](bug-i5-late-reply-on-saturated-cores.md)
+- [J1: the workbench test failed now and then](bug-j1-workbench-test.md)
+- [J2: `hostile_clients` fails now and then, because of a real bug](bug-j2-hostile-clients-flaky.md)
+- [J3: the tests failed with 1,024 open files, or without `kill`](bug-j3-open-files.md)
+- [J4: simulation seeds that failed](bug-j4-simulation-seeds.md)
+- [K1: a late request of a failed backup destroyed the next one](bug-k1-late-upload.md)
+- [K2: a dump of long literals takes a node beyond its budget](bug-k2-dump-of-long-terms.md)
+- [K3: `hexad load` took a backup's parts for separate documents](bug-k3-load-of-a-backup.md)
+- [K4: a restore committed on top of later writes](bug-k4-restore-beside-a-writer.md)
+- [K5: a dump whose reader died exited with 0](bug-k5-reader-dies.md)
+- [K6: Many small loads at once use up a node's open files](bug-k6-small-loads-use-up-open-files.md)
+- [L2: replicas that came back from before a split stayed out of service](bug-l2-replicas-from-before-a-split.md)
+- [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
+- [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
+- [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)

@@ -57,3 +57,8 @@ Each old test was read beside its replacement. Three had lost something, and hav
 | 63e507f | log: `a_voter_whose_commits_the_others_went_on_without_stops_and_keeps_them` | Stricter in comparing the segments, and in a case with a trimmed log. But the first case had got that one's small segments too. **Its settings are restored.** |
 | 6a2633d | load_operation: `a_compressed_download_keeps_its_charset_…` | As strict. The responses have a `Content-Length`, and the demands are the same. The refusal of one without it has a test of its own. |
 | | server: `what_is_read_soon_after_a_pause_…` | As strict: the same notes and answers, through the changed calls. |
+
+## The checker's forged identities (a1f5acc)
+
+`foreign`, `stranger` and `namesake` edit a folder's `identity.json`. A node now repairs such an edit from `identity.copy` (H4), so they remove the copy too. They demand what they did before: the node stops, and
+changes nothing. As strict, by reading.

@@ -119,6 +119,8 @@ for bug in "${bugs[@]}"; do
         cmp -s "$file" "$copy/$file" || cp --parents -t "$copy" "$file"
     done
     cd "$copy"
+    # A module that has moved would otherwise be found twice.
+    find crates tests -name '*.rs' | while IFS= read -r file; do [[ -e $root/$file ]] || rm "$file"; done
     "$bug"
     if $only_patterns; then
         echo "$bug: can be planted"

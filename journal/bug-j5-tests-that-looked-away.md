@@ -1,0 +1,16 @@
+# J5: faults that were steered around known bugs
+
+Status: tried
+
+Several tests had been loosened so that they passed beside a bug. Each was restored with that bug's fix, at no cost to the product. [replaced-tests.md](replaced-tests.md) has the independent verdicts.
+
+| what looked away | now |
+| --- | --- |
+| `recover-lagging` stopped all loads | The loads run (B5). |
+| `replace` waited for six votes | It waits for `ready`, and then demands six votes (H1). |
+| promise 4 had no test at the default settings | It has one (H9). |
+| the simulated operator excused any refused recovery, and ran no loads | It runs loads, and excuses a refusal only from a new or a retiring zone (B5, B6). |
+| the simulation never damaged `identity.json` | It does (H4). |
+| a crowd in `hostile_clients` was halved | It is eight again (J2). |
+
+**What is left.** The simulation still never retires down to fewer zones, though a scripted test does (H2). 7ab7cc2, which lets a recovery use a removed node's replicas, still has no test.
