@@ -40,3 +40,5 @@ recover: `logs_that_are_damaged_in_different_places_are_joined_unless_the_recove
 - the recovery is made from reports of several machines, or no one log has every entry that the stores lack.
 
 The cluster and the command say so in each case, and no file is deleted.
+
+What is left is shown by tests/known_bugs/A9-lost-entry-changed-the-layout.py, which is expected to fail.

@@ -32,3 +32,5 @@ images answered from old data and acknowledged writes. Members that held no repl
 **What is left.** A member that lost its vote or its last replica, and has not begun to serve one since, is taken for dead although it may run and be given a vote. If all members without a vote are such, images of the voters wait for
 nobody, and serve their old data until they meet the others. The leader would have to record in the layout that such a member answers it again. Nor is a member of a zone without a vote an heir: waiting for one
 kept a copy of a cluster from starting without that zone.
+
+What is left is shown by tests/known_bugs/B3-votes-return-to-idle-former-voters.py, which is expected to fail.

@@ -6,4 +6,4 @@ Status: tried
 
 **Fix.** The patterns are mended, and CI runs `plant-bugs.sh --patterns`, which fails if one stops matching. That takes seconds. `no_attempt_check` was planted again, and 15 of 200 seeds caught it.
 
-**What is left.** The other ten were only matched, and not built and run. CI does not run the old seeds, which would take it over 40 minutes; docs/promise-list.md has their latest verdicts.
+**What is left.** The other ten were only matched, and not built and run. Of the old seeds, CI runs only 5008, since the others would take it over 40 minutes; docs/promise-list.md has their latest verdicts.

@@ -19,3 +19,5 @@ pause, which took it to 107 MiB. Then 600 clients stalled in their heads, and 1,
 `many_connections_take_their_memory_out_of_the_pools`), which gives a node with hundreds of peers a smaller cache and earlier
 429s. **It is not enough:** a development build still took 137 MiB. Each of the largest commits overdraws the memory for memtables
 by 12 MiB for each shard, and what no pool gets cannot cover that as well as all connections.
+
+What is left is shown by tests/known_bugs/L4-every-limit-at-once.py, which is expected to fail.
