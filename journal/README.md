@@ -182,3 +182,4 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
 - [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)
+- [Threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)

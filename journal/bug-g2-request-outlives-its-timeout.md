@@ -5,10 +5,10 @@ Status: fixed
 A call to the node's own replica blocked inside the future that also held the deadline. Once a few had, no thread was left for sockets, and `/ready` never looked at the disk.
 
 The work of every query and write now runs in a task of its own, and the deadline and the reply stay outside it. Any disk call that is made on an ordinary or a control thread
-first hands that thread's other tasks to another thread, unless it is a read that the page cache can answer. That covers every caller, and not a list of them. The scheduler bounds
+first sees to it that another thread serves that thread's other tasks ([how](bug-threads-for-disk-calls.md)), unless it is a read that the page cache can answer. That covers every caller, and not a list of them. The scheduler bounds
 how many queries can block, and look-ups of terms go to the bounded pool of blocking threads once the disk has stalled. `/ready` says 503 while the disk is sick, and neither it nor `/metrics` calls the disk.
 
-A write to a spill file now costs a change of thread. The free space in a node's status is up to a second old. A request that has itself blocked on its entry node's disk is not hedged, and gets a 504.
+A write to a spill file now costs the waking of a thread. The free space in a node's status is up to a second old. A request that has itself blocked on its entry node's disk is not hedged, and gets a 504.
 
 Tests: repair: `a_request_that_waits_for_the_disk_ends_at_its_timeout`. The script exited with 1 before, and with 0 after.
 

@@ -154,8 +154,7 @@ impl Tasks {
                 let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
                 let work = move || {
                     let _permit = permit;
-                    threads::begin_blocking_work();
-                    stack::release_after(work)
+                    threads::run_blocking_work(|| stack::release_after(work))
                 };
                 let thread = match &self.0.threads {
                     Some(threads) if urgency == Urgency::Background => {

@@ -3,13 +3,14 @@
 //! The kernel shares the cores evenly among the threads of all processes, and knows nothing of what they do. So
 //! work that must never wait, and work that should always give way, each need threads of their own.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::future::poll_fn;
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use crate::stack;
@@ -23,9 +24,9 @@ const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 const CORES_PER_CONTROL_THREAD: usize = 4;
 
 thread_local! {
-    /// Whether this is an ordinary thread or a control thread.
-    static SERVES_SOCKETS: Cell<bool> = const { Cell::new(false) };
-    /// How often the task that is being polled has called [`without_stalling_sockets`]. `None` during blocking work.
+    /// On an ordinary or a control thread, a permit for each thread of its pool that may block. That is all but one.
+    static SPARE_THREADS: OnceCell<Arc<Semaphore>> = const { OnceCell::new() };
+    /// How often the task that is being polled has called [`hand_tasks_over`]. `None` during blocking work.
     static BLOCKING_CALLS: Cell<Option<u32>> = const { Cell::new(Some(0)) };
 }
 
@@ -48,22 +49,47 @@ pub enum ThreadPool {
 /// With `gives_way` they have a lower priority than the control threads.
 pub fn ordinary_threads(cores: usize, gives_way: bool) -> io::Result<Runtime> {
     let niceness = own_niceness() + if gives_way { NICENESS } else { 0 };
+    socket_threads("hexad", cores + 1, move || begin_thread(niceness))
+}
+
+/// A pool that has sockets and timers. Each of its threads first calls `begin`.
+fn socket_threads(
+    name: &str,
+    threads: usize,
+    begin: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Runtime> {
+    let spare = Arc::new(Semaphore::new(threads - 1));
     let begin = move || {
-        begin_thread(niceness);
-        SERVES_SOCKETS.set(true);
+        begin();
+        SPARE_THREADS.with(|cell| _ = cell.set(spare.clone()));
     };
-    builder("hexad", cores + 1).on_thread_start(begin).enable_all().build()
+    builder(name, threads).on_thread_start(begin).enable_all().build()
 }
 
 pub(crate) fn serves_sockets() -> bool {
-    SERVES_SOCKETS.get()
+    SPARE_THREADS.with(|spare| spare.get().is_some()) && BLOCKING_CALLS.get().is_some()
 }
 
-/// Runs `call`, which may block for any time. If sockets and timers depend on this thread, another takes them over.
+/// Runs `call`, which may block for any time, while the sockets and timers of this thread's pool go on.
+///
+/// Each further thread has a stack and an allocator's cache, so one is asked for only if the pool has none to spare.
 pub(crate) fn without_stalling_sockets<T>(call: impl FnOnce() -> T) -> T {
     if !serves_sockets() {
         return call();
     }
+    let Some(_spare) = SPARE_THREADS.with(|spare| spare.get()?.clone().try_acquire_owned().ok()) else {
+        return hand_tasks_over(call);
+    };
+    // Tokio keeps a thread's latest task from the other threads, and lets them sleep with nobody watching the sockets.
+    // The first empty task takes that task's place. The second pushes the first out, which wakes another thread.
+    for _ in 0..2 {
+        Handle::current().spawn(async {});
+    }
+    call()
+}
+
+/// Runs `call` while a further thread takes this one's place in its pool.
+pub(crate) fn hand_tasks_over<T>(call: impl FnOnce() -> T) -> T {
     BLOCKING_CALLS.set(BLOCKING_CALLS.get().map(|calls| calls.wrapping_add(1)));
     tokio::task::block_in_place(|| {
         let output = call();
@@ -89,9 +115,12 @@ pub(crate) fn begin_poll() {
     BLOCKING_CALLS.set(Some(0));
 }
 
-/// To be called before work that has a blocking thread to itself, on which no socket depends.
-pub(crate) fn begin_blocking_work() {
+/// Runs `work` that has a blocking thread to itself, on which no socket depends. Later the thread may serve some.
+pub(crate) fn run_blocking_work<T>(work: impl FnOnce() -> T) -> T {
     BLOCKING_CALLS.set(None);
+    let output = work();
+    begin_poll();
+    output
 }
 
 fn own_niceness() -> i32 {
@@ -133,10 +162,7 @@ impl Threads {
     pub fn start() -> io::Result<Self> {
         let ordinary = Handle::current();
         let control_threads = cores(&ordinary).div_ceil(CORES_PER_CONTROL_THREAD);
-        let control = builder("hexad-control", control_threads)
-            .on_thread_start(|| SERVES_SOCKETS.set(true))
-            .enable_all()
-            .build()?;
+        let control = socket_threads("hexad-control", control_threads, || ())?;
         Ok(Self {
             ordinary,
             control: Some(control),
@@ -230,13 +256,45 @@ mod tests {
         static STARTED: AtomicUsize = AtomicUsize::new(0);
         let begin = || {
             STARTED.fetch_add(1, SeqCst);
-            SERVES_SOCKETS.set(true);
             std::thread::sleep(Duration::from_millis(50));
         };
-        builder("hexad", 1).on_thread_start(begin).build().unwrap().block_on(async {
+        socket_threads("hexad", 1, begin).unwrap().block_on(async {
             let calls = async { (0..400).for_each(|_| without_stalling_sockets(|| ())) };
             Tasks::new().spawn(calls).await;
         });
         assert!(STARTED.load(SeqCst) < 40, "{STARTED:?} threads");
+    }
+
+    #[test]
+    fn calls_to_the_disk_start_no_thread_while_the_pool_has_one_to_spare() {
+        static STARTED: AtomicUsize = AtomicUsize::new(0);
+        socket_threads("hexad", 2, || _ = STARTED.fetch_add(1, SeqCst)).unwrap().block_on(async {
+            for _ in 0..20 {
+                Tasks::new().spawn(async { without_stalling_sockets(|| ()) }).await;
+            }
+        });
+        assert!(STARTED.load(SeqCst) <= 2, "{STARTED:?} threads");
+    }
+
+    /// Each call blocks until a task that was started just before it has seen a timer fire.
+    #[test]
+    fn blocked_calls_hold_up_no_task_and_no_timer() {
+        ordinary_threads(2, false).unwrap().block_on(async {
+            for calls in [1, 1, 1, 2, 3, 8] {
+                let call = async || {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                    let (fired, has_fired) = std::sync::mpsc::channel();
+                    Handle::current().spawn(async move {
+                        tokio::time::sleep(Duration::from_millis(5)).await;
+                        fired.send(())
+                    });
+                    without_stalling_sockets(|| has_fired.recv_timeout(Duration::from_secs(60)))
+                };
+                let tasks = Tasks::new();
+                for call in (0..calls).map(|_| tasks.spawn(call())).collect::<Vec<_>>() {
+                    assert_eq!(call.await, Ok(()));
+                }
+            }
+        });
     }
 }

@@ -1,0 +1,23 @@
+# A new bug: threads that stand in during calls to the disk take a node over its budget
+
+Status: fixed
+
+The fix of [G2](bug-g2-request-outlives-its-timeout.md) handed a thread's tasks to a further thread at every call to the disk. Each of those has a stack
+and an allocator's cache, which no pool counts. Waiting until the thread had begun ([F9](bug-f9-threads-and-stacks.md)) was not enough:
+this run still took a node of 256 MiB to 277 MiB on 20 cores. It took 236 MiB on 3cbfda1.
+
+    hexad-checker run --seed 15006 --faults grow,retire:leader,roll-back:leader-zone,hogs,hogs,hogs \
+        --rest-ms 80 --load-triples 900000 --also graphs,loads,copies,timeouts,tokens
+
+A call now blocks its own thread, after it has woken another of the pool to take its tasks and watch the sockets. A further thread is
+asked for only if the call would block the pool's last one. A query's read that misses the page cache also gets one while the
+scheduler lets it hand its core on, as on 3cbfda1.
+
+The same run then peaked at 237 and 249 MiB, with no violation. The margin is small, as it was on 3cbfda1. Threads are still not charged
+to a pool, and a busy node was seen with up to 102 of all kinds. That they were the cause rests on these few runs.
+
+**Cost.** Each such call spawns two empty tasks. A task that has just yielded on the calling thread waits for the call, since Tokio
+lets no other thread take it. No format changed.
+
+**Tests.** runtime: `calls_to_the_disk_start_no_thread_while_the_pool_has_one_to_spare` and `blocked_calls_hold_up_no_task_and_no_timer`,
+which were not run without the change. repair's `stalled_disk` tests pass unchanged, and the scripts of G1 and G2 exit with 0.
