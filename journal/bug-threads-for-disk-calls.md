@@ -10,13 +10,13 @@ this run still took a node of 256 MiB to 277 MiB on 20 cores. It took 236 MiB on
         --rest-ms 80 --load-triples 900000 --also graphs,loads,copies,timeouts,tokens
 
 A call now blocks its own thread, after it has woken another of the pool to take its tasks and watch the sockets. A further thread is
-asked for only if the call would block the pool's last one. A query's read that misses the page cache also gets one while the
-scheduler lets it hand its core on, as on 3cbfda1.
+asked for only if the call would block the pool's last one. That also goes for a query's read that misses the page cache.
 
-The same run then peaked at 237 and 249 MiB, with no violation. The margin is small, as it was on 3cbfda1. Threads are still not charged
-to a pool, and a busy node was seen with up to 102 of all kinds. That they were the cause rests on these few runs.
+The same run then peaked at 225 and 229 MiB, with no violation. When such reads always got a further thread, as on 3cbfda1, it took
+237 and 249 MiB. All these runs had their folders in tmpfs. Further threads are still not charged to a pool.
 
-**Cost.** Each such call spawns two empty tasks. A task that has just yielded on the calling thread waits for the call, since Tokio
+**Cost.** While queries wait for reads, fewer threads compute, down to one. That was not timed on a cold disk.
+Each such call spawns two empty tasks. A task that has just yielded on the calling thread waits for the call, since Tokio
 lets no other thread take it. No format changed.
 
 **Tests.** runtime: `calls_to_the_disk_start_no_thread_while_the_pool_has_one_to_spare` and `blocked_calls_hold_up_no_task_and_no_timer`,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-use crate::threads::{hand_tasks_over, serves_sockets, without_stalling_sockets};
+use crate::threads::{serves_sockets, without_stalling_sockets};
 
 /// In a simulation, the cost of being woken and handling a message, and that of each row.
 const SIMULATED_WAKE_COST: Duration = Duration::from_micros(20);
@@ -24,7 +24,7 @@ const CPU_CLOCK_RESOLUTION: Duration = Duration::from_micros(400);
 thread_local! {
     /// When this thread last read its CPU clock, and what it showed.
     static LAST_READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
-    static GIVE_UP_CORE: Cell<Option<fn() -> bool>> = const { Cell::new(None) };
+    static GIVE_UP_CORE: Cell<Option<fn()>> = const { Cell::new(None) };
 }
 
 /// A node's processor.
@@ -68,9 +68,9 @@ impl Cpu {
         (output, thread_time().saturating_sub(before).min(elapsed))
     }
 
-    /// Says what the calling thread does before it next waits for the disk, if anything. If `give_up_core` returns
-    /// true, a further thread takes this one's place, so that the core is not left idle.
-    pub fn before_disk_wait(&self, give_up_core: Option<fn() -> bool>) {
+    /// Says what the calling thread does before it next waits for the disk, if anything. The thread's other tasks
+    /// go on in any case. `give_up_core` lets another job compute meanwhile.
+    pub fn before_disk_wait(&self, give_up_core: Option<fn()>) {
         GIVE_UP_CORE.set(give_up_core);
     }
 
@@ -108,8 +108,8 @@ pub(crate) fn read_without_stalling_others(
     if try_read(buffer) {
         return Ok(());
     }
-    if GIVE_UP_CORE.take().is_some_and(|give_up_core| give_up_core()) {
-        return hand_tasks_over(|| read(buffer));
+    if let Some(give_up_core) = GIVE_UP_CORE.take() {
+        give_up_core();
     }
     without_stalling_sockets(|| read(buffer))
 }

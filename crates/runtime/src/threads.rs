@@ -89,7 +89,7 @@ pub(crate) fn without_stalling_sockets<T>(call: impl FnOnce() -> T) -> T {
 }
 
 /// Runs `call` while a further thread takes this one's place in its pool.
-pub(crate) fn hand_tasks_over<T>(call: impl FnOnce() -> T) -> T {
+fn hand_tasks_over<T>(call: impl FnOnce() -> T) -> T {
     BLOCKING_CALLS.set(BLOCKING_CALLS.get().map(|calls| calls.wrapping_add(1)));
     tokio::task::block_in_place(|| {
         let output = call();

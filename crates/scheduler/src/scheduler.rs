@@ -221,7 +221,7 @@ impl Scheduler {
         let is_foreground = permit.is_of(&self.0.foreground);
         if is_foreground {
             self.0.cpu.before_disk_wait(Some(|| {
-                CURRENT_PERMIT.with_borrow_mut(|permit| permit.as_mut().is_some_and(Permit::hand_on))
+                CURRENT_PERMIT.with_borrow_mut(|permit| permit.as_mut().is_some_and(Permit::hand_on));
             }));
         }
         CURRENT_PERMIT.set(Some(permit));
