@@ -181,5 +181,6 @@ The bugs of 3cbfda1, and those that their fixes brought. [replaced-tests.md](rep
 - [L2: replicas that came back from before a split stayed out of service](bug-l2-replicas-from-before-a-split.md)
 - [L3: a recovery stopped the zones that still ran, and answered without their writes](bug-l3-recovery-beside-a-running-cluster.md)
 - [L5: if the leader was lost while the voters' disks were full, reads stopped](bug-l5-election-on-full-disks.md)
+- [A new bug: threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
 - [A node that gets its vote back waits for a quorum that needs it](bug-new-voter-waits-for-its-own-vote.md)
-- [Threads that stand in during calls to the disk take a node over its budget](bug-threads-for-disk-calls.md)
+- [The test of a cycle's estimate failed by chance](bug-sampled-estimate-test.md)
