@@ -28,3 +28,6 @@ and `drops_are_taken_again_once_the_old_ones_are_forgotten`. `F3-repeated-drops.
 and it took 91 MiB when it returned. That led to the paragraph above. Its tests are memory:
 `drops_are_limited_by_a_small_node_even_while_it_is_down`, which fails without the change, and replicas:
 `a_node_that_returns_does_not_hold_the_clears_of_its_whole_absence_at_once`, which was not run without it.
+
+`drops_are_limited_by_a_small_node_even_while_it_is_down` then failed in two runs of four. The running nodes count their clears by memory, so they can hold twice as many as they report, and the absent node's room
+was reckoned from that. It is now reckoned from twice the report, and the test is unchanged. While a node is down, the 429 can so come at half as many clears.
