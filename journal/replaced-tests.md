@@ -62,3 +62,8 @@ Each old test was read beside its replacement. Three had lost something, and hav
 
 `foreign`, `stranger` and `namesake` edit a folder's `identity.json`. A node now repairs such an edit from `identity.copy` (H4), so they remove the copy too. They demand what they did before: the node stops, and
 changes nothing. As strict, by reading.
+
+## A log without its Raft snapshot (A9)
+
+recover: `a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for` demanded `--roll-back` for a log that had lost both copies in `base`, and so demanded the bug. It now deletes the log's note
+of its last sync too, so that a write may really be missing. Its demands are as they were. Nobody else has checked this yet.

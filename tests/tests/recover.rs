@@ -200,6 +200,8 @@ fn a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_aske
     // The file holds two copies.
     [10, bytes.len() - 10].into_iter().for_each(|at| bytes[at] ^= 1);
     fs::write(&snapshot, &bytes).unwrap();
+    // Without this, nothing shows that the entries which are left are all that the voter acknowledged.
+    fs::remove_file(node.data_dir.join("log/voter/synced")).unwrap();
 
     let before = contents(cluster.dir());
     assert!(recover(&cluster, &["--zone", &node.zone, "--report"]).unwrap().contains("fails its checksum"));
@@ -379,6 +381,125 @@ fn writes_after_an_entry_that_only_the_shards_still_hold_are_recovered() {
         write(&cluster, 2, 10);
         cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..11)));
     }
+}
+
+/// Restarts a cluster that flushes only then, so that its stores have synced all commits so far, and no later one.
+fn sync_stores(cluster: &Cluster) {
+    cluster.down();
+    cluster.up();
+}
+
+/// Loads the same triples as [`write`], in bulk.
+fn load(cluster: &Cluster, numbers: std::ops::Range<usize>) {
+    let triple = |number, part| format!("<urn:s{number}-{part}> <urn:p> \"o{number}\" .\n");
+    let triples = numbers.flat_map(|number| (0..20).map(move |part| triple(number, part)));
+    let file = cluster.dir().join("data.nt");
+    fs::write(&file, String::from_iter(triples)).unwrap();
+    let output = cluster.hexad(&["load", "--endpoint", &cluster.status()[0].http, file.to_str().unwrap()]);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Changes a bit in every frame of a node's log between two writes.
+fn flip_between(node: &NodeStatus, writes: [usize; 2]) {
+    let [(path, start), (_, end)] =
+        writes.map(|write| find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).unwrap());
+    let mut bytes = fs::read(&path).unwrap();
+    let mut frames = Vec::from_iter((start..end).filter(|&at| bytes[at..].starts_with(b"\xf8hxl")));
+    frames.pop();
+    assert!(!frames.is_empty());
+    frames.into_iter().for_each(|at| bytes[at + 20] ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn writes_and_a_load_after_the_lost_entries_of_a_split_and_a_load_are_recovered() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
+    write(&cluster, 1, 0);
+    let split = cluster.hexad(&["cluster", "split", "--endpoint", &cluster.status()[0].http, "0000-4096"]);
+    assert!(split.status.success(), "{split:?}");
+    load(&cluster, 1000..2000);
+    write(&cluster, 1, 1);
+    sync_stores(&cluster);
+    write(&cluster, 1, 2);
+    load(&cluster, 2000..3000);
+    let last = write(&cluster, 1, 3);
+    let nodes = cluster.status();
+    wait_for_logs(&nodes, 3);
+    cluster.kill_all(&cluster.ids());
+    nodes.iter().for_each(|node| flip_between(node, [0, 1]));
+
+    recover(&cluster, &[]).unwrap();
+    cluster.up();
+    assert_eq!(write(&cluster, 1, 3), last, "the later keys are kept");
+    // A new term must not get the id of one that was recovered.
+    load(&cluster, 3000..4000);
+    write(&cluster, 2, 4);
+    for node in cluster.ids() {
+        assert_eq!(writes(&cluster, node), Vec::from_iter((0..5).chain(1000..4000)));
+    }
+}
+
+#[test]
+fn the_entries_of_logs_that_have_lost_their_raft_snapshots_are_recovered() {
+    // In one case the voters have run since, and have set all their files aside.
+    for (flags, has_run) in [(&[][..], true), (&["--zone", "a"], false)] {
+        let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
+        let commits = Vec::from_iter((0..5).map(|number| write(&cluster, 1, number)));
+        let nodes = cluster.status();
+        wait_for_logs(&nodes, 4);
+        cluster.kill_all(&cluster.ids());
+        nodes.iter().for_each(|node| fs::write(node.data_dir.join("log/voter/base"), [0; 100]).unwrap());
+        if has_run {
+            cluster.ids().into_iter().for_each(|id| cluster.restart(id));
+            let has_set_aside = |node: &NodeStatus| find_in_log(&node.data_dir, b"urn:s4-0").is_none();
+            wait_until("the logs are set aside", || nodes.iter().all(has_set_aside));
+            cluster.kill_all(&cluster.ids());
+        }
+
+        recover(&cluster, flags).unwrap();
+        cluster.up();
+        assert_eq!(write(&cluster, 1, 0), commits[0], "the keys are kept too");
+        write(&cluster, 2, 5);
+        cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..6)));
+    }
+}
+
+#[test]
+fn machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports() {
+    let cluster = Cluster::builder().nodes(3).set("flush_interval", "1h").start();
+    (0..3).for_each(|number| _ = write(&cluster, 1, number));
+    sync_stores(&cluster);
+    (3..10).for_each(|number| _ = write(&cluster, 1, number));
+    let nodes = cluster.status();
+    wait_for_logs(&nodes, 9);
+    cluster.kill_all(&cluster.ids());
+    for (node, lost) in nodes.iter().zip([[1, 4, 6], [1, 4, 8], [1, 6, 8]]) {
+        lost.into_iter().for_each(|write| flip(node, write));
+    }
+
+    let file = cluster.dir().join("cluster.toml");
+    let on_machine = |node: &NodeStatus, rest: &[&str]| {
+        let [dir, file] = [&node.data_dir, &file].map(|path| path.to_str().unwrap());
+        cluster.hexad(&[&["recover", "--dir", dir, "--config", file], rest].concat())
+    };
+    let report = |node: &NodeStatus| {
+        let path = cluster.dir().join(format!("{}.json", node.id));
+        fs::write(&path, on_machine(node, &["--report"]).stdout).unwrap();
+        path.to_str().unwrap().to_owned()
+    };
+    let reports = Vec::from_iter(nodes.iter().map(report));
+    let mut arguments = Vec::from_iter(reports.iter().map(String::as_str));
+    let refusal = String::from_utf8(on_machine(&nodes[0], &arguments).stderr).unwrap();
+    assert!(refusal.contains("nothing was changed") && refusal.contains("--log-from"), "{refusal}");
+
+    arguments.extend(nodes.iter().flat_map(|node| ["--log-from", node.data_dir.to_str().unwrap()]));
+    for node in &nodes {
+        let output = on_machine(node, &arguments);
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    cluster.up();
+    write(&cluster, 2, 10);
+    cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..11)));
 }
 
 fn wait_for_logs(nodes: &[NodeStatus], write: usize) {

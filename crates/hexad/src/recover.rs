@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hexad_model::{Member, NodeId};
-use hexad_node::recovery::{Plan, Report, inspect, join_logs, skip_synced_holes};
+use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_runtime::{Disk, Env};
 
 use crate::cluster::{Folder, Prober};
@@ -100,25 +100,10 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string(&reports)?)?);
     }
 
-    let mut reports = all_reports(&args, &folder, &config, &survivors)?;
+    let reports = all_reports(&args, &folder, &config, &survivors)?;
     let is_ours = |report: &Report| report.identity.cluster == config.cluster;
     ensure!(reports.iter().all(is_ours), "not every report is about the cluster {}", config.cluster);
     let listed: Vec<Member> = config.entries().into_iter().map(|entry| entry.member).collect();
-    let given_up = |plan: &Plan| listed.iter().filter(|it| !plan.survivors().contains(&it.id)).collect();
-    let mut has_skipped = false;
-    // Other machines make their plans from the reports as they were written, so those must stay true.
-    if args.reports.is_empty() {
-        let is_accepted = |plan: &Plan| {
-            (args.roll_back || plan.keeps_everything())
-                && check_stopped(&config, given_up(plan), plan).is_ok()
-        };
-        let mut folders = Vec::from_iter(survivors.iter_mut().map(|it| (&it.env.disk, &mut it.report)));
-        if join_logs(&mut folders, is_accepted)? {
-            eprintln!("The commit logs were damaged, and have been mended from each other.");
-        }
-        has_skipped = skip_synced_holes(&mut folders)?;
-        reports = all_reports(&args, &folder, &config, &survivors)?;
-    }
     let mut plan = Plan::new(&reports).context("nothing was changed")?;
     // A cluster of one zone stays one that keeps a single copy, unless its folders may be from before it grew.
     if args.single_copy || listed.iter().any(|member| member.zone != listed[0].zone) {
@@ -133,7 +118,8 @@ pub fn run(args: Args) -> Result<()> {
         losses(&plan)
     );
 
-    let silent = check_stopped(&config, given_up(&plan), &plan)?;
+    let given_up = listed.iter().filter(|it| !plan.survivors().contains(&it.id)).collect();
+    let silent = check_stopped(&config, given_up, &plan)?;
 
     let mut logs: Vec<Disk> = survivors.iter().map(|survivor| survivor.env.disk.read_only()).collect();
     for path in &args.log_from {
@@ -157,10 +143,10 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     lost.iter().try_for_each(|path| set_aside(path, &format!("before-epoch-{}", plan.epoch.number)))?;
-    if has_skipped {
+    if plan.replays_log() && !plan.keeps_keys() {
         eprintln!(
-            "warning: the commit log had damaged entries. The shards hold those writes, but their idempotency keys \
-             are lost, so do not send them again."
+            "warning: parts of the commit log were damaged in every folder. The shards hold those writes, but their \
+             idempotency keys are lost, so do not send them again."
         );
     }
     if !plan.replays_log() {

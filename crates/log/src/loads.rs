@@ -240,6 +240,11 @@ pub(crate) struct LoadContext<'a> {
 }
 
 impl Loads {
+    /// For a log that begins after `commit`, and cannot say how earlier loads ended.
+    pub fn forgotten_through(commit: Commit) -> Self {
+        Self { forgotten_through: commit, ..Self::default() }
+    }
+
     pub fn open(&self) -> Vec<LoadId> {
         self.open.keys().copied().collect()
     }

@@ -10,7 +10,7 @@ use crate::compaction::{DictionaryMerge, for_each_id};
 use crate::file::{RunWriter, Sink};
 use crate::manifest::{MANIFEST_FILE, Manifest};
 use crate::run::{Run, Runs, run_name};
-use crate::{Matches, ShardStore};
+use crate::{Cache, Matches, ShardStore};
 
 /// The durable state of a store at one moment. Its files stay readable whatever compaction does. Copy them
 /// into a folder, the manifest last, and [`ShardStore::open`] opens it.
@@ -121,6 +121,13 @@ impl ShardStore {
         }
         manifest.write(&self.disk, dir)
     }
+}
+
+/// As [`ShardStore::highest_ids`], for the run in one file. A run of an ordering has none. This blocks.
+pub fn highest_ids_in(file: File, cache: &Cache) -> Result<Vec<Id>> {
+    let mut runs = Runs::default();
+    runs.push(Run::of_file(file, 0, 0, None, cache)?);
+    highest_ids(&runs)
 }
 
 /// The highest id of each kind and bucket in the dictionary of `runs`.

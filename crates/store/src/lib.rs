@@ -40,7 +40,7 @@ mod unlisted;
 pub use cache::Cache;
 pub use clears::CLEAR_BYTES_MAX;
 pub use codec::exercise_decoders;
-pub use copy::Checkpoint;
+pub use copy::{Checkpoint, highest_ids_in};
 pub use estimate::Estimate;
 pub use file::{DictionaryWriter, RunWriter, verify_file};
 pub use manifest::{Lineage, MANIFEST_FILE};

@@ -2,26 +2,28 @@
 //!
 //! One survivor becomes the only voter. It keeps its entries as far as the plan says, which may be past those that
 //! it knew to be committed, since they may have been acknowledged elsewhere. One more entry brings in the new layout.
+//! If the logs are too damaged for that, their intact [entries](Frames) are [chained](Chain), and the log [begins again](NewBase).
 
-mod holes;
+mod chains;
+mod frames;
+mod new_base;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hexad_model::{BUCKETS, Commit, Error, History, Hubs, Id, Layout, NodeId, RaftTerms, Result, ShardId};
+use hexad_model::{BUCKETS, Commit, Error, History, Id, Layout, NodeId, RaftTerms, Result, ShardId};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
-pub use self::holes::skip_holes;
+pub use self::chains::Chain;
+pub use self::frames::{Frames, Intact, Piece};
+pub use self::new_base::NewBase;
 use crate::client::SavedLayout;
-use crate::config::SEGMENT_BYTES;
 use crate::entry::{Effect, effect_of, encode_payload, slices_of};
-use crate::feed::narrow::events_for;
 use crate::loads::{LoadId, LoadRecord};
-use crate::record::{ShardEvent, Tick};
-use crate::state::{FOUNDING_COMMIT, LayoutChange, State};
-use crate::storage::{self, HardState, Job, Position, RaftSnapshot, Scan, ScanOptions, Scanned, Writer};
+use crate::record::ShardEvent;
+use crate::state::{FOUNDING_COMMIT, LayoutChange};
+use crate::storage::{self, HardState, Job, RaftSnapshot, Scan, ScanOptions, Scanned, Writer};
 
 /// The folder, within a node's, that holds all of the log's files.
 pub const FOLDER: &str = "log";
@@ -39,8 +41,14 @@ pub struct LogReport {
     pub known_committed: Commit,
     /// Layouts that are known to be committed.
     pub layouts: Vec<Arc<Layout>>,
+    /// The history that led to the layout which the node has saved.
+    pub saved_history: History,
     /// The files of entries that are damaged.
     pub damage: Vec<String>,
+    /// All entries that are intact, even those that damage has cut off from `entries`.
+    pub intact: Intact,
+    /// The term and the number of the last entry that the voter can have acknowledged, unless damage hides that too.
+    pub acknowledged_at_most: Option<(u64, Commit)>,
 }
 
 /// The entries that a voter can replay.
@@ -71,7 +79,7 @@ pub struct Adoption {
 pub struct Restart {
     /// The only voter.
     pub voter: NodeId,
-    /// Whether its entries before `layout` are kept. If not, the log begins again without the idempotency keys.
+    /// Whether its entries before `layout` are kept. If not, the log begins again from a [`NewBase`].
     pub keeps_entries: bool,
     /// The Raft term of the first new commit. It is higher than any that a survivor knows of.
     pub term: u64,
@@ -112,87 +120,46 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
             entries.layouts.extend(layout);
         }
     }
-    match SavedLayout::read(disk) {
+    let saved = match SavedLayout::read(disk) {
         // Every node has a copy, and a plan is refused unless it has a layout that is new enough.
-        Err(Error::Corrupt(_)) => {}
-        saved => layouts.extend(saved?.map(|saved| saved.layout)),
-    }
+        Err(Error::Corrupt(_)) => None,
+        saved => saved?,
+    };
+    let (layout, saved_history) = saved.map(|saved| (saved.layout, saved.history)).unzip();
+    layouts.extend(layout);
+    let intact = Frames::find(disk)?.summarize()?;
+    let is_noted = scan.is_ballot_intact() && storage::is_synced_note_intact(disk)?;
     Ok(LogReport {
         entries: scan.state.is_some().then_some(entries),
-        term: scan.hard_state.term,
+        term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),
         layouts,
+        saved_history: saved_history.unwrap_or_default(),
         damage: scan.damage,
+        intact,
+        acknowledged_at_most: is_noted.then_some((scan.synced.term, scan.synced.index)),
     })
 }
 
-/// Carries each of the logs in `folders` on, as far as the intact entries in all of them lead. This blocks.
-///
-/// It is what running voters do when they have no leader. Damaged files are set aside, and none is changed in place.
-pub fn join(folders: &[Disk]) -> Result<()> {
-    let continuation = |end: Position| {
-        let mut held = Vec::new();
-        for folder in folders {
-            held.extend(storage::list_stretches(folder, end.index, true)?.into_iter().map(|it| (folder, it)));
+impl Adoption {
+    /// One for each shard that adopts files in `entry`.
+    fn all_in(entry: &Entry) -> Result<Vec<Self>> {
+        let mut adoptions = Vec::new();
+        for slice in slices_of(entry, ShardId { start: 0, end: BUCKETS as u16 }) {
+            if let ShardEvent::Adopt { load, files, .. } = slice.decode()? {
+                adoptions.push(Self { commit: entry.index, load, shard: slice.shard, files });
+            }
         }
-        Ok::<_, Error>(storage::continuation(end, held))
-    };
-    for folder in folders {
-        let Some(Entries { last, terms, .. }) = inspect(folder)?.entries else { continue };
-        if continuation(Position { term: terms.term_at(last).unwrap_or(0), index: last })?.is_empty() {
-            continue;
-        }
-        // This gives the damaged files other names, so they are listed again.
-        let store = storage::open_shared(folder)?.store;
-        let stretches = continuation(store.last())?;
-        let mut writer = Writer::new(store, SEGMENT_BYTES);
-        for (holder, stretch) in stretches {
-            writer.run(&stretch.parse(&stretch.read(holder)?)?)?;
-        }
+        Ok(adoptions)
     }
-    Ok(())
-}
-
-/// Passes a shard's part of each of `commits` to `apply`, in order, as its feed would. This blocks.
-///
-/// `hubs` must be those of a layout that is no older than the commits. The log's files are not changed.
-pub fn replay(
-    disk: &Disk,
-    shard: ShardId,
-    commits: RangeInclusive<Commit>,
-    hubs: &Hubs,
-    mut apply: impl FnMut(Tick) -> Result<()>,
-) -> Result<()> {
-    // The founding commit has no entry.
-    let mut next = (FOUNDING_COMMIT + 1).max(*commits.start());
-    let options = ScanOptions { is_unreadable_damaged: false, through: *commits.end() };
-    Scan::run(&disk.read_only(), options, |scanned| match scanned {
-        Scanned::Entry(entry) if entry.index == next => {
-            let unfit = || {
-                Error::Invalid(format!("the bulk load of commit {} does not fit shard {shard}", entry.index))
-            };
-            let events =
-                events_for(shard, &Vec::from_iter(slices_of(entry, shard)), hubs)?.ok_or_else(unfit)?;
-            let mut terms = RaftTerms::default();
-            terms.push(entry.index, entry.term);
-            next += 1;
-            apply(Tick {
-                through: entry.index,
-                events,
-                layout_version: entry.index,
-                is_current: false,
-                terms,
-            })
-        }
-        _ => Ok(()),
-    })?;
-    if commits.contains(&next) {
-        return Err(Error::Invalid("the commit log has changed since it was inspected".into()));
-    }
-    Ok(())
 }
 
 impl Entries {
+    /// The term and the number of the last one.
+    pub fn end(&self) -> (u64, Commit) {
+        (self.terms.term_at(self.last).unwrap_or(0), self.last)
+    }
+
     /// A recovery may have to stop just before a bulk load, and then needs the layout of that moment.
     fn keep_if_loading(&mut self, layout: &Arc<Layout>) {
         if !layout.loads.is_empty() && self.layouts.last().is_none_or(|last| last.version < layout.version) {
@@ -203,29 +170,18 @@ impl Entries {
     fn push(&mut self, entry: &Entry) -> Result<()> {
         self.last = entry.index;
         self.terms.push(entry.index, entry.term);
-        for slice in slices_of(entry, ShardId { start: 0, end: BUCKETS as u16 }) {
-            if let ShardEvent::Adopt { load, files, .. } = slice.decode()? {
-                self.adoptions.push(Adoption { commit: entry.index, load, shard: slice.shard, files });
-            }
-        }
+        self.adoptions.extend(Adoption::all_in(entry)?);
         Ok(())
     }
 }
 
 /// Writes one survivor's new log into a folder that no node uses yet. This blocks.
 ///
-/// If the survivor keeps its entries, the folder must hold its [`VOTER_FOLDER`] already. Those files may be hard
+/// The voter's folder must hold its [`VOTER_FOLDER`] already, with its entries or a [`NewBase`]. Those files may be hard
 /// links, since none is changed in place.
 pub fn restart(disk: &Disk, node: NodeId, restart: &Restart) -> Result<()> {
     disk.create_dir(FOLDER)?;
     if node == restart.voter {
-        if !restart.keeps_entries {
-            disk.create_dir(VOTER_FOLDER)?;
-            let position = Position { term: restart.term - 1, index: restart.layout.version - 1 };
-            // The terms of the earlier commits went with the log. The recovery vouches for the stores that it keeps.
-            let state = State { history: History::default(), ..State::founding(&restart.layout.placement) };
-            RaftSnapshot { position, state }.write(disk)?;
-        }
         append_layout(disk, restart)?;
     }
     let mut history = History::default();

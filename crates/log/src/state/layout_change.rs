@@ -11,7 +11,7 @@ use hexad_model::{
 };
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LayoutChange {
     pub from_version: Commit,
     pub version: Commit,
@@ -26,7 +26,7 @@ pub(crate) struct LayoutChange {
     access: Option<Arc<AccessPolicy>>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct PlacementChange {
     /// New or changed.
     members: Vec<Member>,

@@ -39,11 +39,12 @@ pub(crate) use self::files::{
     FOLDER, HardState, RaftSnapshot, read_checked, read_commit_index, write_checked,
 };
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
-pub(crate) use self::open::{OnDamage, Opened, open, open_shared, open_through};
-pub(crate) use self::salvage::{Stretch, continuation, list_stretches};
+pub(crate) use self::open::{OnDamage, Opened, open, open_through};
+pub(crate) use self::salvage::{Stretch, all_stretches, continuation, list_stretches};
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 use self::synced::SyncedNote;
+pub(crate) use self::synced::is_synced_note_intact;
 pub(crate) use self::writer::{Job, Writer};
 use crate::entry::{effect_of, size_bytes};
 use crate::state::{FOUNDING_COMMIT, Generation, voters};

@@ -50,11 +50,6 @@ pub(crate) fn open(disk: &Disk, on_damage: OnDamage) -> Result<Opened> {
     finish(disk, scan, has_shared_files)
 }
 
-/// Opens a log for a recovery to append to. Its files may be hard links, and none is changed in place. This blocks.
-pub(crate) fn open_shared(disk: &Disk) -> Result<Opened> {
-    finish(disk, scan_and_set_aside(disk, OnDamage::SetAside)?, true)
-}
-
 fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     disk.create_dir(FOLDER)?;
     let is_unreadable_damaged = on_damage == OnDamage::SetAsideUnreadable;

@@ -90,6 +90,17 @@ pub(crate) fn list_stretches(disk: &Disk, first: Commit, with_log: bool) -> Resu
     Ok(stretches)
 }
 
+/// Every intact entry in a voter's files. This blocks.
+pub(crate) fn all_stretches(disk: &Disk) -> Result<Vec<Stretch>> {
+    // A file may have been set aside because it cannot be read. Any other must not be left out unnoticed.
+    let mut stretches = list_stretches(disk, 0, false)?;
+    for name in disk.list(FOLDER)?.iter().filter(|name| Segment::named(name).is_some()) {
+        let bytes = disk.read(format!("{FOLDER}/{name}"))?.unwrap_or_default();
+        stretches.extend(stretches_of(name, &bytes.into())?);
+    }
+    Ok(stretches)
+}
+
 fn stretches_of(file: &str, contents: &Bytes) -> Result<Vec<Stretch>> {
     let (mut stretches, mut offset) = (Vec::<Stretch>::new(), 0);
     while offset < contents.len() {

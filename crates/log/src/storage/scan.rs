@@ -120,6 +120,11 @@ impl Scan {
         self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
     }
 
+    /// Whether the file that holds the voter's term passes its checksum.
+    pub fn is_ballot_intact(&self) -> bool {
+        !self.damaged_files.iter().any(|path| path == HARD_STATE_FILE)
+    }
+
     /// The entries that are intact and known to be committed.
     pub fn history(&self) -> History {
         let Some(state) = &self.state else { return History::default() };

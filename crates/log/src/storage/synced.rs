@@ -36,13 +36,15 @@ impl Synced {
     /// What the note says, or the default if there is none.
     pub fn read(disk: &Disk) -> Result<Self> {
         let bytes = disk.read(FILE)?.unwrap_or_default();
-        let mut intact = bytes.as_chunks::<RECORD_BYTES>().0.iter().filter_map(|record| {
-            let field = |number: usize| u64::from_le_bytes(record.as_chunks().0[number]);
-            let synced =
-                Self { last: Position { term: field(0), index: field(1) }, ballot: (field(2), field(3)) };
-            (synced.encode() == record).then_some(synced)
-        });
-        Ok(intact.next_back().unwrap_or_default())
+        Ok(bytes.as_chunks().0.iter().rev().find_map(Self::decode).unwrap_or_default())
+    }
+
+    /// `None` if the record is damaged.
+    fn decode(record: &[u8; RECORD_BYTES]) -> Option<Self> {
+        let field = |number: usize| u64::from_le_bytes(record.as_chunks().0[number]);
+        let synced =
+            Self { last: Position { term: field(0), index: field(1) }, ballot: (field(2), field(3)) };
+        (synced.encode() == record).then_some(synced)
     }
 
     fn encode(self) -> Vec<u8> {
@@ -51,6 +53,14 @@ impl Synced {
         record.extend(xxh3_64(&record).to_le_bytes());
         record
     }
+}
+
+/// Whether there is a note, and a copy of its last record is intact. This blocks.
+pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
+    let bytes = disk.read(FILE)?.unwrap_or_default();
+    let mut last_copies = bytes.as_chunks().0.iter().rev().take(COPIES);
+    Ok(bytes.len().is_multiple_of(COPIES * RECORD_BYTES)
+        && last_copies.any(|it| Synced::decode(it).is_some()))
 }
 
 /// The writing end of the note. What a method writes is durable when it returns.

@@ -35,4 +35,4 @@ pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
 pub use small::WriteQuads;
 pub use staging::Upload;
-pub(crate) use staging::{FOLDER, adopt, intact_files, remove_all_but};
+pub(crate) use staging::{FOLDER, adopt, intact_files, open_staged, remove_all_but};

@@ -86,6 +86,11 @@ pub(crate) fn intact_files(disk: &Disk) -> Result<Vec<(LoadId, ShardId, String)>
     Ok(files)
 }
 
+/// This blocks.
+pub(crate) fn open_staged(disk: &Disk, load: LoadId, shard: ShardId, name: &str) -> Result<File> {
+    disk.open(shard_folder(load, shard).join(name))
+}
+
 /// Durably removes the staged files of every load that is not `kept`. This blocks.
 pub(crate) fn remove_all_but(disk: &Disk, kept: &BTreeSet<LoadId>) -> Result<()> {
     let loads = disk.list(FOLDER)?.into_iter().filter_map(|name| name.parse().ok());

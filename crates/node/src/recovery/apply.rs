@@ -10,15 +10,16 @@
 //! `recovery.json` is there, any recovery starts over from the files that it names, so there is no half-done state to
 //! go on from. A node refuses a folder whose recovery has not finished.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_log::{LoadId, recovery as log};
+use hexad_log::LoadId;
+use hexad_log::recovery::{self as log, Frames, NewBase};
 use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
 use hexad_store::{Cache, DamagedStore, ShardStore, Unreadable};
 use serde::{Deserialize, Serialize};
 
-use super::holders::Holder;
+use super::holders::{Bridge, Holder};
 use super::{Plan, Report};
 use crate::load;
 use crate::membership::{CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, notes};
@@ -109,10 +110,15 @@ impl Plan {
         }
     }
 
-    /// The other nodes whose logs the replicas of `node` have to replay. Nearly always there are none.
+    /// The other nodes whose logs `node` has to replay. Nearly always there are none.
     pub fn logs_needed_by(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let bridges = self.holders.iter().filter(|it| it.node == node).flat_map(|it| &it.bridges);
-        bridges.map(|bridge| bridge.voter).filter(|&voter| voter != node).collect()
+        self.logs_read_by(node).into_iter().filter(|&voter| voter != node).collect()
+    }
+
+    fn logs_read_by(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let of_stores = self.holders.iter().filter(|it| it.node == node).flat_map(|it| &it.bridges);
+        let of_keys = self.salvaged_keys.iter().filter(|_| node == self.voter()).flat_map(|it| &it.bridges);
+        of_stores.chain(of_keys).map(|bridge| bridge.voter).collect()
     }
 
     /// Fails unless `other_folders` hold [the logs that `node` needs](Self::logs_needed_by). This blocks.
@@ -165,6 +171,9 @@ impl Plan {
             |path: &str| env.disk.hard_link_all(format!("{source}/{path}"), format!("{WORK_FOLDER}/{path}"));
         let work = &Env { disk: env.disk.within(WORK_FOLDER), ..env.clone() };
         work.disk.create_dir(folders::FOLDER)?;
+        let find = |voter| Ok((voter, self.find_log(voter, &env.disk, other_folders)?));
+        let logs: BTreeMap<NodeId, Frames> =
+            self.logs_read_by(node).into_iter().map(find).collect::<Result<_>>()?;
         for holder in self.holders.iter().filter(|holder| holder.node == node) {
             if let Some(folder) = holder.folder {
                 if report.needs_repair(folder) {
@@ -177,28 +186,33 @@ impl Plan {
                 }
             }
             if !holder.bridges.is_empty() {
-                self.replay_older_logs(env, holder, other_folders)?;
+                self.replay_older_logs(env, holder, &logs)?;
             }
         }
         if node == self.restart.voter && self.restart.keeps_entries {
             link(log::VOTER_FOLDER)?;
-            if let Some(synced) = &report.skips_holes_in {
-                log::skip_holes(&work.disk, synced)?;
+        } else if node == self.restart.voter {
+            let keys = self.salvaged_keys.clone().unwrap_or_default();
+            if keys.own_through > 0 {
+                link(log::VOTER_FOLDER)?;
             }
+            let mut base = NewBase::begin(&work.disk, &self.restart, keys.own_through)?;
+            for Bridge { voter, commits, terms } in keys.bridges {
+                base.add_keys(&logs[&voter], commits, &terms)?;
+            }
+            base.write()?;
         }
         log::restart(&work.disk, node, &self.restart)
     }
 
     /// Brings a store in the work folder up to where the kept log begins.
-    fn replay_older_logs(&self, env: &Env, holder: &Holder, other_folders: &[Disk]) -> Result<()> {
+    fn replay_older_logs(&self, env: &Env, holder: &Holder, logs: &BTreeMap<NodeId, Frames>) -> Result<()> {
         let folder = holder.folder.unwrap_or(Folder { shard: holder.shard, generation: 0 });
         // It is opened from the node's own folder, since that is where it looks for the files of bulk loads.
         let path = format!("{WORK_FOLDER}/{}", folder.path());
         let store = ShardStore::open(env, &path, holder.shard, &Cache::new(&env.memory))?;
-        for bridge in &holder.bridges {
-            let source = self.find_log(bridge.voter, &env.disk, other_folders)?;
-            let (commits, hubs) = (store.applied() + 1..=bridge.through, &self.restart.layout.hubs);
-            log::replay(&source, holder.shard, commits, hubs, |tick| {
+        for Bridge { voter, commits, terms } in &holder.bridges {
+            logs[voter].replay(holder.shard, commits.clone(), terms, &self.restart.layout.hubs, |tick| {
                 apply_tick(&store, &tick).map_err(|(_, error)| error)
             })?;
         }
@@ -206,16 +220,16 @@ impl Plan {
         store.verify()
     }
 
-    /// The folder that holds the log of `voter`, as it was reported.
-    fn find_log(&self, voter: NodeId, own: &Disk, other_folders: &[Disk]) -> Result<Disk> {
+    /// The entries of `voter`, as they were reported.
+    fn find_log(&self, voter: NodeId, own: &Disk, other_folders: &[Disk]) -> Result<Frames> {
         for folder in [own].into_iter().chain(other_folders) {
-            let original = folder.within(original_files(folder)?.unwrap_or_default());
-            if log::inspect(&original)?.entries == self.reports[&voter].log.entries {
-                return Ok(original);
+            let frames = Frames::find(&folder.within(original_files(folder)?.unwrap_or_default()))?;
+            if frames.summarize()? == self.reports[&voter].log.intact {
+                return Ok(frames);
             }
         }
         Err(Error::Invalid(format!(
-            "a replica on this machine needs commits that only the log of node {voter} holds. Copy `log` from that \
+            "a node on this machine needs commits that only the log of node {voter} holds. Copy `log` from that \
              node's folder (or from its `before-recovery/N`) into an empty folder here, and name that with --log-from"
         )))
     }

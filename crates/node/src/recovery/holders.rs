@@ -2,14 +2,17 @@
 //!
 //! A store can be read at any commit from its horizon to the last that it synced. It gets further by replaying the
 //! log that the recovery keeps. If that log begins too late, the older logs of other voters may bridge the gap.
+//! If no log is kept, the [salvaged](super::salvage) entries of damaged ones are bridges all the way.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use hexad_log::recovery::Entries;
-use hexad_model::{BUCKETS, Commit, Copies, Error, Member, NodeId, Result, Shard, ShardId};
+use hexad_model::{BUCKETS, Commit, Copies, Error, Member, NodeId, RaftTerms, Result, Shard, ShardId};
 
 use super::report::{Report, StoreReport};
+use super::salvage;
 use crate::replicas::folders::Folder;
 
 /// A replica that the recovered cluster starts with.
@@ -26,18 +29,28 @@ pub(super) struct Holder {
 }
 
 /// A stretch of a log that is not kept.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub(super) struct Bridge {
     /// The node whose folder holds that log.
     pub voter: NodeId,
-    pub through: Commit,
+    pub commits: RangeInclusive<Commit>,
+    /// Those of `commits`. The folder may hold a deposed leader's entries under the same numbers.
+    pub terms: RaftTerms,
+}
+
+impl Bridge {
+    pub fn new(voter: NodeId, commits: RangeInclusive<Commit>, terms: &RaftTerms) -> Self {
+        Self { voter, terms: terms.slice(*commits.start(), *commits.end()), commits }
+    }
 }
 
 /// A commit that all shards are to be brought to.
 pub(super) struct Target<'a> {
     pub commit: Commit,
-    /// The log that leads up to it and is kept, and the node that has it.
+    /// The log that leads up to it, and the node that is to be the voter.
     pub log: Option<(NodeId, &'a Entries)>,
+    /// Whether that log is salvaged, and so is not kept.
+    pub is_salvaged: bool,
     /// Whether the commit is known to have been made, rather than only not contradicted.
     pub is_confirmed: bool,
     pub members: &'a [Member],
@@ -156,6 +169,11 @@ impl Target<'_> {
     fn replay_from(&self, durable: Commit, shard: ShardId, report: &Report) -> Result<Vec<Bridge>, String> {
         let Some((_, mut log)) = self.log else { return Err(format!("ends at commit {durable}")) };
         check_staged_files(report, shard, log, durable, self.commit)?;
+        if self.is_salvaged && durable < log.trimmed_through {
+            return Err(format!("lacks the commits from {} to {}", durable + 1, log.trimmed_through));
+        } else if self.is_salvaged {
+            return Ok(salvage::bridges(self.reports, log, report.identity.node, durable, self.commit));
+        }
         let mut bridges = Vec::new();
         while log.trimmed_through > durable {
             let through = log.trimmed_through;
@@ -172,7 +190,10 @@ impl Target<'_> {
                 })
                 .ok_or_else(|| format!("lacks the commits from {} to {through}", durable + 1))?;
             check_staged_files(report, shard, older, durable, through)?;
-            bridges.insert(0, Bridge { voter, through });
+            bridges.insert(
+                0,
+                Bridge::new(voter, older.trimmed_through.max(durable) + 1..=through, &older.terms),
+            );
             log = older;
         }
         Ok(bridges)

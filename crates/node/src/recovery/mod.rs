@@ -13,14 +13,11 @@
 mod apply;
 mod history;
 mod holders;
-mod joining;
 mod plan;
 mod report;
-mod skipping;
+mod salvage;
 pub mod undo;
 
 pub(crate) use self::apply::{check_finished, make_final};
-pub use self::joining::join_logs;
 pub use self::plan::Plan;
 pub use self::report::{Report, inspect};
-pub use self::skipping::skip_synced_holes;

@@ -4,6 +4,7 @@
 //! always that is the end of a surviving voter's log, which the replicas replay. If that log is missing, or behind
 //! the replicas, it is the newest commit that all shards have synced. A replica that is further on holds parts of
 //! writes, and is rolled back. A running zone sees to it that there is such a commit: see `replicas::standing`.
+//! If logs are damaged, what is [salvaged](super::salvage) of them counts as further logs.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,8 @@ use hexad_model::{
 use super::history::{Usable, committed_histories, usable_part};
 use super::holders::{Holder, Target};
 use super::report::{Report, StoreReport};
+use super::salvage::{self, KeySources};
+use crate::membership::FOUNDING_VERSION;
 use crate::{Identity, Recovery};
 
 /// What a recovery does to each surviving folder.
@@ -39,6 +42,8 @@ pub struct Plan {
     /// For each node, the bulk loads of the kept history of which it has staged files.
     pub(super) kept_loads: BTreeMap<NodeId, BTreeSet<LoadId>>,
     pub(super) restart: Restart,
+    /// `None` unless the commit is that of a salvaged log.
+    pub(super) salvaged_keys: Option<KeySources>,
 }
 
 /// A commit to go on from.
@@ -54,6 +59,8 @@ struct Cut<'a> {
 enum Source<'a> {
     /// This voter's entries lead up to the commit.
     Log(NodeId, &'a Entries),
+    /// These intact entries of damaged logs lead up to the commit.
+    Salvage(&'a Entries, Usable),
     /// This store has synced the commit.
     Store(&'a StoreReport),
 }
@@ -62,6 +69,7 @@ enum Source<'a> {
 struct Survivors<'a> {
     reports: &'a BTreeMap<NodeId, Report>,
     logs: Vec<(NodeId, &'a Entries, Usable)>,
+    salvaged: Vec<(&'a Entries, Usable)>,
     founding: Layout,
 }
 
@@ -84,11 +92,17 @@ impl Plan {
             let confirmed = usable.confirmed.max(report.log.known_committed.min(usable.last));
             Some((node, entries, Usable { confirmed, ..usable }))
         });
-        let survivors = Survivors { reports: &reports, logs: logs.collect(), founding };
+        let mut survivors =
+            Survivors { reports: &reports, logs: logs.collect(), salvaged: Vec::new(), founding };
+        let salvaged = salvage::salvaged_logs(&reports, &histories, survivors.committed_layouts()[0]);
+        survivors.salvaged.extend(salvaged.iter().map(|entries| (entries, usable_part(entries, &histories))));
 
         let cuts = survivors.cuts();
+        let best_end = cuts.first().map(Cut::end_of_source);
         for (node, report) in &reports {
-            let damage = report.log.damage.iter().chain(&report.damage);
+            // Damage to a log hides no write, if the best log holds or overrules all that it can have acknowledged.
+            let may_hide_writes = report.log.acknowledged_at_most.is_none_or(|last| Some(last) > best_end);
+            let damage = report.log.damage.iter().filter(|_| may_hide_writes).chain(&report.damage);
             doubts.extend(damage.map(|damage| format!("node {node}: {damage}")));
         }
         let newest =
@@ -118,13 +132,19 @@ impl Plan {
         let newest_term = store_terms.chain(reports.values().map(|report| report.log.term)).fold(1, u64::max);
         let all_stores = reports.values().flat_map(|report| &report.stores);
         let voter = layout.placement.voters().next().expect("the layout was given a voter").id;
+        let (salvaged_ids, salvaged_keys) = match cut.source {
+            Source::Salvage(log, _) => {
+                (salvage::new_ids(&reports, log), Some(KeySources::new(&reports, log, voter, cut.commit)))
+            }
+            Source::Log(..) | Source::Store(_) => (Vec::new(), None),
+        };
         let restart = Restart {
             voter,
             keeps_entries: matches!(cut.source, Source::Log(..)),
             term: newest_term + 1,
             rolled_back: holders.iter().filter(|it| it.durable > cut.commit).map(|it| it.shard).collect(),
             layout: Arc::new(layout),
-            used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().collect(),
+            used_ids: all_stores.flat_map(|store| &store.highest_ids).copied().chain(salvaged_ids).collect(),
         };
         let (commit, newest_seen) = (cut.commit, committed.fold(cut.commit, Commit::max));
         // A load is named by the commit that opened it.
@@ -135,7 +155,18 @@ impl Plan {
         let from = reports.values().next().expect("there is a report").identity.epoch;
         let recovery =
             Recovery { from, commit, term: cut.term, survivors: reports.keys().copied().collect() };
-        Ok(Self { commit, newest_seen, doubts, epoch, recovery, reports, holders, kept_loads, restart })
+        Ok(Self {
+            commit,
+            newest_seen,
+            doubts,
+            epoch,
+            recovery,
+            reports,
+            holders,
+            kept_loads,
+            restart,
+            salvaged_keys,
+        })
     }
 
     /// Whether the plan is sure to keep every write of which the survivors hold any part.
@@ -145,7 +176,12 @@ impl Plan {
 
     /// Whether a survivor's log is replayed. If not, the writes that the shards had yet to sync are lost.
     pub fn replays_log(&self) -> bool {
-        self.restart.keeps_entries
+        self.restart.keeps_entries || self.salvaged_keys.is_some()
+    }
+
+    /// Whether the idempotency key of every commit that is kept is kept too.
+    pub fn keeps_keys(&self) -> bool {
+        self.restart.keeps_entries || self.salvaged_keys.as_ref().is_some_and(|keys| keys.is_complete)
     }
 
     /// Whether the recovered cluster is in one zone, and takes no writes until it has a second. Unless
@@ -171,6 +207,16 @@ impl Plan {
     /// The node whose folder holds the log from now on.
     pub fn voter(&self) -> NodeId {
         self.restart.voter
+    }
+}
+
+impl Cut<'_> {
+    /// The term and the number of the last entry that its source has.
+    fn end_of_source(&self) -> (u64, Commit) {
+        match self.source {
+            Source::Log(_, entries) | Source::Salvage(entries, _) => entries.end(),
+            Source::Store(_) => (self.term, self.commit),
+        }
     }
 }
 
@@ -210,11 +256,17 @@ impl<'a> Survivors<'a> {
                 loads.map(|it| it.commit - 1).chain([usable.confirmed, usable.last]).collect();
             ends.into_iter().map(move |end| cut(&log.terms, end, Source::Log(node, log)))
         });
+        let of_salvaged = self.salvaged.iter().flat_map(|&(log, usable)| {
+            let before_loads = log.adoptions.iter().map(|it| it.commit - 1).filter(|&end| end < usable.last);
+            let ends: BTreeSet<Commit> = before_loads.chain([usable.confirmed, usable.last]).collect();
+            let ends = ends.into_iter().filter(|&end| end >= FOUNDING_VERSION);
+            ends.map(move |end| cut(&log.terms, end, Source::Salvage(log, usable)))
+        });
         let stores = self.reports.values().flat_map(|report| &report.stores);
         let of_stores =
             stores.map(|store| cut(&store.lineage.terms, store.last_commit(), Source::Store(store)));
         // The sort is stable, so a log, which has the idempotency keys, comes before a store at the same commit.
-        let mut cuts: Vec<_> = of_logs.chain(of_stores).collect();
+        let mut cuts: Vec<_> = of_logs.chain(of_salvaged).chain(of_stores).collect();
         cuts.sort_by_key(|cut| Reverse((cut.term, cut.commit)));
         cuts
     }
@@ -222,7 +274,8 @@ impl<'a> Survivors<'a> {
     /// The layouts that are known to be committed, newest first.
     fn committed_layouts(&self) -> Vec<&Layout> {
         let saved = self.reports.values().flat_map(|report| &report.log.layouts);
-        let of_logs = self.logs.iter().flat_map(|&(_, entries, usable)| {
+        let logs = self.logs.iter().map(|&(_, entries, usable)| (entries, usable));
+        let of_logs = logs.chain(self.salvaged.iter().copied()).flat_map(|(entries, usable)| {
             entries.layouts.iter().filter(move |layout| layout.version <= usable.confirmed)
         });
         let mut layouts: Vec<&Layout> =
@@ -238,6 +291,11 @@ impl<'a> Survivors<'a> {
         let layouts: Vec<&Layout> = match cut.source {
             Source::Log(_, entries) => {
                 entries.layouts.iter().rev().map(Arc::as_ref).filter(|it| it.version <= cut.commit).collect()
+            }
+            // Its own layouts are those after the newest that the folders hold.
+            Source::Salvage(entries, _) => {
+                let own = entries.layouts.iter().rev().map(Arc::as_ref).filter(|it| it.version <= cut.commit);
+                own.chain(committed.iter().copied()).collect()
             }
             Source::Store(store) if committed[0].version >= store.lineage.layout_version => committed.clone(),
             // Without it, nothing says which objects were hubs, and so where their entries are.
@@ -255,16 +313,22 @@ impl<'a> Survivors<'a> {
         let old = layouts.iter().find(|layout| layout.version <= cut.commit).unwrap_or(&newest);
         let log = match cut.source {
             Source::Log(node, entries) => Some((node, entries)),
+            Source::Salvage(entries, _) => {
+                members.iter().find(|it| it.voter).map(|voter| (voter.id, entries))
+            }
             Source::Store(_) => None,
         };
-        let is_confirmed = log.is_none_or(|(voter, _)| {
-            self.logs.iter().any(|it| it.0 == voter && cut.commit <= it.2.confirmed)
-        });
+        let is_confirmed = match cut.source {
+            Source::Log(voter, _) => self.logs.iter().any(|it| it.0 == voter && cut.commit <= it.2.confirmed),
+            Source::Salvage(_, usable) => cut.commit <= usable.confirmed,
+            Source::Store(_) => true,
+        };
         let mut copies = newest.placement.copies.clone();
         copies.retain(|node| members.iter().any(|member| member.id == node));
         let target = Target {
             commit: cut.commit,
             log,
+            is_salvaged: matches!(cut.source, Source::Salvage(..)),
             is_confirmed,
             members: &candidates,
             copies: &copies,
@@ -310,6 +374,11 @@ impl<'a> Survivors<'a> {
         let mut members: Vec<Member> = self.reports.keys().filter_map(member).cloned().collect();
         let voter = match cut.source {
             Source::Log(node, _) => Some(node),
+            // The one that has most of the idempotency keys in its own folder.
+            Source::Salvage(..) => members.iter().map(|member| member.id).max_by_key(|node| {
+                let log = &self.reports[node].log;
+                (log.entries.as_ref().map(|own| own.committed), log.intact.pieces.last().map(|it| it.last))
+            }),
             Source::Store(_) => members.first().map(|member| member.id),
         };
         members.iter_mut().for_each(|member| member.voter = Some(member.id) == voter);

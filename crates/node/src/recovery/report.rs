@@ -2,9 +2,9 @@
 
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
-use hexad_model::{Commit, Epoch, Error, History, Id, RandomId, Result, ShardId};
+use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
 use hexad_runtime::Env;
-use hexad_store::{Cache, DamagedStore, Lineage, ShardStore, Unreadable};
+use hexad_store::{Cache, DamagedStore, Lineage, ShardStore, Unreadable, highest_ids_in};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
@@ -21,8 +21,6 @@ pub struct Report {
     /// The later epoch that the folder's node has met, if any.
     pub(super) superseded_by: Option<Epoch>,
     pub(super) log: LogReport,
-    /// If `log` is as it will be once its [holes are skipped](super::skipping), the stores' history that allows it.
-    pub(super) skips_holes_in: Option<History>,
     /// The stores that pass every check, or whose damage the recovery can repair.
     pub(super) stores: Vec<StoreReport>,
     /// The others, each with its lineage and durable commit if those can still be read.
@@ -30,8 +28,12 @@ pub struct Report {
     /// What is wrong with them, and any other reason to doubt the folder.
     pub(super) damage: Vec<String>,
     /// The staged files of bulk loads that pass every check.
-    pub(super) staged: Vec<(LoadId, ShardId, String)>,
+    pub(super) staged: Vec<StagedFile>,
+    /// Those that are dictionaries, each with its highest id of each kind and bucket.
+    pub(super) staged_ids: Vec<(StagedFile, Vec<Id>)>,
 }
+
+type StagedFile = (LoadId, ShardId, String);
 
 impl Report {
     /// What is damaged in the stores that a recovery builds again from their sound files.
@@ -108,12 +110,25 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
         nonce: RandomId(env.random.u128()),
         superseded_by: later,
         log,
-        skips_holes_in: None,
         stores,
         damaged_stores,
         damage,
+        staged_ids: staged_ids(env, &staged)?,
         staged,
     }))
+}
+
+fn staged_ids(env: &Env, staged: &[StagedFile]) -> Result<Vec<(StagedFile, Vec<Id>)>> {
+    let (cache, mut dictionaries) = (Cache::new(&env.memory), Vec::new());
+    for file @ (load, shard, name) in staged {
+        match highest_ids_in(crate::load::open_staged(&env.disk, *load, *shard, name)?, &cache) {
+            Ok(ids) if !ids.is_empty() => dictionaries.push((file.clone(), ids)),
+            // A client can stage a file that passes its checksums and does not decode. No store can use that either.
+            Ok(_) | Err(Error::Corrupt(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(dictionaries)
 }
 
 fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {

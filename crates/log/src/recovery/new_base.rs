@@ -1,0 +1,68 @@
+//! The Raft snapshot of a log that begins again, because the recovery keeps no voter's log as it is.
+//!
+//! The layout and the counters come with the recovery's own entry. So all that is worth carrying over from the old
+//! entries is the clients' idempotency keys.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use hexad_model::{Commit, History, RaftTerms, Result};
+use hexad_runtime::Disk;
+use raft::prelude::Entry;
+
+use super::{Frames, Restart, VOTER_FOLDER};
+use crate::entry::{Effect, effect_of};
+use crate::loads::Loads;
+use crate::state::State;
+use crate::storage::{self, Job, Position, RaftSnapshot, Store, Writer};
+
+/// A Raft snapshot that is being put together. All its methods block.
+pub struct NewBase {
+    store: Arc<Store>,
+    snapshot: RaftSnapshot,
+}
+
+impl NewBase {
+    /// If the folder holds a copy of a log, it begins with the keys of that up to `through`. Those files may be hard
+    /// links, since none is changed in place.
+    pub fn begin(disk: &Disk, restart: &Restart, through: Commit) -> Result<Self> {
+        disk.create_dir(VOTER_FOLDER)?;
+        let position = Position { term: restart.term - 1, index: restart.layout.version - 1 };
+        let mut state = State {
+            // The terms of the earlier commits went with the log. The recovery vouches for the stores that it keeps.
+            history: History::default(),
+            loads: Loads::forgotten_through(position.index),
+            ..State::founding(&restart.layout.placement)
+        };
+        let opened = storage::open_through(disk, through)?;
+        if let Some(old) = opened.state {
+            (state.keys, state.time_ms) = (old.keys, old.time_ms);
+        }
+        let unapplied = opened.store.cached(opened.applied + 1, Commit::MAX, usize::MAX).unwrap_or_default();
+        let mut base = Self { store: opened.store, snapshot: RaftSnapshot { position, state } };
+        unapplied.iter().try_for_each(|entry| base.add_key(entry))?;
+        Ok(base)
+    }
+
+    /// Adds the keys of later commits, which have these `terms`.
+    pub fn add_keys(
+        &mut self,
+        frames: &Frames,
+        commits: RangeInclusive<Commit>,
+        terms: &RaftTerms,
+    ) -> Result<()> {
+        frames.read(commits, terms, |entry| self.add_key(entry))
+    }
+
+    fn add_key(&mut self, entry: &Entry) -> Result<()> {
+        let (Effect { time_ms, key, .. }, state) = (effect_of(entry)?, &mut self.snapshot.state);
+        let sealed = state.apply(entry.index, &Effect { time_ms, key, ..Effect::default() });
+        self.store.key_files.follow(&state.keys, sealed);
+        self.store.key_files.write()
+    }
+
+    /// Writes it in place of the folder's log.
+    pub fn write(self) -> Result<()> {
+        Writer::new(self.store, u64::MAX).run(&Job { snapshot: Some(self.snapshot), ..Job::default() })
+    }
+}
