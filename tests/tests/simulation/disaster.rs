@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use hexad_log::recovery::VOTER_FOLDER;
 use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_node::recovery::{Plan, Report, inspect};
 use hexad_node::{Node, ReplicaState, UpdateRequest};
@@ -65,6 +66,27 @@ pub fn apply(world: &World, plan: &Plan, ids: &[NodeId], cut_short: Option<(Node
     })
 }
 
+/// Flips a bit in an entry of each log of these nodes, which are stopped. Returns whether all their stores have synced
+/// the damaged entries, in which case that must cost no write.
+pub fn damage_entries(cluster: &Cluster, ids: &[NodeId]) -> Result<bool, String> {
+    let Cluster { world, random, .. } = cluster;
+    let before = Remains::read(world, ids).map_err(unreadable)?;
+    for disk in ids.iter().map(|&id| world.disk(id)) {
+        let is_segment = |file: &String| file.starts_with(VOTER_FOLDER) && file.ends_with(".segment");
+        if let Some(segment) = random.choose(&Vec::from_iter(disk.files().into_iter().filter(is_segment))) {
+            disk.corrupt(segment);
+        }
+    }
+    let is_synced = before.has_synced_what_is_lost_in(&Remains::read(world, ids).map_err(unreadable)?);
+    cluster.count("recoveries past damaged entries that the stores had synced", usize::from(is_synced));
+    Ok(is_synced)
+}
+
+/// The violation for a disk that the test itself cannot read.
+pub fn unreadable(error: Error) -> String {
+    format!("a disk is unreadable: {error}")
+}
+
 pub async fn run(world: World, seed: u64) -> History {
     scenario::start_clock();
     run_on(Cluster::found(world, seed)).await
@@ -96,7 +118,7 @@ impl Disaster<'_> {
         cluster.ids().into_iter().for_each(|id| world.crash(id));
         world.heal();
         let acknowledged = self.writes.borrow().iter().flatten().copied().max().unwrap_or(0);
-        two_zones::check(cluster, acknowledged, if cluster.has_one_zone() { 1 } else { 2 })?;
+        let able = two_zones::check(cluster, acknowledged, if cluster.has_one_zone() { 1 } else { 2 })?;
 
         let undamaged = Vec::from_iter(survivors.iter().map(|&id| (id, world.disk(id).image())));
         let is_damaged = random.chance(0.4);
@@ -106,14 +128,21 @@ impl Disaster<'_> {
             if let Some(file) = random.choose(&disk.files()) {
                 is_store_damaged = disk.corrupt(file) && file.starts_with(STORES);
             }
+        } else {
+            let sound = Remains::read(world, &survivors).map_err(unreadable)?;
+            if random.chance(0.7) || damage_entries(cluster, &survivors)? {
+                must_keep = must_keep.max(sound.commit_to_keep());
+                if survivors.iter().any(|id| able.contains(id)) {
+                    must_keep = must_keep.max(acknowledged);
+                }
+            }
         }
         let contents = || Vec::from_iter(survivors.iter().map(|&id| world.disk(id).contents()));
         let (before, planned) = (contents(), reports(world, &survivors).and_then(|it| plan_for(&name, &it)));
         if contents() != before {
             return Err("a report changed the folder".into());
         }
-        let remains =
-            Remains::read(world, &survivors).map_err(|error| format!("a disk is unreadable: {error}"))?;
+        let remains = Remains::read(world, &survivors).map_err(unreadable)?;
         tracing::info!(?remains, is_deposed, "the zone is all that is left");
         let mut plan = match planned {
             Ok(plan) => plan,

@@ -7,6 +7,9 @@
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 copy=$root/target/planted
+# Seeds are run in batches, until one catches the bug.
+batch=40
+seeds_max=${SEEDS_MAX:-400}
 
 # A replacement that no longer matches is an error, so that a bug cannot quietly stop being planted.
 replace() {
@@ -126,14 +129,15 @@ for bug in "${bugs[@]}"; do
         echo "$bug: can be planted"
         continue
     fi
-    test=(cargo test --quiet --target-dir "$root/target/planted-build" -p hexad-tests --test simulation "${tests[$bug]}")
+    test=(cargo test --quiet --target-dir "$root/target/planted-build" --workspace --test simulation "${tests[$bug]}")
     "${test[@]}" --no-run 2>build.log || { cat build.log; exit 2; }
-    if HEXAD_SEEDS=${HEXAD_SEEDS:-0..200} "${test[@]}" >"$bug.log" 2>&1; then
-        echo "$bug: NOT CAUGHT"
-        missed=1
-        continue
-    fi
-    echo "$bug: caught by $(grep -c '^seed [0-9]*:' "$bug.log") seeds, such as"
-    grep -m 3 '^seed [0-9]*:' "$bug.log" | cut -c 1-200
+    for ((end = batch; end <= seeds_max; end += batch)); do
+        HEXAD_SEEDS=$((end - batch))..$end "${test[@]}" >"$bug.log" 2>&1 && continue
+        echo "$bug: caught by $(grep -c '^seed [0-9]*:' "$bug.log") of the first $end seeds, such as"
+        grep -m 3 '^seed [0-9]*:' "$bug.log" | cut -c 1-200
+        continue 2
+    done
+    echo "$bug: NOT CAUGHT by $seeds_max seeds"
+    missed=1
 done
 exit "$missed"

@@ -105,6 +105,13 @@ impl Remains {
         self.newest_whole_commit(&[], |log| log.committed).unwrap_or(0)
     }
 
+    /// Whether some logs end sooner in `later`, and every store has synced the entries at which they now break off.
+    pub fn has_synced_what_is_lost_in(&self, later: &Self) -> bool {
+        let broken = self.logs.iter().zip(&later.logs).filter(|(before, after)| after.last < before.last);
+        let last_lost = broken.map(|(_, after)| after.last + 1).max();
+        last_lost.is_some_and(|lost| self.stores.iter().all(|store| store.durable >= lost))
+    }
+
     /// The newest commit that the sound stores can bring all the data to, but for that of the shards `left_out`. They
     /// may replay each log up to its `end`. Commit 0 does not count, since an empty store holds no write.
     fn newest_whole_commit(&self, left_out: &[ShardId], end: fn(&Entries) -> Commit) -> Option<Commit> {

@@ -14,6 +14,7 @@ use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cluster::Cluster;
+use crate::disaster::unreadable;
 use crate::faults::Faults;
 use crate::history::History;
 use crate::scenario::{self, eventually};
@@ -24,7 +25,6 @@ const STORM_MAX: Duration = Duration::from_secs(20);
 /// Fails unless `needed` zones, or one fewer if a fault has damaged one, could each recover the commit `acknowledged`.
 /// Gives the nodes of all that could. Every node must be stopped.
 pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<Vec<NodeId>, String> {
-    let unreadable = |error| format!("a disk is unreadable: {error}");
     let mut logs = BTreeMap::new();
     for id in cluster.ids() {
         let report = hexad_log::recovery::inspect(&cluster.world.start(id).disk);

@@ -81,6 +81,7 @@ impl Operator<'_> {
     pub(super) async fn recover(&self) -> Verdict {
         let cluster @ Cluster { world, random, .. } = self.cluster;
         let (first_write, settled) = (cluster.history.borrow().writes.len(), cluster.ids());
+        let first_load = self.loads.borrow().len();
         // A cluster of one zone acknowledges writes with one copy, until another zone has joined.
         let zones_needed = self.zone_count().min(2);
         let mut stale = Vec::new();
@@ -114,7 +115,7 @@ impl Operator<'_> {
         let moment = cluster.history.borrow_mut().tick();
         world.heal();
         let acknowledged = two_zones::last_acknowledged(cluster, first_write)
-            .max(releases::last_commit(&self.loads.borrow()));
+            .max(releases::last_commit(&self.loads.borrow()[first_load..]));
         let able = two_zones::check(cluster, acknowledged, zones_needed)?;
         let must_keep_all = survivors.iter().any(|id| able.contains(id));
         // A zone that was whole when the round began can always go back to its base, unless it is being given up.

@@ -30,7 +30,7 @@ pub struct Exceptions {
 }
 
 /// Commits after `last_kept` that were made before `moment` may be gone from then on. No node ran at that moment.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Loss {
     pub moment: Moment,
     pub last_kept: Commit,

@@ -69,7 +69,7 @@ struct Operator<'a> {
     foreign_folders: RefCell<BTreeMap<NodeId, DiskImage>>,
     /// The nodes that the operator has tried to drain.
     told_to_retire: RefCell<Vec<NodeId>>,
-    /// Whether bulk loads run beside the clients' requests, and the loads of this round.
+    /// Whether bulk loads run beside the clients' requests, and all loads so far, in the order in which they began.
     has_loads: Cell<bool>,
     loads: RefCell<Vec<Rc<Load<'a>>>>,
     exceptions: RefCell<Exceptions>,
@@ -168,7 +168,6 @@ impl Operator<'_> {
         // Only the ledger's queries leave the graphs alone, and this loader cannot tell one cluster from another.
         let has_loads = self.workload == Workload::Ledger && matches!(round, Round::Changes | Round::Recover);
         self.has_loads.set(has_loads);
-        self.loads.take();
         match round {
             Round::Changes => {
                 // Corruption can lie unnoticed into the next round, which may empty another zone's disks.
@@ -268,6 +267,29 @@ impl Operator<'_> {
             for id in cluster.ids() {
                 eventually(cluster, "answer on every node", async || ledger::read(cluster, id).await).await?;
             }
+            self.check_graphs().await.map_err(|violation| format!("after {after}, {violation}"))?;
+        }
+        Ok(())
+    }
+
+    /// Each graph must be as its last acknowledged load left it, unless a recovery has warned that it gives that up.
+    async fn check_graphs(&self) -> Verdict {
+        let (all, losses) = (self.loads.borrow().clone(), self.exceptions.borrow().losses.clone());
+        let losses_after = |began| losses.iter().filter(move |loss| began < loss.moment);
+        let must_stay = |load: &&Load<'_>| {
+            load.commit().is_some_and(|commit| losses_after(load.began).all(|loss| commit <= loss.last_kept))
+        };
+        for graph in BTreeSet::from_iter(all.iter().map(|load| &load.graph)) {
+            let loads = Vec::from_iter(all.iter().map(Rc::as_ref).filter(|load| load.graph == *graph));
+            let last = loads.iter().copied().rfind(must_stay);
+            // A recovery from a deposed leader may also bring in a load that the cluster went on to abort.
+            let is_in_doubt = |load: &&Load<'_>| {
+                let is_later = last.is_none_or(|last| last.began < load.began);
+                !load.has_ended() || (is_later && losses_after(load.began).next().is_some())
+            };
+            let possible = Vec::from_iter(loads.iter().copied().filter(is_in_doubt).map(Some).chain([last]));
+            releases::check_release(self.cluster, graph, &loads, &possible).await?;
+            self.cluster.count("loaded graphs checked", usize::from(last.is_some()));
         }
         Ok(())
     }

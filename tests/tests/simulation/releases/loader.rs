@@ -29,7 +29,7 @@ pub struct Load<'a> {
     pub id: LoadId,
     pub graph: Term,
     pub triples: Vec<[Term; 3]>,
-    began: Moment,
+    pub began: Moment,
     /// When the client learned how the load ended, and its commit if it has one.
     ended: RefCell<Option<(Moment, Option<Commit>)>>,
 }

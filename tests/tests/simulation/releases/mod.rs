@@ -136,9 +136,23 @@ async fn lose_zones_and_recover(cluster: &Cluster) -> Result<(), String> {
     world.heal();
     two_zones::check(cluster, last_commit(&loads.borrow()), if cluster.has_one_zone() { 1 } else { 2 })?;
 
-    let plan = disaster::reports(world, &survivors).and_then(|reports| Plan::new(&reports));
-    let plan = plan.map_err(|error| format!("a recovery was refused: {error}"))?;
-    let kept = Kept::read(cluster, &plan).map_err(|error| format!("a disk is unreadable: {error}"))?;
+    let make_plan = || {
+        let plan = disaster::reports(world, &survivors).and_then(|reports| Plan::new(&reports));
+        plan.map_err(|error| format!("a recovery was refused: {error}"))
+    };
+    let mut plan = make_plan()?;
+    let kept = Kept::read(cluster, &plan).map_err(disaster::unreadable)?;
+    // Entries that the stores have synced are not needed, so the same history must be kept without them.
+    let images = Vec::from_iter(survivors.iter().map(|&id| world.disk(id).image()));
+    if random.chance(0.5) && disaster::damage_entries(cluster, &survivors)? {
+        let commit = plan.commit;
+        plan = make_plan()?;
+        if plan.commit != commit {
+            return Err(format!("damaged entries took a recovery from commit {commit} to {}", plan.commit));
+        }
+    } else {
+        survivors.iter().zip(&images).for_each(|(&id, image)| world.disk(id).restore(image));
+    }
     disaster::apply(world, &plan, &survivors, None).map_err(|error| format!("a recovery failed: {error}"))?;
     cluster.count(
         if plan.keeps_everything() { "recoveries of everything" } else { "recoveries rolled back" },
@@ -197,23 +211,35 @@ async fn check_graph(
     loads: &[Rc<Load<'_>>],
     kept: &Kept,
 ) -> Result<(), String> {
-    let rows_of = |load: &Rc<Load<'_>>| -> Vec<String> {
-        let rows =
-            load.triples.iter().map(|triple| row_text(triple.iter().map(|it| Some(it.as_ref().to_rdf()))));
-        rows.collect::<BTreeSet<_>>().into_iter().collect()
-    };
-    let loads = || loads.iter().filter(|load| load.graph == *graph);
+    let of_graph = Vec::from_iter(loads.iter().map(Rc::as_ref).filter(|load| load.graph == *graph));
+    let loads = || of_graph.iter().copied();
     let last = loads()
         .filter(|load| load.commit().is_some_and(|it| it <= kept.agreed))
         .max_by_key(|load| load.commit());
-    let mut possible = vec![last.map(rows_of).unwrap_or_default()];
-    possible.extend(loads().filter(|load| !load.has_ended()).map(rows_of));
+    let mut possible = vec![last];
+    possible.extend(loads().filter(|load| !load.has_ended()).map(Some));
     if let Some(later) = kept.later_loads.iter().rev().find_map(|&id| loads().find(|load| load.id == id)) {
-        possible = vec![rows_of(later)];
+        possible = vec![Some(later)];
     }
+    let checked = check_release(cluster, graph, &of_graph, &possible).await;
+    checked.map_err(|violation| format!("after a recovery of {kept:?}, {violation}"))
+}
 
+/// The graph must hold exactly the triples of one of its `loads`, which is among the `possible`. `None` is no triples.
+pub async fn check_release(
+    cluster: &Cluster,
+    graph: &Term,
+    loads: &[&Load<'_>],
+    possible: &[Option<&Load<'_>>],
+) -> Result<(), String> {
+    let rows_of = |load: &Option<&Load<'_>>| -> Vec<String> {
+        let triples = load.iter().flat_map(|load| &load.triples);
+        let rows = triples.map(|triple| row_text(triple.iter().map(|it| Some(it.as_ref().to_rdf()))));
+        rows.collect::<BTreeSet<_>>().into_iter().collect()
+    };
+    let mut possible = Vec::from_iter(possible.iter().map(rows_of));
     let objects: BTreeSet<_> =
-        loads().flat_map(|load| &load.triples).map(|it| it[2].as_ref().to_rdf().to_string()).collect();
+        loads.iter().flat_map(|load| &load.triples).map(|it| it[2].as_ref().to_rdf().to_string()).collect();
     let by_object = format!("VALUES ?o {{ {} }}", Vec::from_iter(objects).join(" "));
     for values in ["", &by_object] {
         let text = format!("SELECT ?s ?p ?o {{ {values} GRAPH {} {{ ?s ?p ?o }} }}", graph.as_ref().to_rdf());
@@ -227,9 +253,7 @@ async fn check_graph(
         // Both sides must show the same release.
         possible.retain(|release| *release == rows);
         if possible.is_empty() {
-            return Err(format!(
-                "after a recovery of {kept:?}, `{text:.80}` gives no whole release: {rows:?}"
-            ));
+            return Err(format!("`{text:.80}` gives no whole release that it may: {rows:?}"));
         }
     }
     Ok(())
