@@ -95,6 +95,8 @@ struct Parser<'a, R> {
     ids: HashSet<u128>,
     blank_nodes: u64,
     is_lenient: bool,
+    /// Whether any element or attribute so far has been one of RDF's own.
+    has_rdf_name: bool,
 }
 
 pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>) -> Result<()> {
@@ -106,9 +108,16 @@ pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>)
         new_frame_bytes: 0,
         ids: HashSet::new(),
         blank_nodes: 0,
+        has_rdf_name: false,
     };
     while let Some(event) = parser.xml.next()? {
         parser.take(event)?;
+    }
+    // Much other XML fits the grammar by chance, as a description of blank nodes.
+    if !parser.has_rdf_name {
+        return Err(parser.xml.error(
+            "nothing in this XML is in RDF's namespace, so it may be an error page; if it is data, put it in an rdf:RDF",
+        ));
     }
     Ok(())
 }
@@ -144,6 +153,7 @@ impl<R: Read> Parser<'_, R> {
         self.hold(2 * ENTRY_BYTES)?;
         let attributes = self.classify(element.attributes, &mut scope)?;
         let name = self.iri_of(&element.name)?;
+        self.has_rdf_name |= rdf_name(&name).is_some();
         let content = match &mut parent.content {
             Content::Root if rdf_name(&name) == Some("RDF") => {
                 if attributes.has_meaning_in_rdf() {
@@ -302,6 +312,8 @@ impl<R: Read> Parser<'_, R> {
             if matches!(name.qualified.as_str(), "ID" | "about" | "resource" | "parseType" | "type") {
                 name.namespace = RDF_NAMESPACE.into();
             }
+            // XHTML has a `type` of its own.
+            self.has_rdf_name |= &*name.namespace == RDF_NAMESPACE && name.qualified != "type";
             let slot = match (&*name.namespace == RDF_NAMESPACE).then(|| name.local()) {
                 Some("ID") => &mut attributes.id,
                 Some("nodeID") => &mut attributes.node_id,

@@ -111,6 +111,26 @@ fn an_error_page_after_part_of_a_download_is_not_passed_over() {
 }
 
 #[test]
+fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
+    for page in [
+        "<html xmlns='http://www.w3.org/1999/xhtml'><body>Not found</body></html>",
+        "<html xmlns='http://www.w3.org/1999/xhtml'><head><style type='text/css'/></head></html>",
+        "<d:error xmlns:d='DAV:' xmlns:s='http://sabredav.org/ns'><s:exception>NotFound</s:exception></d:error>",
+    ] {
+        assert!(read(RdfFormat::RdfXml, page).is_err(), "{page}");
+        assert!(read_leniently(RdfFormat::RdfXml, page).is_err(), "{page}");
+    }
+    let namespaces = "xmlns='e:' xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'";
+    for data in [
+        format!("<Thing {namespaces} rdf:about='e:s'><p>1</p></Thing>"),
+        format!("<Thing {namespaces}><p rdf:resource='e:o'/></Thing>"),
+        format!("<rdf:RDF {namespaces}><Thing><p>1</p></Thing></rdf:RDF>"),
+    ] {
+        assert_eq!(read(RdfFormat::RdfXml, data).unwrap().len(), 2);
+    }
+}
+
+#[test]
 fn an_invalid_iri_or_language_tag_in_turtle_costs_its_triple() {
     let text = r"@prefix : <e:> . @prefix bad: <e:%> .
         :s :p :1, <e:a b>, 'x'@not-a-real-tag-at-all-toolongsubtag, 'x'@en_US ;
