@@ -10,4 +10,7 @@ Status: fixed
 
 **Cost.** Under lasting overload, updates take longer and can get a 504, and their work makes admission refuse more queries.
 
-**Test.** `updates_that_outrun_the_cores_are_slowed_and_not_refused` in crates/node/tests/overload.rs. Seed 5005 has not been run again, the checker still only counts these refusals, and nobody else has tried to break this fix.
+**Test.** `updates_that_outrun_the_cores_are_slowed_and_not_refused` in crates/node/tests/overload.rs. Seed 5005 has not been run again, and the checker still only counts these refusals.
+
+**Attempts to break it.** Beside floods of queries on one core, no update was refused, but some `PUT`s and `POST`s at `/store` still were. A write there first asks whether its graph exists, and that was an ordinary query, in the
+queue of its client's other queries. It now waits as a `WHERE` clause does (graph_store: `a_write_is_not_refused_for_want_of_a_core`, which fails without that).

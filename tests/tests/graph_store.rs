@@ -1,6 +1,10 @@
 //! What the W3C's tests of `/store` leave out: bad documents, and descriptions of the store.
 
 use std::io::Read;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
 
 use hexad_tests::Cluster;
 
@@ -69,4 +73,35 @@ fn void_counts_triples_classes_and_properties() {
            :classPartition [ :class <urn:C> ; :entities ?things ] ;
            :propertyPartition [ :property <urn:p> ; :triples ?ps ] }";
     assert_eq!(cluster.select(1, described), [["5", "2", "3"]]);
+}
+
+/// A write first asks whether its graph exists. Each pause makes the readers' queries wait long enough to be refused.
+#[test]
+fn a_write_is_not_refused_for_want_of_a_core() {
+    let cluster = Cluster::builder().nodes(1).set("threads", "1").start();
+    let request = |method| cluster.request(1, method, "/store?graph=urn:g");
+    let write = |method| request(method).body("text/turtle", "<urn:s> <urn:p> 1 .").send().ok();
+    write("PUT");
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for client in 0..48 {
+            let (cluster, is_over, write) = (&cluster, &is_over, &write);
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) {
+                    match client % 8 {
+                        0 => write("PUT"),
+                        1 => write("POST"),
+                        _ => cluster.query(1, "ASK { GRAPH <urn:g> { ?s ?p ?o } }"),
+                    };
+                }
+            });
+        }
+        for _ in 0..4 {
+            thread::sleep(Duration::from_millis(300));
+            cluster.pause(1);
+            thread::sleep(Duration::from_secs(1));
+            cluster.resume(1);
+        }
+        is_over.store(true, Relaxed);
+    });
 }

@@ -37,5 +37,5 @@ pub use placement::{PlacementOrder, choose_voters, initial_placement};
 pub use query::{Answer, QueryRequest};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
-pub use update::{GraphDigest, GraphVersions, Precondition, UpdateRequest};
+pub use update::{GraphDigest, GraphVersions, Precondition, UpdateRequest, writer_name};
 pub use write::{Placeholders, WriteRequest};

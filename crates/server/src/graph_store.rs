@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use hexad_model::{AnswerRows, Error};
-use hexad_node::{AnswerSink, Explain, QueryRequest};
+use hexad_node::{AnswerSink, Explain, QueryRequest, writer_name};
 use hexad_sparql::Update;
 use oxrdf::NamedNode;
 use spargebra::term::GraphName;
@@ -268,6 +268,13 @@ impl Operation<'_> {
         if self.graph == GraphName::DefaultGraph {
             return Ok(true);
         }
+        // A write asks as an update's `WHERE` clause does, which waits for a core where a query would be refused.
+        let (client, at) = match self.job.kind {
+            Kind::Query => (self.job.client.clone(), None),
+            Kind::Update => {
+                (writer_name(&self.job.client), Some(self.server.node.log().read_commit().await?))
+            }
+        };
         let request = QueryRequest {
             id: self.job.id,
             query: Arc::new(hexad_sparql::parse_query(&format!("ASK {}", self.pattern()), None)?),
@@ -275,8 +282,8 @@ impl Operation<'_> {
             deadline: self.job.deadline,
             explain: Explain::No,
             restartable: true,
-            client: self.job.client.clone(),
-            at: None,
+            client,
+            at,
             overlay: None,
             held_bytes: 0,
         };

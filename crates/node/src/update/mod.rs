@@ -58,6 +58,12 @@ pub struct UpdateRequest {
     pub held_bytes: usize,
 }
 
+/// The name under which the queries of a client's writes are scheduled. They have a queue of their own, so that the
+/// client's flood of queries does not hold them up.
+pub fn writer_name(client: &str) -> String {
+    format!("{client} (updates)")
+}
+
 impl Node {
     /// Only after [`Error::Timeout`] may a failed update have taken effect.
     pub async fn update(self: &Arc<Self>, mut request: UpdateRequest) -> Result<Commit> {

@@ -106,8 +106,7 @@ impl<'a> View<'a> {
             deadline: self.request.deadline,
             explain: Explain::No,
             restartable: true,
-            // A line of their own, so that a client's flood of queries does not hold up its writes.
-            client: format!("{} (updates)", self.request.client),
+            client: super::writer_name(&self.request.client),
             at: Some(self.at),
             overlay: self.overlay.clone(),
             held_bytes: self.request.held_bytes,
