@@ -87,7 +87,7 @@ impl Node {
             Health { is_ready: this.is_fit_to_serve(), lag }
         });
         tasks.spawn(check_disk(node.env.clone())).detach();
-        tasks.spawn(log_disk_sickness(node.env.clone())).detach();
+        tasks.spawn(watch_for_sick_disk(node.env.clone())).detach();
         tasks.spawn(placement::control(node.clone())).detach();
         crate::load::answer_peers(&node);
         crate::load::report_backlog(&node);
@@ -139,7 +139,7 @@ async fn check_disk(env: Env) {
 }
 
 /// A task of its own, since the check blocks when the disk does.
-async fn log_disk_sickness(env: Env) {
+async fn watch_for_sick_disk(env: Env) {
     let mut was_sick = false;
     loop {
         sleep(DISK_CHECK_INTERVAL).await;
@@ -150,6 +150,9 @@ async fn log_disk_sickness(env: Env) {
             _ => {}
         }
         was_sick = sickness.is_some();
+        if was_sick || env.disk.query_stall().is_some() {
+            env.tasks.wake_stranded();
+        }
     }
 }
 

@@ -206,6 +206,16 @@ impl Tasks {
         self.wake_all();
     }
 
+    /// Frees the tasks that are stranded on a thread which has long been blocked in a call to the disk.
+    ///
+    /// Tokio keeps the waker of a task that yields with its thread, until that thread has run its other tasks. Any other
+    /// waker can hand the task to another thread. Simulated tasks have no thread to be stranded on.
+    pub fn wake_stranded(&self) {
+        if self.0.threads.is_some() {
+            self.wake_all();
+        }
+    }
+
     fn wake_all(&self) {
         let wakers: Vec<Waker> = self.0.wakers.lock().iter().map(|(_, waker)| waker.clone()).collect();
         wakers.into_iter().for_each(Waker::wake);

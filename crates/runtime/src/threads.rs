@@ -276,6 +276,29 @@ mod tests {
         assert!(STARTED.load(SeqCst) <= 2, "{STARTED:?} threads");
     }
 
+    /// The task that blocks is started last, so it runs next on the same thread.
+    #[test]
+    fn a_task_that_yielded_just_before_a_blocked_call_can_be_woken() {
+        ordinary_threads(1, false).unwrap().block_on(async {
+            let tasks = Tasks::with_own_threads().unwrap();
+            let (resumed, has_resumed) = std::sync::mpsc::channel();
+            let block =
+                async move { without_stalling_sockets(|| has_resumed.recv_timeout(Duration::from_secs(60))) };
+            let spawner = tasks.clone();
+            let yielder = tasks.spawn(async move {
+                let blocker = spawner.spawn(block);
+                tokio::task::yield_now().await;
+                let _ = resumed.send(());
+                blocker.await
+            });
+            while !yielder.is_finished() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                tasks.wake_stranded();
+            }
+            assert_eq!(yielder.await, Ok(()));
+        });
+    }
+
     /// Each call blocks until a task that was started just before it has seen a timer fire.
     #[test]
     fn blocked_calls_hold_up_no_task_and_no_timer() {
