@@ -67,3 +67,14 @@ changes nothing. As strict, by reading.
 
 recover: `a_report_on_a_damaged_log_changes_nothing_and_a_recovery_from_it_must_be_asked_for` demanded `--roll-back` for a log that had lost both copies in `base`, and so demanded the bug. It now deletes the log's note
 of its last sync too, so that a write may really be missing. Its demands are as they were. Nobody else has checked this yet.
+
+## A sampled estimate, the filling of disks, and the length of waits
+
+Each was checked by somebody who did not change it.
+
+- graphs: `the_size_of_a_cycle_is_estimated_from_a_sample` (6a71ae9). **The old test was wrong, and the change stays.** It demanded of two single random samples what nothing promises, and so failed by chance on code that was right. It is no fault test.
+  The graph, the query and the factor of five are the same, and both kinds of estimate are still judged. It is as strict on an estimator that is mostly wrong, and **less strict** on one that is wrong in a minority of samples. It passed 25 times in a row.
+- checker: `disk::fill` (2f725df). **The old code was wrong, and the new is stricter.** It gave an empty tmpfs the size 0. Tried by hand, such a disk took a megabyte without complaint, and could not be given a limit again. It now takes one page of
+  4 KiB, which is the least that a tmpfs allows. A disk that holds anything gets the same size as before.
+- The simulated tests in which voters must wait demanded refusals for 10 to 60 s, where the tests that they replaced went on for up to 200 s. Those of replicas, and four of the log's, now demand them for 180 s. The log's two
+  tests of many seeds demand them for 60 s, which is as long as going on was allowed to take. That costs about a minute of CPU. The checker and the tests on real processes keep their shorter waits.

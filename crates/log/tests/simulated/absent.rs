@@ -111,7 +111,7 @@ fn restarted_voters_do_not_lower_their_floor_while_the_voter_that_set_it_is_away
             restart_all_but(&mut cluster, &[]).await;
             sleep(SECOND * 4 / 10).await;
             cluster.world.crash(0);
-            assert_waits(&cluster, 1, &[0], 20).await;
+            assert_waits(&cluster, 1, &[0], 180).await;
             assert_comes_back(&mut cluster, &[0], &[1, 2]).await;
         });
     }
@@ -131,7 +131,7 @@ fn of_six_voters_one_that_restarts_waits_for_a_zone_that_is_down_but_not_for_one
             cluster.world.disk(restarted).wipe();
             cluster.restart(restarted).await;
             if down_count == 2 {
-                assert_waits(&cluster, restarted, down, 10).await;
+                assert_waits(&cluster, restarted, down, 60).await;
                 assert_comes_back(&mut cluster, down, &[1]).await;
             }
             cluster.write(restarted, insert(2)).await;
@@ -153,7 +153,7 @@ fn voters_wait_for_a_node_that_was_being_given_a_vote_but_not_for_its_log() {
         assert!(cluster.log(leader).append(record, Instant::now() + SECOND / 10).await.is_err());
         (0..6).for_each(|node| cluster.world.crash(node));
         restart_all_but(&mut cluster, &[3]).await;
-        assert_waits(&cluster, leader, &[3], 10).await;
+        assert_waits(&cluster, leader, &[3], 180).await;
         assert_comes_back(&mut cluster, &[3], &[1]).await;
     });
 }
@@ -208,7 +208,7 @@ fn voters_wait_for_the_one_whose_commits_they_would_go_on_without() {
         let images = write_on_four_and_cut_power(&cluster).await;
         [1, 3, 4].into_iter().for_each(|node| cluster.world.disk(node).restore(&images[node as usize]));
         restart_all_but(&mut cluster, &[0]).await;
-        assert_waits(&cluster, 1, &[0], 60).await;
+        assert_waits(&cluster, 1, &[0], 180).await;
         assert_comes_back(&mut cluster, &[0], &[0, 1, 2]).await;
     });
 }
@@ -285,7 +285,7 @@ fn an_empty_stand_in_does_not_end_the_wait_if_the_only_log_left_is_long_but_a_de
         let disk = cluster.world.disk(away).image();
         cluster.world.disk(away).wipe();
         cluster.restart(away).await;
-        assert_waits(&cluster, deposed, &[], 20).await;
+        assert_waits(&cluster, deposed, &[], 180).await;
 
         cluster.world.crash(away);
         cluster.world.disk(away).restore(&disk);

@@ -29,10 +29,10 @@ async fn assert_everywhere(cluster: &TestCluster, expected: [usize; 2]) {
     }
 }
 
-/// For half a minute, every read and write at node `at` must be refused. The error of a read must name these
+/// For three minutes, every read and write at node `at` must be refused. The error of a read must name these
 /// machines, and the last is returned.
 async fn assert_waits(cluster: &TestCluster, at: NodeId, machines: &[NodeId]) -> String {
-    let (node, until, mut last) = (cluster.node(at), Instant::now() + 30 * SECOND, String::new());
+    let (node, until, mut last) = (cluster.node(at), Instant::now() + 180 * SECOND, String::new());
     while Instant::now() < until {
         let (read, write) = tokio::join!(
             try_count_rows(&node, "?s ?p ?o"),
