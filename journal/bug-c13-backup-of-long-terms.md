@@ -23,3 +23,7 @@ changed. `C13-backup-that-cannot-be-restored.py` exited with 1 before, and with 
 **Attempts to break it.** A backup that 3cbfda1 made of literals of 3 and 9 MiB was restored on nodes of 1 GiB, backed up again
 and restored again, with the same checksums. The long terms could still be copied to another graph, and deleted by pattern and by
 their text.
+
+Terms of exactly 2.5 MiB, and of one byte more, were written to a node of 4 GiB: as control characters, language tags, datatypes, numbers and graph names, computed, in an earlier operation of the same update, and through
+`/store`. The longer ones were refused. The others, with odd results of `IRI`, `STRLANG` and `STRDT`, were restored into three nodes of 128 MiB, and dumped alike. A load lengthens each blank node's label, so
+`hexad load` refused the *dump*, which had a label of 2.5 MiB; a restore keeps labels as they are.

@@ -10,4 +10,5 @@ Test: `what_is_below_an_invalid_key_of_json_ld_is_kept` in `syntaxes`. `tests/js
 
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
-**Attempts to break it.** Nothing was tried beyond the random documents of `tests/json_ld/run.sh`, which were not run again.
+**Attempts to break it.** Each of 18 IRIs of one document was made invalid in six ways: under `@reverse`, in nested lists, language maps, datatypes, types, graph names, prefixes and a property's context.
+All 108 loads stored exactly the valid document's quads without those that held the IRI, and named as many as they left out.

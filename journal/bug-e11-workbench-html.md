@@ -8,3 +8,6 @@ YASGUI's table pastes an IRI between the single quotes of `href='…'`, so a wri
 
 Test: `tests/clients/workbench.cjs` shows such an IRI, datatype and literal in a real browser, checks the links' attributes, and fails on any violation of the page's policy. It fails on the old build and passes now. It is not part of `cargo test`,
 since it needs a browser. The bug has no reproduction script.
+
+**Attempts to break it.** Markup was stored in subjects, predicates, classes, datatypes, and in plain, tagged, escaped and very long literals. In Chromium it was shown by `SELECT`, `CONSTRUCT` and `DESCRIBE`, sorted, searched,
+in the compact and the raw view, in error messages and in a plan, and after a reload. None became an element or an attribute, and nothing was fetched.

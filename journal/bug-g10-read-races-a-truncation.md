@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** log: `a_read_that_races_a_cut_of_later_entries_finds_no_damage`, with two threads on a real file. There is no script.
 
-**Attempts to break it.** None: the race cannot be provoked from outside the process.
+**Attempts to break it.** By reading only, since the race cannot be provoked from outside the process. If the file is cut and grows again between measuring and reading, only bytes behind the wanted
+frames change, and those are not decoded. No fault was found.

@@ -11,3 +11,6 @@ Status: fixed
 **Cost.** None.
 
 **Test.** node: `a_shard_is_not_moved_to_a_node_that_holds_it`. Every step of the review's model tests now checks the same. There is no reproduction script.
+
+**Attempts to break it.** Twelve nodes with six shards went through 2, 1, 3, 1, 2 and 1 copies, with a node paused during each join. Every `hexad cluster copies` returned within 20 s, the data was whole, and no shard listed a node twice
+at the end. The only other place that adds a replica, the repair, passes over a shard that any staying node of the copy holds.

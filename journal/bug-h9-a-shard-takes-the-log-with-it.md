@@ -10,4 +10,5 @@ Status: fixed
 
 **The test.** repair: `the_default_cluster_names_the_nodes_of_a_shard_that_is_down_and_serves_again_when_they_return`. There is no reproduction script.
 
-**Attempts to break it.** None beyond reading its test: the fix changes only what is said.
+**Attempts to break it.** Nodes 4, 5 and 6 were killed, nodes 1, 2 and 3 paused, and nodes 1, 5 and 6 killed. Each time a query, a streamed query, an update, a `GET` and a `PUT` got a 503 after 4 s, which named
+the three nodes and no `resume`. All the data was there when they returned.
