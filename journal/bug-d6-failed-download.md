@@ -14,6 +14,9 @@ Tests: `a_failed_download_does_not_replace_a_graph` in `published_data`; `an_err
 The reproduction script exits with 1 on 3cbfda1, and now with 0.
 
 **Attempts to break it.** Errors in JSON, XML and plain text, a comment and a byte order mark, each under four extensions and beside a valid file, were all refused. But
-an XML error with a namespace, as in XHTML or from a WebDAV server, fits the grammar of RDF/XML. It replaced a graph by two or three triples, through `hexad load`, `PUT` and `LOAD`. XML in which no element and no attribute is in
-RDF's namespace is now refused (`an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused`). Such a document could describe only blank nodes, and loads once it is put in an `rdf:RDF`. An error that is itself written in RDF
+an XML error with a namespace, as in XHTML or from a WebDAV server, fits the grammar of RDF/XML. It replaced a graph by two or three triples, through `hexad load`, `PUT` and `LOAD`. XML whose root has a name such as `html` or `error`, and in which
+nothing is in RDF's namespace, is now refused (`an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused`). Such a document could describe only blank nodes, and loads once it is put in an `rdf:RDF`. An error with another root, or one that is itself written in RDF,
 cannot be told from data.
+
+With `--lenient`, a hole of zero bytes, as a download in pieces leaves, counted as one invalid statement however long it was, in a line of N-Triples or an IRI of Turtle, and the rest replaced the graph. It now fails the load
+(`a_hole_in_a_download_is_not_left_out_as_one_statement`). A hole that begins and ends inside a literal is valid, and is stored.

@@ -207,6 +207,11 @@ impl Document {
                         "this is a web page, as a failed download leaves; fetch the file again".into();
                     return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
                 }
+                // Any number of statements may be missing there, and would count as one.
+                Err(_) if foreign::has_hole(line) => {
+                    let message = "this is a run of zero bytes, as an unfinished download leaves".into();
+                    return Err(Error::Syntax { message, line: lines_before + 1, column: 1 });
+                }
                 Err(error) => leave_out(sink, syntax_error(&error, lines_before))?,
             }
         }

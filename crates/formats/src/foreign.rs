@@ -9,6 +9,9 @@ use crate::document::BYTE_ORDER_MARK;
 /// How much of a document is looked at.
 pub(crate) const START_BYTES: usize = 4096;
 
+/// The smallest sector of a disk.
+const HOLE_BYTES_MIN: usize = 512;
+
 const ROBOT: &str = "convert it with ROBOT: `robot convert --input FILE --output FILE.ttl`";
 
 struct Foreign {
@@ -77,6 +80,18 @@ pub(crate) fn begins_web_page(line: &[u8]) -> bool {
     ["<html>", "<html ", "<!doctype html"]
         .iter()
         .any(|tag| memchr::memmem::find(&line, tag.as_bytes()).is_some())
+}
+
+/// Whether an XML element has the local name of a web page's root, or of a service's error message.
+pub(crate) fn is_root_of_error_page(name: &str) -> bool {
+    ["html", "error", "errors", "errorresponse", "exceptionreport", "problem", "envelope"]
+        .iter()
+        .any(|root| name.eq_ignore_ascii_case(root))
+}
+
+/// Whether an invalid line or IRI holds a hole, which a download leaves where a piece has not come.
+pub(crate) fn has_hole(line: &[u8]) -> bool {
+    memchr::memmem::find(line, &[0; HOLE_BYTES_MIN]).is_some()
 }
 
 /// Fails if a text begins as one of those formats does. Files called `.owl` come in most of them.

@@ -15,6 +15,7 @@ use oxrdf::vocab::rdf;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::document::check_quad;
+use crate::foreign::is_root_of_error_page;
 use crate::meter::Meter;
 use crate::plain::is_plain_iri;
 use crate::xml::canonical::Canonical;
@@ -95,8 +96,8 @@ struct Parser<'a, R> {
     ids: HashSet<u128>,
     blank_nodes: u64,
     is_lenient: bool,
-    /// Whether any element or attribute so far has been one of RDF's own.
-    has_rdf_name: bool,
+    /// Whether the root has the name of an error page's, and no element or attribute so far has been one of RDF's own.
+    may_be_error_page: bool,
 }
 
 pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>) -> Result<()> {
@@ -108,15 +109,15 @@ pub(crate) fn read(text: impl Read, base: Option<Iri<String>>, meter: Meter<'_>)
         new_frame_bytes: 0,
         ids: HashSet::new(),
         blank_nodes: 0,
-        has_rdf_name: false,
+        may_be_error_page: false,
     };
     while let Some(event) = parser.xml.next()? {
         parser.take(event)?;
     }
-    // Much other XML fits the grammar by chance, as a description of blank nodes.
-    if !parser.has_rdf_name {
+    // Such a page often fits the grammar by chance, as a description of blank nodes.
+    if parser.may_be_error_page {
         return Err(parser.xml.error(
-            "nothing in this XML is in RDF's namespace, so it may be an error page; if it is data, put it in an rdf:RDF",
+            "this is an error page, as a failed download leaves; if it is data, put it in an rdf:RDF",
         ));
     }
     Ok(())
@@ -151,9 +152,12 @@ impl<R: Read> Parser<'_, R> {
         let mut parent = self.frames.pop().expect("the document's own frame is never removed");
         let mut scope = parent.scope.clone();
         self.hold(2 * ENTRY_BYTES)?;
+        if matches!(parent.content, Content::Root) {
+            self.may_be_error_page = is_root_of_error_page(element.name.local());
+        }
         let attributes = self.classify(element.attributes, &mut scope)?;
         let name = self.iri_of(&element.name)?;
-        self.has_rdf_name |= rdf_name(&name).is_some();
+        self.may_be_error_page &= rdf_name(&name).is_none();
         let content = match &mut parent.content {
             Content::Root if rdf_name(&name) == Some("RDF") => {
                 if attributes.has_meaning_in_rdf() {
@@ -313,7 +317,7 @@ impl<R: Read> Parser<'_, R> {
                 name.namespace = RDF_NAMESPACE.into();
             }
             // XHTML has a `type` of its own.
-            self.has_rdf_name |= &*name.namespace == RDF_NAMESPACE && name.qualified != "type";
+            self.may_be_error_page &= &*name.namespace != RDF_NAMESPACE || name.qualified == "type";
             let slot = match (&*name.namespace == RDF_NAMESPACE).then(|| name.local()) {
                 Some("ID") => &mut attributes.id,
                 Some("nodeID") => &mut attributes.node_id,

@@ -111,6 +111,15 @@ fn an_error_page_after_part_of_a_download_is_not_passed_over() {
 }
 
 #[test]
+fn a_hole_in_a_download_is_not_left_out_as_one_statement() {
+    let text =
+        format!("<e:s> <e:p> <e:1> .\n<e:s> <e:{}p> <e:2> .\n<e:s> <e:p> <e:3> .\n", "\0".repeat(4096));
+    for format in [RdfFormat::NTriples, RdfFormat::NQuads, RdfFormat::Turtle] {
+        assert!(read_leniently(format, &text).is_err(), "{format}");
+    }
+}
+
+#[test]
 fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
     for page in [
         "<html xmlns='http://www.w3.org/1999/xhtml'><body>Not found</body></html>",
@@ -122,9 +131,10 @@ fn an_error_page_that_fits_the_grammar_of_rdf_xml_is_refused() {
     }
     let namespaces = "xmlns='e:' xmlns:rdf='http://www.w3.org/1999/02/22-rdf-syntax-ns#'";
     for data in [
-        format!("<Thing {namespaces} rdf:about='e:s'><p>1</p></Thing>"),
-        format!("<Thing {namespaces}><p rdf:resource='e:o'/></Thing>"),
-        format!("<rdf:RDF {namespaces}><Thing><p>1</p></Thing></rdf:RDF>"),
+        format!("<Thing {namespaces}><p>1</p></Thing>"),
+        format!("<Error {namespaces} rdf:about='e:s'><p>1</p></Error>"),
+        format!("<Error {namespaces}><p rdf:resource='e:o'/></Error>"),
+        format!("<rdf:RDF {namespaces}><Error><p>1</p></Error></rdf:RDF>"),
     ] {
         assert_eq!(read(RdfFormat::RdfXml, data).unwrap().len(), 2);
     }
