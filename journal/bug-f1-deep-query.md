@@ -20,3 +20,5 @@ stack every 64 operators. Stacks are 16 MiB of address space instead of 8.
 **Attempts to break it.** 27 shapes (nested groups, chains of operators, long sums, lists, paths and regular expressions) were
 sent to two nodes of 128 MiB in sizes from 100 to 30,000, alone and inside 100 `EXISTS`, and at 1,100 as updates. None gave a 500
 or stopped a node, and the peak was 49 MiB.
+
+Nine kinds of nesting, up to 110 deep, were each put around ten kinds of long pattern or expression, and sent as the `WHERE` clause of an update and with `explain=analyze`. A node of 128 MiB gave no 500, and peaked at 60 MiB.

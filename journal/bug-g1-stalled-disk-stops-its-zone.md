@@ -15,3 +15,5 @@ Tests: repair: `queries_go_round_a_node_whose_disk_has_stalled`; replicas: `a_di
 **Attempts to break it.** Its script was run again on a busy machine, and exited with 0. Under reads and writes through three nodes, single nodes were paused for 7 s and 18 s and all six for 7 s; then every sync
 took 0.45 s for 15 s, and every disk blocked its writes for 8 s. None of 28,000 requests failed, and the counts were exact. Slow syncs made no node unready. A node that is paused inside a call
 to the disk can call its disk sick for a moment when it wakes. While all disks block, every `/ready` says 503, although queries are still answered.
+
+Dumps, backups, three kinds of load and updates were begun at the moment when a leader's or a follower's disk stalled or failed, at that node and at another. All succeeded within 37 s. A sort at the stalled node itself got a 504.
