@@ -11,10 +11,10 @@ Status: fixed
 - An ordering or the manifest is rebuilt as in [B9](bug-b9-one-damaged-ordering.md). A run that has been unreadable for ten seconds counts as damaged.
 - If that is not enough, it fetches what is left of the other replicas. A damaged run is replaced by any sound one with the same checksum.
   Three damaged copies of one run are put to a vote, bit by bit, and the result counts if it passes its checksums.
-- Replicas merge at different times, so their files may all differ. Then the dictionary is put together by buckets, each from a replica that has synced at least as much and has no damaged page for that bucket.
+- Replicas merge at different times, so their files may all differ. A few lost pages of the dictionary are then [patched term by term](bug-recovery-and-damaged-dictionaries.md). Otherwise the dictionary is put together by buckets, each from a replica that has synced at least as much and has no damaged page for that bucket.
 
-The bucket is the smallest unit. If the pages of one bucket are damaged on every replica, or every replica has lost all three orderings of a side, and no file is identical, the shard stays out of service,
-although a finer search might find every term. Queries then fail explicitly, and no file is deleted.
+If a term is intact on no replica, or every replica has lost all three orderings of a side and no file is identical, the shard stays out of service. So it does if more is lost than a patch can hold,
+and the pages of one bucket are damaged on every replica. Queries then fail explicitly, and no file is deleted.
 
 **Cost.** A repair from other replicas needs room for a copy of each, and is tried again at growing intervals if it fails. The request for a loan has a new field. A copy is now checked after all its files have arrived, not after each.
 
@@ -27,3 +27,5 @@ store: `a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common`,
 
 **Attempts to break it.** With real processes: a different file deleted or cut in half on each replica, the same byte or the footer of the same ordering changed on all three, and a flipped bit in every manifest. The shard came back each time.
 If *both* copies in the manifest are gone on all three (the file deleted, cut or zeroed), it stays out of service, with an error that names the file.
+If the log still holds the whole shard, `hexad recover --roll-back` builds it again. Otherwise no copy is intact, although the runs may be. The manifest is the only record of
+the shard's `DROP` and `CLEAR` operations, of the commit at which each load's runs came in, and of which runs there were. Runs without it could bring dropped quads back, or lack some unnoticed.

@@ -11,8 +11,7 @@ Every version and tombstone keeps its commit, so the store can still be rolled b
 The manifest now says which ordering each run belongs to, since a run whose root is damaged cannot. The manifest's file also holds two copies, so a flipped bit there is repaired too.
 The recovery builds the new store in `recovery.part`, says so, and needs no `--roll-back`.
 
-A damaged dictionary has no second copy in its store, and the command still refuses it by name. So it does a damaged file of a load that is staged and not yet adopted.
-If other replicas survive, the running nodes [repair a dictionary](bug-b10-damaged-on-every-replica.md).
+A damaged dictionary is [mended from the log and from other replicas](bug-recovery-and-damaged-dictionaries.md), and refused by name if that fails. So is a damaged file of a load that is staged and not yet adopted.
 
 **Cost.** The manifest's format changes, and it is twice as long. A repair takes a sort of the ordering, 5.5 MiB of memory, and three times the ordering's room.
 

@@ -502,6 +502,32 @@ fn machines_whose_logs_each_lack_entries_recover_every_write_from_their_reports(
     cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..11)));
 }
 
+/// The terms came with a bulk load, so no log has them.
+#[test]
+fn dictionaries_that_are_damaged_in_different_places_are_mended_from_each_other() {
+    let cluster = Cluster::start(3);
+    load(&cluster, 0..1000);
+    let nodes = cluster.status();
+    cluster.down();
+    // A run ends in its root and a footer, and the root begins with the kind of run.
+    let is_dictionary = |bytes: &[u8]| {
+        let (rest, footer) = bytes.split_last_chunk::<28>().unwrap();
+        rest[rest.len() - u32::from_le_bytes(*footer.first_chunk().unwrap()) as usize] == 1
+    };
+    for (node, percent) in nodes.iter().zip([55, 70, 85]) {
+        let runs = contents(&node.data_dir.join("shards")).into_iter();
+        let runs = runs.filter(|(path, bytes)| path.extension().is_some() && is_dictionary(bytes));
+        let (path, mut bytes) = runs.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let at = bytes.len() * percent / 100;
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+
+    recover(&cluster, &[]).unwrap();
+    cluster.up();
+    cluster.ids().into_iter().for_each(|id| assert_eq!(writes(&cluster, id), Vec::from_iter(0..1000)));
+}
+
 fn wait_for_logs(nodes: &[NodeStatus], write: usize) {
     let has_it =
         |node: &NodeStatus| find_in_log(&node.data_dir, format!("urn:s{write}-0").as_bytes()).is_some();

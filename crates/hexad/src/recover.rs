@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hexad_model::{Member, NodeId};
-use hexad_node::recovery::{Plan, Report, inspect};
+use hexad_node::recovery::{Plan, Report, inspect_beside};
 use hexad_runtime::{Disk, Env};
 
 use crate::cluster::{Folder, Prober};
@@ -59,7 +59,8 @@ pub struct Args {
     /// folders takes writes too, if it is started out of the cluster's reach. Pass it on every machine or on none
     #[arg(long, conflicts_with = "report")]
     single_copy: bool,
-    /// A folder with a copy of another machine's `log`, if the command has asked for one
+    /// A folder with a copy of another machine's `log`, if the command has asked for one. With a copy of its `shards`, a
+    /// damaged dictionary can be mended; name it for the report too
     #[arg(long, value_name = "DIR")]
     log_from: Vec<PathBuf>,
     /// The reports of all the machines that survive, this one included
@@ -83,11 +84,19 @@ pub fn run(args: Args) -> Result<()> {
         let all: Vec<PathBuf> = config.entries().iter().map(|it| folder.data_dir(it.member.id)).collect();
         return undo::run(&args, if args.config.is_some() { &paths } else { &all }, number);
     }
+    let in_folder = |path: &Path| format!("in {}; nothing was changed", path.display());
+    let envs = paths.iter().map(|path| lock_folder(path).with_context(|| in_folder(path)));
+    let envs = envs.collect::<Result<Vec<Env>>>()?;
+    let mut at_hand: Vec<Disk> = envs.iter().map(|env| env.disk.read_only()).collect();
+    for path in &args.log_from {
+        let is_copy = ["log", "shards"].iter().any(|name| path.join(name).is_dir());
+        ensure!(is_copy, "there is no folder `log` in {}", path.display());
+        at_hand.push(Disk::new(path)?.read_only());
+    }
     let mut survivors = Vec::new();
-    for path in paths {
-        survivors.extend(
-            inspect_folder(&path).with_context(|| format!("in {}; nothing was changed", path.display()))?,
-        );
+    for (path, env) in paths.into_iter().zip(envs) {
+        let report = inspect_beside(&env, &at_hand).with_context(|| in_folder(&path))?;
+        survivors.extend(report.map(|report| Survivor { path, env, report }));
     }
     // Otherwise --zone would recover from another zone's data, and set the zone's own aside as if it were lost.
     if args.config.is_none() {
@@ -121,21 +130,16 @@ pub fn run(args: Args) -> Result<()> {
     let given_up = listed.iter().filter(|it| !plan.survivors().contains(&it.id)).collect();
     let silent = check_stopped(&config, given_up, &plan)?;
 
-    let mut logs: Vec<Disk> = survivors.iter().map(|survivor| survivor.env.disk.read_only()).collect();
-    for path in &args.log_from {
-        ensure!(path.join("log").is_dir(), "there is no folder `log` in {}", path.display());
-        logs.push(Disk::new(path)?.read_only());
-    }
     for Survivor { env, report, .. } in &survivors {
-        plan.check_logs(report.identity.node, &env.disk, &logs).context("nothing was changed")?;
+        plan.check_logs(report.identity.node, &env.disk, &at_hand).context("nothing was changed")?;
     }
 
     for Survivor { path, env, report } in &survivors {
         for damage in report.repairable_damage() {
-            eprintln!("In {}: {damage}. Its other files hold the same, so nothing is lost.", path.display());
+            eprintln!("In {}: {damage}. Other files hold the same, so nothing is lost.", path.display());
         }
         let kept = plan
-            .apply_with_logs(env, report, &logs)
+            .apply_with_logs(env, report, &at_hand)
             .with_context(|| format!("in {}; run this again", path.display()))?;
         eprintln!(
             "The former files are in {}. Without them this cannot be undone.",
@@ -271,10 +275,8 @@ fn sort_folders(args: &Args, folder: &Folder, config: &Config) -> Result<(Vec<Pa
     Ok((survivors, lost))
 }
 
-/// `None` if no node has used the folder.
-fn inspect_folder(path: &Path) -> Result<Option<Survivor>> {
-    let env = Env { disk: Disk::exclusive(path)?, ..Env::offline(0, path, MEMORY_BYTES)? };
-    Ok(inspect(&env)?.map(|report| Survivor { path: path.to_owned(), env, report }))
+fn lock_folder(path: &Path) -> Result<Env> {
+    Ok(Env { disk: Disk::exclusive(path)?, ..Env::offline(0, path, MEMORY_BYTES)? })
 }
 
 fn read_reports(path: &Path) -> Result<Vec<Report>> {

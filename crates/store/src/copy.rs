@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Id, Order, Quad, Result, ShardId, Side};
+use hexad_model::{Bucket, Commit, Error, Id, Order, Quad, Result, ShardId, Side};
 use hexad_runtime::{Disk, File};
 
 use crate::compaction::{DictionaryMerge, for_each_id};
@@ -131,13 +131,23 @@ pub fn highest_ids_in(file: File, cache: &Cache) -> Result<Vec<Id>> {
 }
 
 /// The highest id of each kind and bucket in the dictionary of `runs`.
-pub(crate) fn highest_ids(runs: &Runs) -> Result<Vec<Id>> {
-    let mut highest = BTreeMap::new();
-    for run in &runs.dictionaries {
-        for_each_id(run, |id| {
-            let known = highest.entry((id.tag(), id.bucket())).or_insert(id);
-            *known = id.max(*known);
-        })?;
+fn highest_ids(runs: &Runs) -> Result<Vec<Id>> {
+    let mut highest = HighestIds::default();
+    runs.dictionaries.iter().try_for_each(|run| for_each_id(run, |id| highest.note(id)))?;
+    Ok(highest.into_vec())
+}
+
+/// The highest id of each kind and bucket so far.
+#[derive(Default)]
+pub(crate) struct HighestIds(BTreeMap<(u64, Bucket), Id>);
+
+impl HighestIds {
+    pub fn note(&mut self, id: Id) {
+        let known = self.0.entry((id.tag(), id.bucket())).or_insert(id);
+        *known = id.max(*known);
     }
-    Ok(highest.into_values().collect())
+
+    pub fn into_vec(self) -> Vec<Id> {
+        self.0.into_values().collect()
+    }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use hexad_model::{Commit, Error, Hubs, Id, RaftTerms, Result, ShardId};
+use hexad_model::{Commit, Error, History, Hubs, Id, RaftTerms, Result, ShardId, TermRef};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Adoption;
 use crate::entry::{effect_of, slices_of};
 use crate::feed::narrow::events_for;
-use crate::record::Tick;
+use crate::record::{ShardEvent, Tick};
 use crate::state::{FOUNDING_COMMIT, LayoutChange};
 use crate::storage::{self, Stretch};
 
@@ -124,6 +124,33 @@ impl Frames {
                 terms,
             })
         })
+    }
+
+    /// Visits the terms that the intact entries of `history` add to a shard's dictionary. This blocks.
+    pub fn for_each_term(
+        &self,
+        shard: ShardId,
+        history: &History,
+        mut visit: impl FnMut(Id, TermRef<'_>),
+    ) -> Result<()> {
+        // A deposed leader may have given the same ids to other terms.
+        let is_committed =
+            |it: &&Entry| it.index <= history.through() && history.terms().term_at(it.index) == Some(it.term);
+        for stretch in &self.stretches {
+            for entry in stretch.parse(&stretch.read(&self.disk)?)?.entries.iter().filter(is_committed) {
+                effect_of(entry)?;
+                for slice in slices_of(entry, shard) {
+                    if let ShardEvent::Changes(changes) = slice.decode()? {
+                        changes
+                            .term_ids
+                            .iter()
+                            .zip(changes.terms.iter())
+                            .for_each(|(&id, term)| visit(id, term));
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Visits the entries that have these numbers and `terms`, in order. It fails if one is missing.

@@ -16,10 +16,11 @@ use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, Frames, NewBase};
 use hexad_model::{Error, NodeId, RaftTerms, Result};
 use hexad_runtime::{Disk, Env};
-use hexad_store::{Cache, DamagedStore, ShardStore, Unreadable};
+use hexad_store::{Cache, ShardStore};
 use serde::{Deserialize, Serialize};
 
 use super::holders::{Bridge, Holder};
+use super::mending::Mending;
 use super::{Plan, Report};
 use crate::load;
 use crate::membership::{CONTESTED_FILE, IDENTITY_COPY_FILE, IDENTITY_FILE, SUPERSEDED_FILE, notes};
@@ -134,7 +135,8 @@ impl Plan {
         self.apply_with_logs(env, current, &[])
     }
 
-    /// As [`Plan::apply`], for a node that [needs the logs](Self::logs_needed_by) in `other_folders`. Those are only read.
+    /// As [`Plan::apply`], for a node that [needs the logs](Self::logs_needed_by) in `other_folders`, or was
+    /// [inspected beside](super::inspect_beside) them. Those are only read.
     pub fn apply_with_logs(&self, env: &Env, current: &Report, other_folders: &[Disk]) -> Result<String> {
         self.check(current)?;
         let disk = &env.disk;
@@ -177,7 +179,8 @@ impl Plan {
         for holder in self.holders.iter().filter(|holder| holder.node == node) {
             if let Some(folder) = holder.folder {
                 if report.needs_repair(folder) {
-                    repair(env, source, folder)?;
+                    let Mending { store, donors } = Mending::prepare(env, source, folder, other_folders)?;
+                    store.repair(&format!("{WORK_FOLDER}/{}", folder.path()), &donors)?;
                 } else {
                     link(&folder.path())?;
                 }
@@ -251,13 +254,6 @@ impl Plan {
         folder.remove(&env.disk)?;
         env.disk.sync_dir(folders::FOLDER)
     }
-}
-
-/// Builds a sound store in the work folder from the damaged one in `source`.
-fn repair(env: &Env, source: &str, folder: Folder) -> Result<()> {
-    let (damaged, cache) = (format!("{source}/{}", folder.path()), Cache::new(&env.memory));
-    let store = DamagedStore::inspect(env, &damaged, folder.shard, &cache, Unreadable::Fails)?;
-    store.repair(&format!("{WORK_FOLDER}/{}", folder.path()), &[])
 }
 
 /// Makes a whole copy of the node's folder in a numbered folder within `parent`, and returns its path.

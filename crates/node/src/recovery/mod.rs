@@ -13,6 +13,7 @@
 mod apply;
 mod history;
 mod holders;
+mod mending;
 mod plan;
 mod report;
 mod salvage;
@@ -20,4 +21,4 @@ pub mod undo;
 
 pub(crate) use self::apply::{check_finished, make_final};
 pub use self::plan::Plan;
-pub use self::report::{Report, inspect};
+pub use self::report::{Report, inspect, inspect_beside};

@@ -3,11 +3,12 @@
 use hexad_log::LoadId;
 use hexad_log::recovery::{self as log, LogReport};
 use hexad_model::{Commit, Epoch, Error, Id, RandomId, Result, ShardId};
-use hexad_runtime::Env;
-use hexad_store::{Cache, DamagedStore, Lineage, ShardStore, Unreadable, highest_ids_in};
+use hexad_runtime::{Disk, Env};
+use hexad_store::{Cache, Lineage, ShardStore, highest_ids_in};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
+use super::mending::Mending;
 use crate::Identity;
 use crate::membership::FOUNDING_VERSION;
 use crate::replicas::folders::{self, Folder};
@@ -79,6 +80,12 @@ impl StoreReport {
 /// folder holds. If a recovery has been applied and the node has not started since, the report is on the files from
 /// before it. That is why a recovery that was cut short comes to the same plan again.
 pub fn inspect(env: &Env) -> Result<Option<Report>> {
+    inspect_beside(env, &[])
+}
+
+/// As [`inspect`], but a damaged dictionary may be [mended](super::mending) from the stores and logs in `other_folders`.
+/// A plan must then be applied with those too.
+pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report>> {
     let original = original_files(&env.disk)?.unwrap_or_default();
     let env = &Env { disk: env.disk.within(original).read_only(), ..env.clone() };
     let Some((identity, is_from_copy)) = Identity::read_or_copy(&env.disk)? else {
@@ -90,7 +97,7 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
     let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());
     damage.extend(is_from_copy.then(|| "identity.json is damaged, so its copy is used".to_owned()));
     for folder in folders::list(&env.disk)? {
-        match inspect_store(env, folder) {
+        match inspect_store(env, folder, other_folders) {
             Err(error @ Error::Corrupt(_)) => {
                 damage.push(error.to_string());
                 let lineage = match Lineage::read(&env.disk, &folder.path()) {
@@ -131,7 +138,7 @@ fn staged_ids(env: &Env, staged: &[StagedFile]) -> Result<Vec<(StagedFile, Vec<I
     Ok(dictionaries)
 }
 
-fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {
+fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<StoreReport> {
     let (path, cache) = (folder.path(), Cache::new(&env.memory));
     let opened = ShardStore::open_existing(env, &path, folder.shard, &cache);
     let repairable_damage = match opened.and_then(|store| store.verify().map(|()| store)) {
@@ -139,10 +146,12 @@ fn inspect_store(env: &Env, folder: Folder) -> Result<StoreReport> {
         Err(damage @ Error::Corrupt(_)) => Some(damage.to_string()),
         Err(error) => return Err(error),
     };
-    let store = DamagedStore::inspect(env, &path, folder.shard, &cache, Unreadable::Fails)?;
-    store.check_repairable(&[])?;
-    let (durable, horizon, lineage) = (store.durable(), store.horizon(), store.lineage());
-    let (Folder { shard, generation }, highest_ids) = (folder, store.highest_ids()?);
+    let Mending { store, donors } = Mending::prepare(env, "", folder, other_folders)?;
+    store.check_repairable(&donors)?;
+    let (durable, lineage) = (store.durable(), store.lineage());
+    // Terms cannot be taken out again. If their commits were dropped, other replicas would give them other ids.
+    let horizon = Some(store.terms_through(&donors)).filter(|&it| it > durable).unwrap_or(store.horizon());
+    let (Folder { shard, generation }, highest_ids) = (folder, store.highest_ids(&donors)?);
     Ok(StoreReport { shard, generation, durable, horizon, lineage, highest_ids, repairable_damage })
 }
 

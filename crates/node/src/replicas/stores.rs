@@ -147,7 +147,8 @@ async fn repair(
         let attempt = move || {
             let taken = donors.last().map_or(Ok(()), |newest| store.take_identical_runs(newest));
             scratch.into_iter().for_each(|scratch| store.outvote_damage(&donors, &scratch));
-            (taken.and_then(|()| store.repair(&fresh.unfinished_path(), &donors)), store, donors)
+            let patched = taken.and_then(|()| store.patch_dictionary(&donors, |_| Ok(())));
+            (patched.and_then(|()| store.repair(&fresh.unfinished_path(), &donors)), store, donors)
         };
         let repaired;
         (repaired, store, donors) = shared.env.tasks.blocking(attempt).await;

@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hexad_model::{NodeId, Order};
-use hexad_node::recovery::{Plan, inspect};
+use hexad_node::recovery::{Plan, inspect, inspect_beside};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::sleep;
 
 use crate::audit::{Triple, read_graph};
 use crate::for_each_seed;
+use crate::lagging_zone::{recover, reports, start_and_read};
 use crate::recovery::triples;
+use crate::two_zones::load_on;
 
 /// Three nodes with one shard, whose log no longer reaches back to its first writes. Also gives what was written.
 pub async fn cluster_at_rest(world: &World) -> (TestCluster, BTreeSet<Triple>) {
@@ -70,6 +72,91 @@ fn a_zone_with_a_damaged_ordering_is_recovered_with_everything() {
             plan.apply(&env, &report).unwrap();
             cluster.restart(1).await.unwrap();
             assert_holds(&cluster, &[1], &written).await;
+        });
+    }
+}
+
+/// Changes one bit of a file, this far into it.
+fn flip(world: &World, node: NodeId, file: &str, percent: usize) {
+    world.disk(node).edit(file, |bytes| {
+        let at = bytes.len() * percent / 100;
+        bytes[at] ^= 1;
+    });
+}
+
+fn largest_dictionary_run(world: &World, node: NodeId) -> String {
+    let contents = world.disk(node).contents();
+    runs_of(world, node, None).into_iter().max_by_key(|file| contents[file].len()).unwrap()
+}
+
+/// A load has gone around the log, so the shard cannot be built again from that alone.
+#[test]
+fn a_zone_with_a_damaged_dictionary_is_recovered_with_everything_if_its_log_has_the_terms() {
+    for percent in [5, 30, 55, 80] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig { shards: Some(1), ..TestConfig::new(3) };
+            config.settings.log_retained_bytes = 64 << 20;
+            let cluster = TestCluster::start_with(world, config).await;
+            load_on(&cluster, cluster.layout().placement.shards()[0].id, vec![1, 2, 3]).await.unwrap();
+            let batch = Vec::from_iter((0..30).flat_map(|part| triples(&format!("{part}/"))));
+            cluster.insert(1, &batch).await.unwrap();
+            sleep(Duration::from_secs(20)).await;
+            (1..=3).for_each(|node| world.kill(node));
+            flip(world, 1, &largest_dictionary_run(world, 1), percent);
+
+            assert!(recover(&cluster, &[1]).keeps_everything());
+            cluster.restart(1).await.unwrap();
+            assert_holds(&cluster, &[1], &BTreeSet::from_iter(batch)).await;
+        });
+    }
+}
+
+/// Changes a bit of a run at the first of `percents` where that costs terms which the node has nowhere else.
+fn lose_terms(cluster: &TestCluster, node: NodeId, run: &str, percents: [usize; 3]) {
+    for percent in percents {
+        flip(&cluster.world, node, run, percent);
+        if Plan::new(&reports(cluster, &[node]).unwrap()).is_err() {
+            return;
+        }
+        flip(&cluster.world, node, run, percent);
+    }
+    panic!("node {node} can make up for every page of {run}");
+}
+
+/// Two voters of three that have restarted are no quorum, so their replicas cannot mend each other.
+#[test]
+fn a_recovery_mends_the_dictionaries_of_two_replicas_from_each_other() {
+    // Each loses a page, and node 2 may have stopped earlier. Or node 1 loses a whole run, and node 2 a whole side.
+    for (is_run_lost, is_behind) in [(false, false), (false, true), (true, false)] {
+        for_each_seed(async |world| {
+            let (cluster, mut written) = cluster_at_rest(world).await;
+            if is_behind {
+                world.kill(2);
+                cluster.insert(1, &triples("late")).await.unwrap();
+                written.extend(triples("late"));
+                sleep(Duration::from_secs(3)).await;
+            }
+            (1..=3).for_each(|node| world.kill(node));
+            let runs = [1, 2].map(|node| largest_dictionary_run(world, node));
+            if is_run_lost {
+                world.disk(1).edit(&runs[0], |bytes| bytes.fill(0));
+                let side = Order::Spo.side().orders().map(|order| runs_of(world, 2, Some(order)));
+                side.iter().flatten().for_each(|run| flip(world, 2, run, 0));
+            } else {
+                lose_terms(&cluster, 1, &runs[0], [35, 40, 45]);
+                lose_terms(&cluster, 2, &runs[1], [75, 70, 65]);
+            }
+            assert!(Plan::new(&reports(&cluster, &[1, 2]).unwrap()).is_err());
+
+            let envs = [1, 2].map(|node| world.start(node));
+            let at_hand = envs.each_ref().map(|env| env.disk.read_only());
+            let reports = envs.each_ref().map(|env| inspect_beside(env, &at_hand).unwrap().unwrap());
+            let plan = Plan::new(&reports).unwrap();
+            assert_eq!(plan.keeps_everything(), !is_run_lost, "{:?}", plan.doubts);
+            for (env, report) in envs.iter().zip(&reports) {
+                plan.apply_with_logs(env, report, &at_hand).unwrap();
+            }
+            assert!(start_and_read(&cluster, &[1, 2]).await == written);
         });
     }
 }

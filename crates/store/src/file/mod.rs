@@ -218,7 +218,7 @@ pub(crate) fn keys_of_buckets(buckets: ShardId) -> [RangeInclusive<u64>; 2] {
 
 /// An entry of the table of ids by hash. The bucket is not stored twice, and the kind goes below the counter,
 /// so that the ids of a block are all small numbers.
-fn hash_entry(hash_key: u64, id: Id) -> Key {
+pub(crate) fn hash_entry(hash_key: u64, id: Id) -> Key {
     [hash_key, 0, id.counter() << 2 | id.tag()]
 }
 

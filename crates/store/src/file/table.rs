@@ -244,6 +244,17 @@ impl<B: Block> Table<B> {
         Ok(self.cache.offer(&index_page.slots, index, B::decode(bytes)?, heap_bytes))
     }
 
+    /// The blocks that can still be read, in order, each with what it shares. It passes the cache by.
+    pub fn readable_blocks(&self) -> impl Iterator<Item = (B, Arc<B::Shared>)> {
+        let index_pages = (0..self.index_pages.len()).filter_map(|index| self.read_index_page(index).ok());
+        index_pages.flat_map(move |page| {
+            (0..page.blocks.len()).filter_map(move |index| {
+                let block = page.extent(index).read(&self.file).and_then(B::decode).ok()?;
+                Some((block, page.shared.clone()))
+            })
+        })
+    }
+
     /// The first block that ends at or after `key`, and the rank of its first entry.
     pub fn block_at(&self, key: &Key) -> Result<Option<(Arc<Page<B>>, Rank)>> {
         let position = |lasts: &[Key]| lasts.partition_point(|last| precedes(last, key));

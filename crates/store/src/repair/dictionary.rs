@@ -5,6 +5,7 @@
 //! if none of its pages for that bucket is damaged.
 
 use hexad_model::{BUCKETS, Result, ShardId};
+use hexad_runtime::Disk;
 
 use super::{DamagedStore, Inspected};
 use crate::compaction::DictionaryMerge;
@@ -57,9 +58,14 @@ fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
 }
 
 /// Writes a run for each range of buckets into `dir`, and lists it in `manifest`.
-pub(super) fn write(sources: &[(ShardId, &DamagedStore)], dir: &str, manifest: &mut Manifest) -> Result<()> {
+pub(super) fn write(
+    sources: &[(ShardId, &DamagedStore)],
+    disk: &Disk,
+    dir: &str,
+    manifest: &mut Manifest,
+) -> Result<()> {
     for &(buckets, store) in sources {
-        let (disk, number) = (&store.env.disk, manifest.next_run_number);
+        let number = manifest.next_run_number;
         let sink = Sink::create(disk, &format!("{dir}/{}", run_name(number)))?;
         let mut merge = DictionaryMerge::new(&store.opened_runs().dictionaries, buckets, sink)?;
         merge.step(usize::MAX)?;

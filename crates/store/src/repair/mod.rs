@@ -6,20 +6,26 @@
 //!
 //! Only the dictionary has no second copy within the store. For that there are *donors*: other replicas of the shard,
 //! which may be damaged too. One may have the very same run, or two may have copies of it that [outvote](majority)
-//! the damage. If not, the [dictionary] is put together by buckets.
+//! the damage. If not, a few lost pages are [patched](patch) term by term, and otherwise the [dictionary] is put together
+//! by buckets.
 //!
 //! No damaged folder is ever changed. The new one shares their sound runs, by hard links.
 
 mod dictionary;
 mod majority;
+mod patch;
 mod sort;
 
-use hexad_model::{Commit, Error, Id, Order, Result, ShardId};
+use hexad_model::{Commit, Error, History, Id, Order, Result, ShardId};
 use hexad_runtime::Env;
 
+use self::patch::Patch;
+pub use self::patch::TermVisitor;
 use self::sort::Sorter;
 use crate::Cache;
-use crate::copy::highest_ids;
+use crate::compaction::for_each_id;
+use crate::copy::HighestIds;
+use crate::file::Sink;
 use crate::manifest::{Lineage, Manifest};
 use crate::run::{Run, RunName, Runs, run_name};
 
@@ -49,6 +55,8 @@ struct Inspected {
     /// `None` if not even its root can be read.
     run: Option<Run>,
     damage: Option<Error>,
+    /// What a damaged run of the dictionary has lost, if all of that has been found.
+    patch: Option<Patch>,
 }
 
 impl DamagedStore {
@@ -76,6 +84,7 @@ impl DamagedStore {
                 path: format!("{dir}/{}", run_name(name.number)),
                 run: opened.ok(),
                 damage,
+                patch: None,
             });
         }
         Ok(Self { env: env.clone(), cache: cache.clone(), manifest, runs })
@@ -96,9 +105,70 @@ impl DamagedStore {
         self.manifest.lineage.clone()
     }
 
-    /// As [`ShardStore::highest_ids`](crate::ShardStore::highest_ids). The dictionary must be sound.
-    pub fn highest_ids(&self) -> Result<Vec<Id>> {
-        highest_ids(&self.opened_runs())
+    /// The commits that it has synced.
+    pub fn history(&self) -> History {
+        History::new(&self.manifest.lineage.terms, self.durable())
+    }
+
+    /// The last commit whose terms it may have after a repair. That is later than [`Self::durable`] if whole buckets are
+    /// taken from a donor that is ahead.
+    pub fn terms_through(&self, donors: &[Self]) -> Commit {
+        self.dictionary_sources(donors).into_iter().map(Self::durable).fold(0, Commit::max)
+    }
+
+    /// No lower than [`ShardStore::highest_ids`](crate::ShardStore::highest_ids) after a repair. This blocks.
+    pub fn highest_ids(&self, donors: &[Self]) -> Result<Vec<Id>> {
+        let mut highest = HighestIds::default();
+        for Inspected { run, damage, patch, .. } in
+            self.dictionary_sources(donors).iter().flat_map(|it| &it.runs)
+        {
+            let Some(Run::Dictionary(run)) = run else { continue };
+            match (damage, patch) {
+                (None, _) => for_each_id(run, |id| highest.note(id))?,
+                (Some(_), Some(patch)) => patch.for_each_id(run, |id| highest.note(id))?,
+                (Some(_), None) => patch::for_each_readable_term(run, |id, _| {
+                    highest.note(id);
+                    Ok(())
+                })?,
+            }
+        }
+        Ok(highest.into_vec())
+    }
+
+    /// The stores that a repair takes the dictionary from.
+    fn dictionary_sources<'a>(&'a self, donors: &'a [Self]) -> Vec<&'a Self> {
+        let ranges = self.damage_to(None).and_then(|_| dictionary::sources(self, donors)).unwrap_or_default();
+        let is_used = |donor: &&Self| ranges.iter().any(|&(_, source)| std::ptr::eq(source, *donor));
+        donors.iter().filter(is_used).chain([self]).collect()
+    }
+
+    /// Looks for the entries that the dictionary has lost: in its own pages, in those of `donors`, and among what
+    /// `offer_terms` gives, which must be terms of the store's [history](Self::history). This blocks.
+    pub fn patch_dictionary(
+        &mut self,
+        donors: &[Self],
+        offer_terms: impl Fn(TermVisitor<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let history = self.history();
+        let donors = donors.iter().filter(|donor| donor.history().agrees_with(&history).is_ok());
+        let lent = Vec::from_iter(donors.flat_map(|donor| donor.opened_runs().dictionaries));
+        let offer_all = |visit: TermVisitor<'_>| {
+            for run in &lent {
+                patch::for_each_readable_term(run, |id, term| {
+                    visit(id, term);
+                    Ok(())
+                })?;
+            }
+            offer_terms(visit)
+        };
+        let mut room_bytes = patch::BYTES_MAX;
+        self.runs.iter_mut().for_each(|own| own.patch = None);
+        for own in self.runs.iter_mut().filter(|own| own.damage.is_some()) {
+            if let Some(Run::Dictionary(run)) = &own.run {
+                own.patch = Patch::find(run, &mut room_bytes, offer_all)?;
+            }
+        }
+        Ok(())
     }
 
     /// Uses the sound runs of `donor` in place of the damaged ones that had the same bytes. This blocks.
@@ -111,7 +181,7 @@ impl DamagedStore {
             let (dir, _) = theirs.path.rsplit_once('/').expect("a run is in a folder");
             let run =
                 Run::open(&self.env.disk, dir, theirs.name.number, own.name.adopted_at, None, &self.cache)?;
-            (own.path, own.run, own.damage) = (theirs.path.clone(), Some(run), None);
+            (own.path, own.run, own.damage, own.patch) = (theirs.path.clone(), Some(run), None, None);
         }
         Ok(())
     }
@@ -133,7 +203,7 @@ impl DamagedStore {
                 .and_then(|()| Run::open_listed(disk, scratch, own.name, &self.cache));
             // After any failure, the run is as damaged as before.
             if let Ok(run) = voted.and_then(|run| run.verify().map(|()| run)) {
-                (own.path, own.run, own.damage) = (path, Some(run), None);
+                (own.path, own.run, own.damage, own.patch) = (path, Some(run), None, None);
             }
         }
     }
@@ -157,8 +227,17 @@ impl DamagedStore {
         disk.create_dir(dir)?;
         let mut manifest = Manifest { runs: Vec::new(), ..self.manifest.clone() };
         for kept in self.runs.iter().filter(|run| self.damage_to(run.name.order).is_none()) {
-            disk.hard_link(&kept.path, format!("{dir}/{}", run_name(kept.name.number)))?;
-            manifest.runs.push(kept.name);
+            if let (Some(patch), Some(Run::Dictionary(run))) = (&kept.patch, &kept.run) {
+                // Under a new number, since peers that copy a store go by the names of its runs.
+                let number = manifest.next_run_number;
+                patch.write(run, Sink::create(disk, &format!("{dir}/{}", run_name(number)))?)?;
+                let patched = Run::open(disk, dir, number, kept.name.adopted_at, None, &self.cache)?;
+                manifest.runs.push(patched.file().name);
+                manifest.next_run_number += 1;
+            } else {
+                disk.hard_link(&kept.path, format!("{dir}/{}", run_name(kept.name.number)))?;
+                manifest.runs.push(kept.name);
+            }
         }
 
         let (mut sorter, runs) =
@@ -170,7 +249,7 @@ impl DamagedStore {
         manifest.next_run_number = sorter.next_run_number();
         if let Some(damage) = self.damage_to(None) {
             let sources = dictionary::sources(self, donors).ok_or_else(|| damage.clone())?;
-            dictionary::write(&sources, dir, &mut manifest)?;
+            dictionary::write(&sources, disk, dir, &mut manifest)?;
         }
         manifest.write(disk, dir)
     }
@@ -182,9 +261,12 @@ impl DamagedStore {
         runs
     }
 
-    /// The first damage to the runs of an ordering, or with `None`, to those of the dictionary.
+    /// The first damage to the runs of an ordering, or with `None`, to those of the dictionary that have no patch.
     fn damage_to(&self, order: Option<Order>) -> Option<&Error> {
-        self.runs.iter().filter(|run| run.name.order == order).find_map(|run| run.damage.as_ref())
+        self.runs
+            .iter()
+            .filter(|run| run.name.order == order && run.patch.is_none())
+            .find_map(|run| run.damage.as_ref())
     }
 
     /// A sound ordering that holds the same entries as `order`.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{Error, Id, Order, Quad, Result, Side};
+use hexad_model::{Error, Id, Order, Quad, Result, Side, Term};
 use hexad_runtime::Env;
 use hexad_runtime::sim::{self, ReadFaults};
-use hexad_store::{Cache, DamagedStore, ShardStore, Unreadable};
+use hexad_store::{Cache, DamagedStore, ShardStore, TermVisitor, Unreadable};
 
-use crate::model::{Quads, WHOLE, check_terms, numbered_commit, scan, stage};
+use crate::model::{Quads, WHOLE, check_terms, id_for, numbered_commit, scan, stage};
 
 /// Makes a store with one run for each ordering, numbered in their order, and then one for the dictionary.
 fn flushed_store(env: &Env) -> Quads {
@@ -139,6 +139,70 @@ fn a_dictionary_is_put_together_from_replicas_that_have_no_file_in_common() {
             check_terms(&store.snapshot(4).unwrap(), &terms);
         });
     }
+}
+
+#[test]
+fn lost_pages_of_a_dictionary_are_patched_exactly_or_not_at_all() {
+    let changes = (1..=2).map(|commit| numbered_commit(commit, 8000));
+    let terms =
+        changes.flat_map(|it| Vec::from_iter(it.terms.iter().map(|term| term.to_owned()).zip(it.term_ids)));
+    let terms: BTreeMap<_, _> = terms.collect();
+    let mut patched_by_itself = 0;
+    for percent in (0..100).step_by(7) {
+        sim::run(0, async |world| {
+            let env = world.start(1);
+            let cache = Cache::new(&env.memory);
+            replica(&env, "own", 2, 2);
+            replica(&env, "behind", 1, 1);
+            world.disk(1).edit("own/00000006.run", |bytes| {
+                let at = bytes.len() * percent / 100;
+                bytes[at] ^= 1;
+            });
+            let inspect = |dir| DamagedStore::inspect(&env, dir, WHOLE, &cache, Unreadable::Fails).unwrap();
+            let (mut own, donors) = (inspect("own"), [inspect("behind")]);
+            let offer_impostors = |visit: TermVisitor<'_>| {
+                terms.values().for_each(|&id| visit(id, Term::iri("urn:impostor").as_ref()));
+                Ok(())
+            };
+            own.patch_dictionary(&[], offer_impostors).unwrap();
+            if own.check_repairable(&[]).is_ok() {
+                patched_by_itself += 1;
+            } else {
+                let later = numbered_commit(2, 8000);
+                let offer_later = |visit: TermVisitor<'_>| {
+                    later.term_ids.iter().zip(later.terms.iter()).for_each(|(&id, term)| visit(id, term));
+                    Ok(())
+                };
+                own.patch_dictionary(&donors, offer_later).unwrap();
+            }
+            own.repair("repaired", &[]).unwrap();
+            let store = ShardStore::open_existing(&env, "repaired", WHOLE, &cache).unwrap();
+            store.verify().unwrap();
+            check_terms(&store.snapshot(2).unwrap(), &terms);
+            assert_eq!(own.highest_ids(&[]), store.highest_ids());
+        });
+    }
+    assert!((1..15).contains(&patched_by_itself), "only pages of hashes need no help: {patched_by_itself}");
+}
+
+#[test]
+fn lost_hashes_are_not_guessed_if_a_term_has_two_ids() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let (cache, term) = (Cache::new(&env.memory), Term::iri("urn:twice"));
+        let store = ShardStore::open(&env, "own", WHOLE, &cache).unwrap();
+        let terms = [1, 2].map(|counter| (id_for(&term, counter), term.clone()));
+        store.adopt(1, &stage(&env, &Quads::default(), &terms), None).unwrap();
+        let files = world.disk(1).contents();
+        let (file, bytes) = files.iter().rfind(|(name, _)| name.starts_with("own/0")).unwrap();
+        for at in 0..bytes.len() {
+            world.disk(1).edit(file, |bytes| bytes[at] ^= 1);
+            let mut own = DamagedStore::inspect(&env, "own", WHOLE, &cache, Unreadable::Fails).unwrap();
+            own.patch_dictionary(&[], |_| Ok(())).unwrap();
+            assert!(own.check_repairable(&[]).is_err(), "{at}");
+            world.disk(1).edit(file, |bytes| bytes[at] ^= 1);
+        }
+    });
 }
 
 #[test]

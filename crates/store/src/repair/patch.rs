@@ -1,0 +1,165 @@
+//! Making up for the lost pages of one dictionary run, term by term.
+//!
+//! A run lists each id twice: with its text, and under the hash of that. So a lost page of hashes follows from the
+//! terms. For a lost page of terms, the hashes say which ids it held, and any copy of their text will do that fits the
+//! hash. The root says how many entries each table had, so a patch is known to be whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use hexad_model::{Error, Id, Result, TermRef};
+
+use crate::codec::Text;
+use crate::entry::Key;
+use crate::file::{DictionaryWriter, Sink, hash_entry, hash_key, id_of_hash_entry, id_of_term_key, term_key};
+use crate::run::DictionaryRun;
+
+/// The memory for the patches of one store. It is enough for some hundred pages.
+pub(super) const BYTES_MAX: usize = 4 << 20;
+/// What an entry takes besides its text, in the maps that a patch is made with.
+const ENTRY_BYTES: usize = 96;
+
+/// Is given terms with their ids, in any order.
+pub type TermVisitor<'a> = &'a mut dyn FnMut(Id, TermRef<'_>);
+
+/// All the entries that a run has lost.
+pub(super) struct Patch {
+    /// By term key.
+    terms: BTreeMap<u64, String>,
+    hashes: BTreeSet<Key>,
+}
+
+impl Patch {
+    /// `None` if some entry cannot be made up for, or if that takes more than `room_bytes`, which is lowered by what
+    /// it takes. If terms are lost, `offer_terms` is asked for those of the same history.
+    pub fn find(
+        run: &DictionaryRun,
+        room_bytes: &mut usize,
+        offer_terms: impl FnOnce(TermVisitor<'_>) -> Result<()>,
+    ) -> Result<Option<Self>> {
+        let [lost_terms, lost_hashes] =
+            [run.terms.index_pages(), run.hashes.index_pages()].map(|it| it.lost_firsts(&run.file.file));
+        let mut has_room = |bytes: usize| {
+            *room_bytes = room_bytes.saturating_sub(ENTRY_BYTES + bytes);
+            *room_bytes > 0
+        };
+
+        // The ends of a lost range are shared with the pages beside it, so some of its entries may be readable.
+        let (mut wanted, mut listed, mut hash_count) = (BTreeMap::new(), BTreeSet::new(), 0);
+        for entry in readable_hashes(run) {
+            let key = term_key(id_of_hash_entry(&entry));
+            wanted.extend((is_within(&lost_terms, key) && has_room(0)).then_some((key, entry[0])));
+            listed.extend((is_within(&lost_hashes, entry[0]) && has_room(0)).then_some(entry));
+            hash_count += 1;
+        }
+        let (mut unlisted, mut term_count) = (Vec::new(), 0);
+        for_each_readable_term(run, |id, term| {
+            wanted.remove(&term_key(id));
+            let hash = term.stable_hash();
+            unlisted.extend((is_within(&lost_hashes, hash_key(hash)) && has_room(0)).then_some((hash, id)));
+            term_count += 1;
+            Ok(())
+        })?;
+        if term_count + wanted.len() as u64 != run.terms.end().entries {
+            return Ok(None);
+        }
+
+        let mut terms = BTreeMap::new();
+        if !wanted.is_empty() {
+            offer_terms(&mut |id, term| {
+                let (key, hash) = (term_key(id), term.stable_hash());
+                if wanted.get(&key) == Some(&hash_key(hash)) && has_room(term.encoded().len()) {
+                    wanted.remove(&key);
+                    terms.insert(key, term.encoded().to_owned());
+                    unlisted.extend(is_within(&lost_hashes, hash_key(hash)).then_some((hash, id)));
+                }
+            })?;
+        }
+        // A bulk load can give a term a second id. Only the order of the two entries told which of them counts.
+        unlisted.sort_unstable();
+        let has_twins = unlisted.windows(2).any(|pair| pair[0].0 == pair[1].0);
+        let entries = unlisted.into_iter().map(|(hash, id)| hash_entry(hash_key(hash), id));
+        let hashes = BTreeSet::from_iter(entries.filter(|entry| !listed.contains(entry)));
+        let is_whole = wanted.is_empty() && hash_count + hashes.len() as u64 == run.hashes.end().entries;
+        Ok((is_whole && !has_twins && has_room(0)).then_some(Self { terms, hashes }))
+    }
+
+    /// Visits every id of the run.
+    pub fn for_each_id(&self, run: &DictionaryRun, mut visit: impl FnMut(Id)) -> Result<()> {
+        self.for_each_term(run, |key, _| {
+            visit(id_of_term_key(key));
+            Ok(())
+        })
+    }
+
+    /// Writes a sound run with the same entries as `run` had.
+    pub fn write(&self, run: &DictionaryRun, sink: Sink) -> Result<()> {
+        let mut writer = DictionaryWriter::new(sink);
+        self.for_each_term(run, |key, term| writer.push_term(key, term))?;
+        let (mut lost, mut count) = (self.hashes.iter().peekable(), self.hashes.len() as u64);
+        for entry in readable_hashes(run) {
+            std::iter::from_fn(|| lost.next_if(|it| it[0] < entry[0]))
+                .try_for_each(|it| writer.push_hash(*it))?;
+            writer.push_hash(entry)?;
+            count += 1;
+        }
+        lost.try_for_each(|entry| writer.push_hash(*entry))?;
+        check_count(run, count, run.hashes.end().entries)?;
+        writer.finish()?.finish()
+    }
+
+    /// In the order of their keys.
+    fn for_each_term(
+        &self,
+        run: &DictionaryRun,
+        mut visit: impl FnMut(u64, &str) -> Result<()>,
+    ) -> Result<()> {
+        let (mut lost, mut count) = (self.terms.iter().peekable(), self.terms.len() as u64);
+        for_each_readable_term(run, |id, term| {
+            let key = term_key(id);
+            std::iter::from_fn(|| lost.next_if(|it| *it.0 < key))
+                .try_for_each(|(key, text)| visit(*key, text))?;
+            count += 1;
+            visit(key, term.encoded())
+        })?;
+        lost.try_for_each(|(key, text)| visit(*key, text))?;
+        check_count(run, count, run.terms.end().entries)
+    }
+}
+
+/// Fails if other pages can be read now than when the patch was made.
+fn check_count(run: &DictionaryRun, found: u64, listed: u64) -> Result<()> {
+    if found == listed {
+        return Ok(());
+    }
+    Err(Error::Disk(format!("{} has changed while it was repaired", run.file.file.path().display())))
+}
+
+/// `ranges` are in order.
+fn is_within(ranges: &[RangeInclusive<u64>], value: u64) -> bool {
+    ranges.get(ranges.partition_point(|it| *it.end() < value)).is_some_and(|it| it.contains(&value))
+}
+
+/// Visits the terms of the pages that can be read, in the order of their keys.
+pub(super) fn for_each_readable_term(
+    run: &DictionaryRun,
+    mut visit: impl FnMut(Id, TermRef<'_>) -> Result<()>,
+) -> Result<()> {
+    let mut text = Text::default();
+    for (block, symbols) in run.terms.readable_blocks() {
+        for index in 0..block.len() {
+            text.clear();
+            block.read(block.locate(index), &symbols, &mut text)?;
+            visit(id_of_term_key(block.key(index)), TermRef::from_encoded(text.as_str()?))?;
+        }
+    }
+    Ok(())
+}
+
+fn readable_hashes(run: &DictionaryRun) -> impl Iterator<Item = Key> {
+    run.hashes.readable_blocks().flat_map(|(block, _)| {
+        let mut entries = Vec::new();
+        block.read_all(Some(0), &mut Default::default(), &mut entries);
+        entries.into_iter().map(|entry| entry.key())
+    })
+}
