@@ -272,6 +272,45 @@ fn a_retired_nodes_folder_can_be_deleted_as_soon_as_it_has_left() {
     });
 }
 
+/// Node 4 was no founder, so once it has left, no layout that the survivors hold names it.
+#[test]
+fn a_recovery_uses_the_replica_of_a_node_that_has_been_removed() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { shards: Some(2), ..TestConfig::with_three_voters(3) };
+        config.settings.log_retained_bytes = 64 << 20;
+        let cluster = TestCluster::start_with(world, config).await;
+        // Neither shard can be built again from the log alone.
+        for shard in cluster.layout().placement.shards() {
+            load_on(&cluster, shard.id, vec![1, 2, 3]).await.unwrap();
+        }
+        cluster.restart(4).await.unwrap();
+        let moved = || {
+            let layout = cluster.layout();
+            layout.placement.shards().iter().find(|it| it.serving().any(|node| node == 4)).map(|it| it.id)
+        };
+        cluster.wait_until("a shard has moved", || moved().is_some()).await;
+        write(&cluster, 0..10).await;
+        let (folder, files) = (format!("shards/{}", moved().unwrap()), world.disk(4).contents());
+        retire(&cluster, 4).await;
+        let has_left = || cluster.node(4).log().layout().placement.member(4).is_none();
+        cluster.wait_until("it has left", has_left).await;
+        write(&cluster, 10..20).await;
+
+        // Node 4 has yet to delete its replica, and the one that took its place is lost.
+        let [successor, removed] = [1, 4].map(|node| world.start(node).disk);
+        let copies = successor.list("shards").unwrap().into_iter().map(|name| format!("shards/{name}"));
+        copies.filter(|path| path.starts_with(&folder)).for_each(|path| successor.remove_dir(path).unwrap());
+        removed.remove_dir("shards").unwrap();
+        for (file, bytes) in files.iter().filter(|(file, _)| file.starts_with(&folder)) {
+            removed.create_dir(file.rsplit_once('/').unwrap().0).unwrap();
+            removed.write_atomically(file, bytes).unwrap();
+        }
+        [successor, removed].iter().for_each(|disk| disk.sync_dir("shards").unwrap());
+        assert!(recover(&cluster, &[1, 4]).keeps_everything());
+        assert_eq!(start_and_read(&cluster, &[1, 4]).await, written(0..20));
+    });
+}
+
 /// The successor would flush only after an hour, and the retired node's log goes with its folder.
 #[test]
 fn the_only_replica_has_synced_what_a_retired_node_had_before_that_leaves() {
