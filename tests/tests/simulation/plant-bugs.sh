@@ -94,6 +94,16 @@ accept_a_stale_report() {
     replace crates/node/src/recovery/apply.rs 'Some(report) if report.is_same_as(current) =>' 'Some(_) =>'
 }
 
+# A log is of no use behind its first damaged entry, even to stores that have synced that.
+stop_at_a_damaged_entry() {
+    replace crates/node/src/recovery/salvage.rs 'if !reports.values().any(' 'if true || !reports.values().any('
+}
+
+# A load adds to the graph that it was to replace.
+keep_a_replaced_graph() {
+    replace crates/log/src/loads.rs 'open.cleared_graph = Some(graph);' 'let _ = graph;'
+}
+
 # The test that must catch each bug.
 declare -A tests=(
     [acknowledge_before_sync]=hold_under_faults
@@ -107,6 +117,8 @@ declare -A tests=(
     [trust_empty_folders]=an_operator
     [count_a_replaced_process]=an_operator
     [accept_a_stale_report]=an_operator_loses_only
+    [stop_at_a_damaged_entry]=a_recovery_
+    [keep_a_replaced_graph]=an_operator_loses_only
 )
 
 only_patterns=false
