@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{Error, Member, Result};
+use hexad_model::{Error, Layout, Member, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Bootstrap;
 use super::discovery::Census;
-use super::{Bootstrap, Identity};
 use crate::node::confirmed_layout;
 use crate::{Node, PlacementOrder};
 
@@ -95,7 +95,28 @@ impl Bootstrap {
         }
         // Only now may it be given a vote. Before, a restart would make it look like a voter that has lost its disk.
         node.arrival.get_or_init(|| arrival);
-        self.scrub_identity(identity).await
+        loop {
+            sleep(self.0.config.settings.review_interval).await;
+            // A running node does not read its identity, so damage would otherwise stay until a restart or a recovery.
+            self.repair_identity(identity.clone()).await;
+            let _ = timeout(LOG_TIMEOUT, self.correct_registration(node)).await;
+        }
+    }
+
+    /// Registers again if the log lists this node at other addresses. A process that this one has replaced may have
+    /// asked for that while it started, and the request can arrive at any time.
+    async fn correct_registration(&self, node: &Node) {
+        let me = &self.0.config.me;
+        let is_wrong =
+            |layout: &Layout| layout.placement.member(me.id).is_some_and(|it| !it.is_same_node(me));
+        // If it is this process that has been replaced, it stops when it asks the voters to confirm the layout.
+        if is_wrong(&node.log().layout())
+            && is_wrong(&confirmed_layout(node.log()).await.1)
+            && let Err(error) =
+                node.order(&PlacementOrder::Add(me.clone()), Instant::now() + LOG_TIMEOUT).await
+        {
+            tracing::warn!(%error, "cannot correct this node's addresses in the commit log yet");
+        }
     }
 
     /// Has a seed register this node, for as long as it has not managed that by itself.
@@ -110,14 +131,6 @@ impl Bootstrap {
                 let request = Introduce { member: me.clone(), has_joined: identity.has_joined };
                 let _ = timeout(LOG_TIMEOUT, self.env().net.call(seed, request)).await;
             }
-        }
-    }
-
-    /// A running node does not read its identity, so damage would otherwise stay until a restart or a recovery.
-    async fn scrub_identity(&self, identity: Identity) -> ! {
-        loop {
-            sleep(self.0.config.settings.review_interval).await;
-            self.repair_identity(identity.clone()).await;
         }
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use hexad_model::NodeId;
-use hexad_node::Bootstrap;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::{Bootstrap, PlacementOrder};
 use hexad_runtime::sim::{DiskImage, World};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::for_each_seed;
 
@@ -82,4 +82,26 @@ fn a_frozen_node_without_a_vote_that_was_replaced_stops_when_it_wakes() {
         cluster.wait_until("the old process stops", || !old.is_running()).await;
         assert!(write(&cluster, 5, "first").await);
     });
+}
+
+#[test]
+fn a_node_registers_again_if_the_process_that_it_replaced_is_registered_late() {
+    for id in [3, 5] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, TestConfig::with_three_voters(6)).await;
+            let old = cluster.config.member(id);
+            world.kill(id);
+            start_elsewhere(&cluster, id, true).await;
+            let address =
+                || cluster.node(1).log().layout().placement.member(id).unwrap().peer_address.clone();
+            cluster.wait_until("it has registered", || address() == "elsewhere:1").await;
+
+            // As a peer does that the old process, frozen while it started, asks for an introduction when it wakes.
+            cluster.node(1).order(&PlacementOrder::Add(old), Instant::now() + LONG).await.unwrap();
+            sleep(LONG).await;
+            assert_eq!(address(), "elsewhere:1");
+            cluster.wait_ready().await;
+            assert!(write(&cluster, id, "first").await);
+        });
+    }
 }
