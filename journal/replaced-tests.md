@@ -78,3 +78,8 @@ Each was checked by somebody who did not change it.
   4 KiB, which is the least that a tmpfs allows. A disk that holds anything gets the same size as before.
 - The simulated tests in which voters must wait demanded refusals for 10 to 60 s, where the tests that they replaced went on for up to 200 s. Those of replicas, and four of the log's, now demand them for 180 s. The log's two
   tests of many seeds demand them for 60 s, which is as long as going on was allowed to take. That costs about a minute of CPU. The checker and the tests on real processes keep their shorter waits.
+
+## Cold starts without a living member (B3)
+
+Two tests demanded a cold start without members that were alive and could have been given a vote, which is [B3](bug-b3-old-disks-of-former-voters.md). Their demands are the same, but those members are now given up or retiring first:
+membership's `a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original`, and the log's `every_voter_can_be_replaced_dead_or_alive`. These two changes have yet to be checked by somebody else.

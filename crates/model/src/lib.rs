@@ -29,9 +29,7 @@ pub use history::{Fork, History};
 pub use hubs::{Hub, HubState, Hubs};
 pub use id::{BUCKETS, Bucket, Id, TermKind};
 pub use inline::Inline;
-pub use placement::{
-    Departures, Layout, MEMORY_BYTES_MIN, Member, NodeId, Placement, Replica, Shard, ShardId,
-};
+pub use placement::{Layout, MEMORY_BYTES_MIN, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};

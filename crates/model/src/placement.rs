@@ -123,6 +123,8 @@ pub struct Placement {
     shards: Vec<Shard>,
     /// Members that are handing over their replicas and their vote, and will then leave.
     pub draining: BTreeSet<NodeId>,
+    /// Members that have been silent for `dead_after`, and have not answered the leader since. They may be gone for good.
+    pub given_up: BTreeSet<NodeId>,
     /// Shards whose replicas are each building both halves. The whole serves until they all have.
     pub splitting: BTreeSet<ShardId>,
     /// How each zone's nodes are divided into whole copies of the graph.
@@ -139,6 +141,7 @@ impl Placement {
             members,
             shards,
             draining: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             splitting: BTreeSet::new(),
             copies: Copies::default(),
         }
@@ -154,6 +157,12 @@ impl Placement {
 
     pub fn voters(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.voter)
+    }
+
+    /// The members that have no vote, and could be given one as things are.
+    pub fn possible_voters(&self) -> impl Iterator<Item = NodeId> {
+        let others = self.members.iter().filter(|member| !member.voter).map(|member| member.id);
+        others.filter(|node| !self.draining.contains(node) && !self.given_up.contains(node))
     }
 
     /// The least of the members' memory budgets, and of `own_bytes`.
@@ -230,20 +239,10 @@ pub struct Layout {
     /// Whether a recovery left all members in one zone, and nobody asked for a single copy. The cluster then takes no
     /// writes. This ends when a second zone joins.
     pub awaits_second_zone: bool,
-    pub departures: Departures,
+    /// The nodes that were once members. A cluster's file may still list them, but no start waits for them.
+    pub retired: BTreeSet<NodeId>,
     /// `None` while the policy that the cluster was founded with is in force.
     pub access: Option<Arc<AccessPolicy>>,
-}
-
-/// The nodes that have left a role. They may be gone for good, so no start of the cluster waits for them.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Departures {
-    /// Those that were retired. A cluster's file may still list them.
-    pub members: BTreeSet<NodeId>,
-    /// Those that lost their vote, and have not begun to serve a replica since.
-    pub voters: BTreeSet<NodeId>,
-    /// Those that lost their last replica.
-    pub holders: BTreeSet<NodeId>,
 }
 
 impl Layout {
@@ -256,27 +255,9 @@ impl Layout {
             loads: Vec::new(),
             tokens: Arc::default(),
             awaits_second_zone: false,
-            departures: Departures::default(),
+            retired: BTreeSet::new(),
             access: None,
         }
-    }
-
-    /// For each zone that votes, the member that is next in line for a vote there, if it has one.
-    ///
-    /// A member that has long been dead has lost its replicas or its vote, so it is passed over, like one that is being
-    /// retired. One that has never had either comes last, since nothing shows that it is alive.
-    pub fn heirs(&self) -> Vec<NodeId> {
-        let Self { placement, departures, .. } = self;
-        let serving: BTreeSet<NodeId> = placement.shards.iter().flat_map(Shard::serving).collect();
-        let mut candidates = Vec::from_iter(placement.members.iter().filter(|it| {
-            !it.voter
-                && !placement.draining.contains(&it.id)
-                && !departures.voters.contains(&it.id)
-                && (serving.contains(&it.id) || !departures.holders.contains(&it.id))
-        }));
-        candidates.sort_by_key(|it| !serving.contains(&it.id));
-        let mut zones: BTreeSet<&str> = placement.voters().map(|voter| voter.zone.as_str()).collect();
-        candidates.iter().filter(|it| zones.remove(it.zone.as_str())).map(|it| it.id).collect()
     }
 
     /// A split assumes that entries stay where they are, which they do not while a hub spreads or a load is open.

@@ -122,12 +122,15 @@ impl Node {
         };
         let counts_for_writes = (!voter || self.log().standing().is_recorded)
             && layout.placement.shards().iter().all(is_unmarked);
+        // Until the log knows that it is back, a start on copies of the voters' disks would not wait for it.
+        let is_known_alive = !layout.placement.given_up.contains(&me.id);
+        let is_in_place = is_known_alive && is_vote_secure && is_whole(&layout.placement, &me.zone);
         let disk_sickness = self.env().disk.sickness();
         let state = if self.arrival.get().is_some() && !log.is_in_touch {
             NodeState::Unreachable
         } else if disk_sickness.is_some() {
             NodeState::CatchingUp
-        } else if is_serving && counts_for_writes && is_vote_secure && is_whole(&layout.placement, &me.zone) {
+        } else if is_serving && counts_for_writes && is_in_place {
             NodeState::Ready
         } else {
             NodeState::CatchingUp

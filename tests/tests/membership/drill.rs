@@ -3,21 +3,36 @@
 use std::fs;
 
 use hexad_node::load::{Call, GetIntroducer, INTRODUCER_HEADER, ReadCommit};
-use hexad_tests::{NodeId, Request};
+use hexad_tests::{NodeId, Request, wait_until};
 
 use crate::machines::{Machines, files};
 use crate::write_some;
 
-/// The original with five writes, and a copy of it that has yet to start. The original then takes five more.
-fn original_and_copy(zones: &[&'static str]) -> (Machines, Machines) {
+/// The original with five writes, and a copy of it that has yet to start. The original then takes five more. The nodes
+/// `given_up` are dead to the original when it is copied, and come back afterwards.
+fn original_and_copy(zones: &[&'static str], given_up: &[NodeId]) -> (Machines, Machines) {
     let (mut original, mut copy) = (Machines::new(zones), Machines::new(zones));
     (original.settings, copy.settings) = ("voters_max = 3\n", "voters_max = 3\n");
     let ids = Vec::from_iter(1..=zones.len() as NodeId);
+    if !given_up.is_empty() {
+        original.settings = "voters_max = 3\ndead_after = '3s'\n";
+    }
     original.start(&ids);
     original.init(1).unwrap();
     original.wait_ready(&ids);
     write_some(&original, 1, 0..5);
-    original.stop(&ids);
+    let running = Vec::from_iter(ids.iter().copied().filter(|id| !given_up.contains(id)));
+    original.stop(given_up);
+    for id in given_up {
+        let has_said = |node: &NodeId| {
+            let log = original.log(*node);
+            log.lines()
+                .any(|line| line.contains("given up for dead") && line.contains(&format!("\"node\":{id}")))
+        };
+        wait_until("it is given up", || running.iter().any(has_said));
+    }
+    original.stop(&running);
+    original.settings = copy.settings;
     for &id in &ids {
         for (path, bytes) in files(&original.data_dir(id)) {
             let path = copy.data_dir(id).join(path.strip_prefix(original.data_dir(id)).unwrap());
@@ -33,7 +48,7 @@ fn original_and_copy(zones: &[&'static str]) -> (Machines, Machines) {
 
 #[test]
 fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_original_alone() {
-    let (original, copy) = original_and_copy(&["a", "b", "c"]);
+    let (original, copy) = original_and_copy(&["a", "b", "c"], &[]);
     fs::remove_dir_all(copy.data_dir(2)).unwrap();
     for id in [1, 2] {
         copy.start(&[id]);
@@ -45,10 +60,10 @@ fn a_copy_whose_nodes_start_one_by_one_serves_its_own_data_and_leaves_the_origin
     assert_eq!([1, 2, 3].map(|id| (original.count(id), copy.count(id))), [(10, 8); 3]);
 }
 
-/// A node without a vote is not needed for a start, so the copy's layout keeps the original's addresses for it.
+/// A member that was given up is not needed for a start, so the copy's layout keeps the original's addresses for it.
 #[test]
 fn a_member_that_never_starts_in_the_copy_is_not_taken_from_the_original() {
-    let (original, copy) = original_and_copy(&["a", "b", "c", "d"]);
+    let (original, copy) = original_and_copy(&["a", "b", "c", "d"], &[4]);
     for round in 0..2 {
         if round > 0 {
             copy.stop(&[1, 2, 3]);

@@ -299,6 +299,7 @@ impl Layouts {
             && layout.tokens == saved.tokens
             && layout.access == saved.access
             && layout.placement.members() == saved.placement.members()
+            && layout.placement.given_up == saved.placement.given_up
     }
 
     /// Puts the current layout on the disk, unless it is there.

@@ -208,7 +208,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
     let change = LayoutChange::new(&state.layout, layout.version)
         .with_placement(&state.layout.placement, &layout.placement)
         .awaiting_second_zone(layout.awaits_second_zone)
-        .with_departures(layout.departures.clone())
+        .with_retired(layout.retired.clone())
         .with_hubs(layout.hubs.iter().collect())
         .with_access(layout.access.clone())
         .with_loads(Vec::new());

@@ -194,6 +194,7 @@ fn with_vote(placement: &Placement, node: NodeId, voter: bool) -> Placement {
     members.iter_mut().filter(|member| member.id == node).for_each(|member| member.voter = voter);
     let mut changed = Placement::new(members, placement.shards().to_vec());
     changed.draining.clone_from(&placement.draining);
+    changed.given_up.clone_from(&placement.given_up);
     changed.splitting.clone_from(&placement.splitting);
     changed.copies.clone_from(&placement.copies);
     changed

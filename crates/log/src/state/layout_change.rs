@@ -6,8 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Commit, Copies, Departures, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId,
-    Token,
+    AccessPolicy, Commit, Copies, Hub, Id, Layout, Member, NodeId, Placement, Shard, ShardId, Token,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +20,7 @@ pub(crate) struct LayoutChange {
     /// Names, each with its token unless that is revoked.
     tokens: Vec<(String, Option<Token>)>,
     awaits_second_zone: bool,
-    departures: Departures,
+    retired: BTreeSet<NodeId>,
     /// Set only if it has changed.
     access: Option<Arc<AccessPolicy>>,
 }
@@ -34,6 +33,7 @@ struct PlacementChange {
     /// Each replaces those that it overlaps.
     shards: Vec<Shard>,
     draining: BTreeSet<NodeId>,
+    given_up: BTreeSet<NodeId>,
     splitting: BTreeSet<ShardId>,
     /// Set only if they have changed.
     copies: Option<Copies>,
@@ -50,7 +50,7 @@ impl LayoutChange {
             loads: from.loads.clone(),
             tokens: Vec::new(),
             awaits_second_zone: from.awaits_second_zone,
-            departures: from.departures.clone(),
+            retired: from.retired.clone(),
             access: None,
         }
     }
@@ -67,8 +67,8 @@ impl LayoutChange {
         Self { awaits_second_zone, ..self }
     }
 
-    pub fn with_departures(self, departures: Departures) -> Self {
-        Self { departures, ..self }
+    pub fn with_retired(self, retired: BTreeSet<NodeId>) -> Self {
+        Self { retired, ..self }
     }
 
     pub fn with_token(mut self, name: &str, token: Option<Token>) -> Self {
@@ -86,17 +86,11 @@ impl LayoutChange {
             departed: old.members().iter().map(|it| it.id).filter(|&id| new.member(id).is_none()).collect(),
             shards: new.shards().iter().filter(|it| old.shard(it.id) != Some(it)).cloned().collect(),
             draining: new.draining.clone(),
+            given_up: new.given_up.clone(),
             splitting: new.splitting.clone(),
             copies: (new.copies != old.copies).then(|| new.copies.clone()),
         };
-        self.departures.members.extend(&change.departed);
-        let keeps_vote = |node: &NodeId| new.member(*node).is_some_and(|member| member.voter);
-        self.departures.voters.extend(old.voters().map(|voter| voter.id).filter(|node| !keeps_vote(node)));
-        let [before, after] =
-            [old, new].map(|it| BTreeSet::from_iter(it.shards().iter().flat_map(Shard::serving)));
-        self.departures.holders.extend(before.difference(&after));
-        // A member that begins to serve again is evidently alive, and may get its vote back.
-        self.departures.voters.retain(|node| before.contains(node) || !after.contains(node));
+        self.retired.extend(&change.departed);
         let awaits_second_zone = self.awaits_second_zone && new.is_one_zone();
         Self { placement: Some(change), awaits_second_zone, ..self }
     }
@@ -105,7 +99,7 @@ impl LayoutChange {
         assert_eq!(from.version, self.from_version, "a change applies to the layout that it was made from");
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         layout.awaits_second_zone = self.awaits_second_zone;
-        layout.departures.clone_from(&self.departures);
+        layout.retired.clone_from(&self.retired);
         for &(object, hub) in &self.hubs {
             Arc::make_mut(&mut layout.hubs).insert(object, hub);
         }
@@ -133,6 +127,7 @@ impl PlacementChange {
         let shards = kept.chain(&self.shards).cloned().collect();
         let mut placement = Placement::new(members.into_values().cloned().collect(), shards);
         placement.draining = self.draining.clone();
+        placement.given_up = self.given_up.clone();
         placement.splitting = self.splitting.clone();
         placement.copies = self.copies.as_ref().unwrap_or(&old.copies).clone();
         placement

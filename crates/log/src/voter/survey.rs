@@ -15,6 +15,9 @@
 //! would give those numbers to other commits, so without a leader all members are asked what they have seen.
 //! Nor does the log go on if too many voters have empty folders. They may have committed without the rest, and their
 //! disks may only be unmounted.
+//!
+//! Voters that have all just started may all be old copies, whose votes have since gone to other members. Any member
+//! that could have got one may be the only node to know that, so each of them must answer too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,8 +43,10 @@ const PAUSE_WHEN_LOST: Duration = Duration::from_secs(2);
 /// A voter that believes itself alone listens this long for a leader: its disk may be from before the others.
 const ALONE_PAUSE: Duration = Duration::from_millis(250);
 
-/// For this long, a silent heir is taken to be starting like the voters, and is not reported.
-const HEIR_GRACE: Duration = Duration::from_secs(3);
+/// For this long, a silent member is taken to be starting like the voters, and is not reported.
+const MEMBER_GRACE: Duration = Duration::from_secs(3);
+/// A message names at most this many silent members.
+const MEMBERS_NAMED_MAX: usize = 16;
 
 type Replies = BTreeMap<NodeId, SurveyReply>;
 
@@ -64,8 +69,10 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
         sleep(ALONE_PAUSE).await;
     }
     let started = Instant::now();
+    // The latest answer of each member. In a large cluster, some may be late in every single survey.
+    let mut members = BTreeMap::new();
     while !voter.view.borrow().is_voting {
-        let finding = match survey(&shared, started).await {
+        let finding = match survey(&shared, started, &mut members).await {
             vouched_for @ Some(Finding::Floor { is_vouched_for: true, .. }) => vouched_for,
             // Only a running quorum says which of two histories is the cluster's.
             finding => shared.env.net.forks().rivalry().map(Finding::Lost).or(finding),
@@ -83,14 +90,18 @@ pub(super) async fn run(shared: Arc<Shared>, voter: Handle) {
 }
 
 /// `None` if it is not conclusive.
-async fn survey(shared: &Shared, started: Instant) -> Option<Finding> {
+async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId, Seen>) -> Option<Finding> {
     let (layout, incarnation) = (shared.layouts.current(), shared.incarnations.own());
     let (placement, voters) = (&layout.placement, crate::state::voters(&layout));
 
     let (first_basis, first) = pass(shared, &voters).await?;
     // In every survey, and not only the first, since a later one may lower the floor.
     let has_leader = has_confirmed_leader(&first, voters.len());
-    let members = if has_leader { BTreeMap::new() } else { canvass(shared, &voters).await? };
+    if has_leader {
+        members.clear();
+    } else {
+        members.extend(canvass(shared, &voters).await?);
+    }
     let (_, second) = pass(shared, &voters).await?;
     if !shared.incarnations.establish(incarnation) {
         return None;
@@ -158,17 +169,17 @@ async fn survey(shared: &Shared, started: Instant) -> Option<Finding> {
         )));
     }
 
-    // If all of these voters are old copies, their votes may have moved since. Their heirs would know.
     let is_vouched_for = has_admitted_majority(&second, voters.len());
-    let mut heirs = if is_vouched_for || has_leader { Vec::new() } else { layout.heirs() };
-    heirs.retain(|heir| !members.contains_key(heir));
-    if !heirs.is_empty() {
-        return (started.elapsed() > HEIR_GRACE).then(|| {
+    let silent = Vec::from_iter(placement.possible_voters().filter(|node| !members.contains_key(node)));
+    if !is_vouched_for && !has_leader && !silent.is_empty() {
+        let (named, others) = silent.split_at(silent.len().min(MEMBERS_NAMED_MAX));
+        let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        return (started.elapsed() > MEMBER_GRACE).then(|| {
             Finding::Lost(format!(
-                "the log waits for {}, to which votes may have moved if the voters' disks are old copies. Start what \
-                 is down; or if a disk is gone for good, start an empty node in its place, or stop every node and run \
-                 `hexad recover`",
-                name_machines(placement, &heirs)
+                "the log waits for {}{more}, to which votes may have moved if the voters' disks are old copies. Start \
+                 what is down; or if a disk is gone for good, start an empty node in its place, or stop every node \
+                 and run `hexad recover`",
+                name_machines(placement, named)
             ))
         });
     }

@@ -27,6 +27,14 @@ fn every_voter_can_be_replaced_dead_or_alive() {
         }
         assert!(!cluster.world.disk(0).files().iter().any(|file| file.contains("voter")));
 
+        // As the leader's review would. A member that is alive and stays could get its vote back, and is waited for.
+        let layout = cluster.log(6).layout();
+        let mut placement = (*layout.placement).clone();
+        (placement.draining, placement.given_up) = ([0, 2].into(), [1].into());
+        let record = Record::SetPlacement { layout_version: layout.version, placement: placement.into() };
+        assert!(matches!(cluster.append(6, record).await, Ok(Outcome::Committed { .. })));
+        sleep(SECOND).await;
+
         // A cold start needs none of the old voters, and a node that knows only those finds the new ones.
         (0..9).for_each(|node| cluster.world.crash(node));
         for node in 3..9 {

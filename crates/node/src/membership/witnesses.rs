@@ -50,18 +50,13 @@ pub(super) struct Roster {
 impl Bootstrap {
     pub(super) fn roster(&self) -> Option<Roster> {
         let (identity, layout) = (self.0.identity.get()?, self.layout()?);
-        let Layout { version, placement, departures, .. } = &*layout;
+        let Layout { version, placement, retired, .. } = &*layout;
         Some(Roster {
             node: identity.node,
             epoch: identity.epoch,
             version: *version,
             voters: placement.voters().map(|voter| voter.id).collect(),
-            known: placement
-                .members()
-                .iter()
-                .map(|it| it.id)
-                .chain(departures.members.iter().copied())
-                .collect(),
+            known: placement.members().iter().map(|it| it.id).chain(retired.iter().copied()).collect(),
             is_in_touch: self.0.log.get().is_some_and(|log| log.status().is_in_touch),
         })
     }

@@ -237,6 +237,9 @@ fn announce(commit: Commit, before: &Placement, after: &Placement) {
     for shard in after.splitting.difference(&before.splitting) {
         tracing::info!(commit, %shard, "splitting");
     }
+    for node in after.given_up.difference(&before.given_up) {
+        tracing::info!(commit, node, "given up for dead");
+    }
     for member in before.members() {
         match after.member(member.id) {
             None => tracing::info!(commit, node = member.id, "drained and removed"),

@@ -12,6 +12,7 @@ pub struct Draft {
     pub members: BTreeMap<NodeId, Member>,
     pub shards: BTreeMap<ShardId, Vec<Replica>>,
     pub draining: BTreeSet<NodeId>,
+    pub given_up: BTreeSet<NodeId>,
     pub splitting: BTreeSet<ShardId>,
     pub copies: Copies,
 }
@@ -22,6 +23,7 @@ impl Draft {
             members: placement.members().iter().map(|member| (member.id, member.clone())).collect(),
             shards: placement.shards().iter().map(|shard| (shard.id, shard.replicas.clone())).collect(),
             draining: placement.draining.clone(),
+            given_up: placement.given_up.clone(),
             splitting: placement.splitting.clone(),
             copies: placement.copies.clone(),
         }
@@ -29,9 +31,11 @@ impl Draft {
 
     pub fn finish(mut self) -> Placement {
         self.copies.retain(|node| self.members.contains_key(&node));
+        self.given_up.retain(|node| self.members.contains_key(node));
         let shards = self.shards.into_iter().map(|(id, replicas)| Shard { id, replicas }).collect();
         let mut placement = Placement::new(self.members.into_values().collect(), shards);
         placement.draining = self.draining;
+        placement.given_up = self.given_up;
         placement.splitting = self.splitting;
         placement.copies = self.copies;
         placement

@@ -54,6 +54,7 @@ impl Review<'_> {
     /// The placement with its replicas and members changed, but not its voters. `None` if there is nothing to do now.
     pub fn next_replicas(&self, placement: &Placement) -> Option<Placement> {
         let mut draft = Draft::of(placement);
+        self.note_given_up(&mut draft);
         for zone in draft.zones() {
             self.regroup(&mut draft, &zone);
         }
@@ -147,6 +148,13 @@ impl Review<'_> {
     /// The members of `copy` that can take on more work.
     fn takers(&self, draft: &Draft, copy: &BTreeSet<NodeId>) -> Vec<NodeId> {
         copy.iter().copied().filter(|&node| self.is_ready(node) && !draft.draining.contains(&node)).collect()
+    }
+
+    /// A start of the whole cluster waits for every member that is not given up. This comes before any change of a
+    /// vote, so no start waits for a node that has been replaced, and no node that is given up gets a vote.
+    fn note_given_up(&self, draft: &mut Draft) {
+        draft.given_up.retain(|&node| self.status(node).is_none());
+        draft.given_up.extend(draft.members.keys().filter(|&&node| self.is_dead(node)));
     }
 
     fn finish_moves(&self, draft: &mut Draft) {

@@ -6,6 +6,7 @@ use hexad_model::{Error, NodeId};
 use hexad_node::recovery::undo::{Undo, write_since};
 use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
 use hexad_node::{PlacementOrder, recovery};
+use hexad_runtime::sim::DiskImage;
 use tokio::time::{Instant, sleep};
 
 use crate::for_each_seed;
@@ -114,6 +115,103 @@ fn old_disks_wait_for_former_voters_that_have_come_back() {
         launch(&cluster, 1..=3).await;
         assert_all_have(&cluster, 2).await;
     });
+}
+
+/// Puts the `images` back after a power cut, and starts them with `others`. Only the `last` nodes know of the second write.
+async fn assert_images_wait(
+    cluster: &TestCluster,
+    images: [(NodeId, DiskImage); 3],
+    others: &[NodeId],
+    last: &[NodeId],
+) {
+    write(cluster, last[0], "late").await.unwrap();
+    (1..=cluster.config.nodes).for_each(|id| cluster.world.crash(id));
+    images.iter().for_each(|(id, image)| cluster.world.disk(*id).restore(image));
+    launch(cluster, images.iter().map(|(id, _)| *id).chain(others.iter().copied())).await;
+    assert_nothing_is_served(cluster).await;
+    let refusal = cluster.node(images[0].0).log().read_commit().await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("waits for node {}", last[0])), "{refusal}");
+    launch(cluster, last.iter().copied()).await;
+    sleep(LONG).await;
+    for &id in last {
+        assert_eq!(count_rows(&cluster.node(id), "?s <p> ?o").await, 2);
+    }
+}
+
+#[test]
+fn old_disks_wait_for_former_voters_that_have_come_back_and_hold_nothing() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { shards: Some(1), ..TestConfig::with_three_voters(6) };
+        config.settings.dead_after = Duration::from_secs(10);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 1, "early").await.unwrap();
+        for id in 1..=3 {
+            let serves = || cluster.layout().placement.shards_of(id).next().is_some();
+            let votes = || cluster.layout().placement.voters().any(|it| it.id == id);
+            world.kill(id);
+            cluster.wait_until("it is replaced", || !serves() && !votes()).await;
+            cluster.restart(id).await.unwrap();
+            cluster.wait_ready().await;
+        }
+        let images = [4, 5, 6].map(|id| (id, world.disk(id).image()));
+        retire(&cluster, &[4, 5, 6]).await;
+        assert_images_wait(&cluster, images, &[], &[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn old_disks_wait_for_zones_that_had_no_vote() {
+    for_each_seed(async |world| {
+        let config = TestConfig { zones: 6, ..TestConfig::with_three_voters(6) };
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
+        for id in 1..=3 {
+            retire(&cluster, &[id]).await;
+        }
+        assert_images_wait(&cluster, images, &[], &[4, 5, 6]).await;
+    });
+}
+
+/// Nodes 4 to 6 come first in their zones, but were down when the votes moved, and know no more than the copies.
+#[test]
+fn old_disks_do_not_start_on_the_word_of_members_that_have_been_down_since() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig { shards: Some(1), ..TestConfig::with_three_voters(9) };
+        config.settings.dead_after = Duration::from_secs(10);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 1, "early").await.unwrap();
+        let images = [1, 2, 3].map(|id| (id, world.disk(id).image()));
+        (4..=6).for_each(|id| world.crash(id));
+        retire(&cluster, &[1, 2, 3]).await;
+        assert_images_wait(&cluster, images, &[4, 5, 6], &[7, 8, 9]).await;
+    });
+}
+
+#[test]
+fn a_cold_start_waits_for_a_member_without_a_vote_unless_it_was_given_up_or_has_a_stand_in() {
+    for is_given_up in [false, true] {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::with_three_voters(9);
+            config.settings.dead_after = Duration::from_secs(10);
+            let cluster = TestCluster::start_with(world, config).await;
+            write(&cluster, 1, "early").await.unwrap();
+            world.crash(9);
+            if is_given_up {
+                let is_replaced = || cluster.layout().placement.shards_of(9).next().is_none();
+                cluster.wait_until("it is replaced", is_replaced).await;
+            }
+            (1..=8).for_each(|id| world.crash(id));
+            launch(&cluster, 1..=8).await;
+            if !is_given_up {
+                assert_nothing_is_served(&cluster).await;
+                world.disk(9).wipe();
+                launch(&cluster, [9]).await;
+            }
+            sleep(LONG).await;
+            assert_all_have(&cluster, 1).await;
+        });
+    }
 }
 
 #[test]
