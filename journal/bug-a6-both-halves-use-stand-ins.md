@@ -13,5 +13,7 @@ The two histories then have different terms, and a folder of one is not taken fo
 
 **The test.** replicas: `voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones`. Without the fix the cluster answers, and the test fails. Its reproduction script showed the bug on `3cbfda1`, and holds with the fix.
 
-**Attempts to break it.** With real processes: the stand-ins restarted once before anything was written. Both halves waited. Then only `log/` was removed from three folders, which keep their identity and so count as old disks and not as stand-ins.
-The first half went on, and the second waited, so nothing was lost. Such folders fall under the limit on old disks.
+**Attempts to break it.** With real processes: the stand-ins restarted once before anything was written. Both halves waited. Then only `log/` was removed from three folders, which kept their identity and so counted as old disks and not as stand-ins.
+The first half went on, and the second waited, but only because the replicas had flushed the first half's write. Without that it would have been lost. So a folder that has joined, and has lost `log/` or `log/voter/`, now counts as new again until a quorum has answered it
+(replicas: `voters_wait_while_half_have_lost_their_logs_but_not_their_folders`, which fails without that). A first try counted every voter without a log. The simulated operator showed that a node which had just
+been given a vote, and one emptied disk, then stopped three voters for good.

@@ -148,7 +148,7 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
         && !allows_stand_ins(placement, &stand_ins)
     {
         return Some(Finding::Lost(format!(
-            "{} of the {} voters have started on empty folders, and their own may hold commits that the others \
+            "{} of the {} voters have started on empty folders or without a log, and their own may hold commits that the others \
              lack. They are {}. If those disks are only unmounted, put them back; if they are gone for good, stop \
              every node and run `hexad recover`",
             stand_ins.len(),

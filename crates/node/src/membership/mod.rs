@@ -143,12 +143,29 @@ impl Bootstrap {
         }
         self.check_is_not_running(identity.epoch, &census).await?;
 
+        self.note_if_log_is_gone(&mut identity).await?;
+
         let node = Node::open(env.clone(), config.clone(), identity).await?;
         node.log().hear_of_layout(roster.version, roster.node);
         census.tell_layouts(&node);
         self.0.log.get_or_init(|| node.log().clone());
         env.tasks.spawn(self.clone().supervise(node.clone())).detach();
         Ok(node)
+    }
+
+    /// A log that has been removed from a folder is as lost as one that went with its disk. So such a folder counts as
+    /// new, and its voter as a stand-in, until a quorum has answered it. That is saved, since it is about to get a log.
+    async fn note_if_log_is_gone(&self, identity: &mut Identity) -> Result<()> {
+        let is_voter = self.layout().is_some_and(|it| it.placement.voters().any(|it| it.id == identity.node));
+        // Without `log` the layout is gone too, and so is any sign that the node had been given a vote.
+        let folder = if is_voter { hexad_log::recovery::VOTER_FOLDER } else { "log" };
+        if identity.has_joined && !self.env().retry_io(move |disk| disk.exists(folder)).await? {
+            (identity.has_joined, identity.is_original) = (false, false);
+            if let Err(error) = self.save(identity.clone()).await {
+                tracing::warn!(%error, "cannot note that this folder has lost its log");
+            }
+        }
+        Ok(())
     }
 
     /// Why [`Bootstrap::start`] is waiting for other nodes, in words for an operator. This returns only once it is.

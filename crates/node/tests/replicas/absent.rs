@@ -184,6 +184,31 @@ fn emptied_voters_do_not_give_a_majority_to_the_half_that_was_left_behind() {
 }
 
 /// Nothing would keep the disks that were replaced from doing the same, each half with a history of its own.
+/// Each half would go on without the other's log, and the second would not know of the first one's writes.
+#[test]
+fn voters_wait_while_half_have_lost_their_logs_but_not_their_folders() {
+    for removed in ["log", "log/voter"] {
+        for_each_seed(async |world| {
+            let (cluster, emptied) = (TestCluster::start(world, 6).await, [2, 4, 6]);
+            insert(&cluster, 1, "kept", 5).await;
+            (1..=6).for_each(|node| world.crash(node));
+            let images = emptied.map(|node| (node, world.disk(node).image()));
+            emptied.iter().for_each(|&node| world.start(node).disk.remove_dir(removed).unwrap());
+            // The second time, they have begun new logs.
+            for _ in 0..2 {
+                restart_all(&cluster, &[5, 1, 2, 3, 4, 6]).await;
+                assert_waits(&cluster, 5, &emptied).await;
+            }
+
+            emptied.iter().for_each(|&node| world.crash(node));
+            images.iter().for_each(|(node, image)| world.disk(*node).restore(image));
+            restart_all(&cluster, &emptied).await;
+            cluster.wait_ready().await;
+            assert_everywhere(&cluster, [5, 0]).await;
+        });
+    }
+}
+
 #[test]
 fn voters_wait_while_half_or_more_are_empty_stand_ins_in_several_zones() {
     for emptied in [&[2, 4, 6][..], &[1, 2, 3, 4]] {
