@@ -13,8 +13,8 @@ use super::contact::TICK_INTERVAL;
 use crate::storage::{Scan, ScanOptions};
 
 /// Learns the commits in the voter's files, even if the node has lost its vote and would only remove them. It fails
-/// if the rest of the folder is from another history.
-pub(super) async fn learn_from_entries(env: &Env) -> Result<()> {
+/// if the rest of the folder is from another history. It changes no file, and must come before the node meets a peer.
+pub async fn learn_from_entries(env: &Env) -> Result<()> {
     let scan = |disk: &Disk| {
         let options = ScanOptions { is_unreadable_damaged: true, through: Commit::MAX };
         Ok(Scan::run(&disk.read_only(), options, |_| Ok(()))?.history())

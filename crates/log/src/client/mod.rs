@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::contact::Contact;
+pub use self::history::learn_from_entries;
 use self::layouts::Layouts;
 pub(crate) use self::layouts::SavedLayout;
 pub use self::layouts::{saved_history, saved_layout};
@@ -88,7 +89,8 @@ pub(crate) struct Shared {
 }
 
 impl Log {
-    /// Returns at once, without waiting for other nodes. Its files are in the folder `log`.
+    /// Returns at once, without waiting for other nodes. Its files are in the folder `log`. If there may be any,
+    /// [`learn_from_entries`] must come first.
     pub async fn start(env: Env, config: LogConfig) -> Result<Self> {
         let shared = Arc::new(Shared {
             layouts: Layouts::open(&env, &config.founding).await?,
@@ -109,7 +111,6 @@ impl Log {
             reader: Reader::default(),
             durable: Mutex::default(),
         });
-        history::learn_from_entries(&shared.env).await?;
         shared.env.tasks.spawn(history::give_way(shared.clone())).detach();
         voter::start(&shared).await?;
         feed::serve(&shared);

@@ -69,18 +69,27 @@ pub(super) struct SyncedNote {
     current: Synced,
     /// The file and its length, unless a write to it has failed.
     open: Option<(File, u64)>,
+    /// Whether `current` has yet to be written by this process.
+    is_owed: bool,
 }
 
 impl SyncedNote {
     /// Goes on with a note, which is to say `current`. If it `is_shared` with a hard link, it is not changed in place.
+    /// Otherwise it stays as it is until it is [settled](Self::settle), since the folder may be another history's.
     pub fn open(disk: &Disk, current: Synced, is_shared: bool) -> Result<Self> {
-        let mut note = Self { disk: disk.clone(), current, open: None };
+        let mut note = Self { disk: disk.clone(), current, open: None, is_owed: true };
         if !is_shared && disk.exists(FILE)? {
             // A part of a record at its end would put all the later ones out of step.
             note.open = Some(note.open_file()?).filter(|(_, len)| len.is_multiple_of(RECORD_BYTES as u64));
+        } else {
+            note.settle()?;
         }
-        note.write(current)?;
         Ok(note)
+    }
+
+    /// Makes what the note was opened with durable. That must come before the voter acknowledges anything.
+    pub fn settle(&mut self) -> Result<()> {
+        if self.is_owed { self.write(self.current) } else { Ok(()) }
     }
 
     /// Notes that the log is synced up to `last`. An entry beyond it that was lost stays noted.
@@ -112,7 +121,7 @@ impl SyncedNote {
                 self.open_file()?
             }
         });
-        self.current = synced;
+        (self.current, self.is_owed) = (synced, false);
         Ok(())
     }
 

@@ -82,6 +82,7 @@ impl Writer {
             store.disk.remove(oldest.path())?;
             store.segments.lock().pop_front();
         }
+        store.note.lock().settle()?;
         if let Some(hard_state) = &job.hard_state {
             self.write_hard_state(hard_state)?;
         }

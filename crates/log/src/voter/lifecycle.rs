@@ -282,7 +282,10 @@ fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> 
 async fn answer_survey(shared: Arc<Shared>, from: NodeId, survey: Survey) -> Result<SurveyReply> {
     shared.layouts.hear_of(survey.layout_version, from);
     shared.incarnations.merge(&survey.incarnations)?;
-    shared.incarnations.save(from).await;
+    // Its own is saved once its survey is conclusive, so that a folder of another history stays as it is.
+    if from != shared.env.node {
+        shared.incarnations.save(from).await;
+    }
     let (reply, answer) = oneshot::channel();
     pass(&shared, Input::Survey(reply))?;
     answer.await.map_err(|_| shared.unreachable("its voter has stopped"))

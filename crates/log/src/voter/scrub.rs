@@ -62,6 +62,10 @@ async fn read_all(shared: &Shared, store: &Arc<Store>, view: &View) -> Result<()
 
 /// Writes the commit index whenever the log falls idle. While it is busy, each frame carries the index anyway.
 pub(super) async fn note_commit_index(shared: Arc<Shared>, mut voter: Handle) {
+    // Until then the folder may be another history's.
+    if voter.view.wait_for(|view| view.has_surveyed).await.is_err() {
+        return;
+    }
     loop {
         // Until a new Raft snapshot is synced, the disk may hold other entries under the numbers that it commits.
         let commit = voter.view.borrow().synced_commit;

@@ -106,6 +106,7 @@ async fn survey(shared: &Shared, started: Instant, members: &mut BTreeMap<NodeId
     if !shared.incarnations.establish(incarnation) {
         return None;
     }
+    shared.incarnations.save(shared.env.node).await;
     let replies = || first.values().chain(second.values());
     let floor = replies().map(|reply| reply.last).max().unwrap_or_default();
     if may_have_lost_a_commit(&second, floor, voters.len()) {

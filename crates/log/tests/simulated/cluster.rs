@@ -76,6 +76,7 @@ impl Cluster {
 
     pub async fn try_restart(&mut self, node: NodeId) -> Result<()> {
         let env = self.world.start_with_memory(node, self.memory_bytes);
+        hexad_log::learn_from_entries(&env).await?;
         let log = Log::start(env.clone(), self.config.clone()).await?;
         self.nodes.insert(node, (env, log));
         Ok(())

@@ -118,19 +118,23 @@ impl Bootstrap {
         let own = config.clone();
         let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
         self.answer_survivors(found.as_ref().map(|identity| identity.epoch));
-        if let Some(identity) = found {
+        if let Some(identity) = &found {
             self.repair_identity(identity.clone()).await;
             self.wait_for_survivors(identity.epoch, &survivors).await;
             // Before any peer is told of the epoch, since that is when they compare histories.
             let mut histories = env.retry_io(crate::replicas::folders::histories).await?;
             histories.extend(env.retry_io(hexad_log::saved_history).await?);
             histories.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))?;
-            self.adopt(identity);
+            hexad_log::learn_from_entries(env).await?;
         }
         let saved = env.retry_io(hexad_log::saved_layout).await?;
         self.0.saved_layout.get_or_init(|| saved.clone());
-        // Not before the folder has been read: a node must never say that it is empty when it is not.
+        // In this order. A node must never say that it is empty when it is not. And a peer that sees a later epoch asks
+        // about it at once, and may stop for good if it gets no answer.
+        let epoch = found.as_ref().map(|identity| identity.epoch);
+        found.into_iter().for_each(|it| self.0.identity.set(it).expect("a folder is given one identity"));
         self.answer_peers();
+        epoch.into_iter().for_each(|epoch| env.net.set_epoch(epoch));
         let mut identity = self.join().await.clone();
         if identity.epoch.is_recovered() && !identity.has_joined {
             identity.given_up = self.other_seeds();

@@ -20,6 +20,8 @@ const RETRY_GAP_MAX: Duration = Duration::from_secs(2);
 
 pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: Option<Folder>) {
     let shard = replica.shard;
+    // A store that is open removes and merges files. Until a quorum has answered, they may be another history's.
+    let _ = replica.role.subscribe().wait_for(|&role| role != Role::Unconfirmed).await.map(drop);
     // An empty store is right as of commit 0. The feed either goes on from there, or says that it cannot. This is
     // tried until it works, because in a new cluster there may be no other replica to copy instead.
     while next.is_none() && replica.role() == Role::Assigned {

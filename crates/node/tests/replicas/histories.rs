@@ -130,6 +130,42 @@ fn a_folder_of_another_history_answers_nothing_and_stops_on_first_contact() {
     }
 }
 
+/// No store has flushed since the histories parted, so only the log shows it. A flush was cut short in each of them.
+#[test]
+fn a_folder_of_another_history_keeps_its_files_if_only_its_log_shows_that_or_it_starts_behind_a_cut() {
+    for is_cut_off in [false, true] {
+        for_each_seed(async |world| {
+            let (cluster, [common, first]) = fork(world, TestConfig::new(3), SHAPES[0]).await;
+            world.crash(3);
+            world.disk(3).restore(&first[&3]);
+            let mut added = world.disk(3).contents();
+            added.retain(|path, _| path.starts_with("log/voter/"));
+            world.disk(3).restore(&common[&3]);
+            let disk = world.start(3).disk;
+            disk.remove_dir("log/voter").and_then(|()| disk.create_dir("log/voter")).unwrap();
+            let stores = disk.list("shards").unwrap();
+            added.extend(stores.iter().map(|store| (format!("shards/{store}/00009999.run"), vec![1])));
+            added.iter().for_each(|(path, bytes)| disk.write_atomically(path, bytes).unwrap());
+            let files = world.disk(3).contents();
+
+            if is_cut_off {
+                world.isolate(3);
+                let stranger = cluster.restart(3).await.unwrap();
+                sleep(10 * SECOND).await;
+                world.heal();
+                timeout(10 * SECOND, stranger.env().halted()).await.expect("it stops");
+            } else {
+                let refusal = cluster.restart(3).await.err().expect("it is refused").to_string();
+                assert!(refusal.contains("different histories"), "{refusal}");
+            }
+            let mut changed = world.disk(3).contents();
+            assert_eq!(Vec::from_iter(changed.keys()), Vec::from_iter(files.keys()));
+            changed.retain(|path, bytes| files[path] != *bytes);
+            assert!(changed.is_empty(), "{:?} have changed", changed.keys());
+        });
+    }
+}
+
 /// Neither the longer history nor the later layout wins. Node 2 may be from before they parted, and so reach both.
 #[test]
 fn at_a_cold_start_on_two_histories_all_wait_until_one_is_moved_aside() {

@@ -7,7 +7,6 @@ use std::thread::sleep;
 
 use anyhow::{Result, ensure};
 use rand::prelude::*;
-use serde_json::Value;
 
 use super::mistakes::contents;
 use super::{Blow, HOLD, Nemesis, isolate, split};
@@ -99,14 +98,12 @@ impl Nemesis<'_> {
             self.cluster.kill(&blow.struck)?;
             self.take_images(&blow.struck, "own")?;
             put_in_folders_of(&copy, &blow.struck)?;
-            let (mut files, reports) = (contents(&blow.struck)?, self.reports(&blow.struck)?);
+            let before = contents(&blow.struck)?;
             self.window(blow, Due::Shunned, || self.start_in_vain(&blow.struck))?;
-            // A node may clear away a run that it had not finished. The report shows if one that was in use has gone.
             let after = contents(&blow.struck)?;
-            let is_cleared = |path: &Path| path.extension() == Some("run".as_ref()) && !path.exists();
-            files.retain(|path, hash| after.get(path) != Some(hash) && !is_cleared(path));
-            ensure!(files.is_empty(), "another history's files are kept: {:?}", files.keys());
-            ensure!(self.reports(&blow.struck)? == reports, "another history's folders hold what they did");
+            let changed: Vec<_> =
+                before.keys().filter(|path| before.get(*path) != after.get(*path)).collect();
+            ensure!(changed.is_empty(), "another history's files are kept: {changed:?}");
             blow.struck.iter().try_for_each(|node| self.restore(node, "own"))?;
             self.cluster.start(&blow.struck)?;
         }
@@ -159,20 +156,6 @@ impl Nemesis<'_> {
             .args([&self.clients.options.binary, dir])
             .args([&to.http, update]))
         .map(drop)
-    }
-
-    /// What `hexad recover` finds in each folder, by reading all that is in use.
-    fn reports(&self, nodes: &[Node]) -> Result<Vec<Value>> {
-        let file = self.cluster.dir().join("cluster.toml");
-        let report = |node: &Node| {
-            let mut command = self.cluster.hexad();
-            command.args(["recover", "--report", "--config"]).arg(&file).arg("--dir").arg(&node.data_dir);
-            let mut report: Value = serde_json::from_str(&run(&mut command)?)?;
-            // This is drawn anew each time.
-            report[0]["nonce"].take();
-            Ok(report)
-        };
-        nodes.iter().map(report).collect()
     }
 
     fn manage_copy(&self, copy: &Path, arguments: &[&str]) -> Result<String> {
