@@ -42,7 +42,9 @@ impl Sequencer {
         };
         let without_heir = draft.effect.heir.map(|heir| with_vote(new, heir, false));
         let new = without_heir.as_ref().unwrap_or(new);
-        if without_heir.is_some() {
+        // Another zone may rule until the heir is crowned, which is the next entry, but none may be left without a vote.
+        let keeps_a_vote = |heir| new.voters().any(|voter| Some(&*voter.zone) == new.zone_of(heir));
+        if draft.effect.heir.is_some_and(|heir| !keeps_a_vote(heir)) {
             check_voters(&layout.placement, new)?;
         }
         draft.effect.layout =

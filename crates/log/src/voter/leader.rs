@@ -168,9 +168,11 @@ impl Voter {
     }
 
     /// Nothing is proposed while a change of voters is on its way. So whatever follows the change is committed by
-    /// a majority of the new voters, which the [arithmetic of a restart](super::quorum) counts on.
+    /// a majority of the new voters, which the [arithmetic of a restart](super::quorum) counts on. That
+    /// includes the middle of a swap, when one zone may be a majority.
     pub(super) fn is_changing_voters(&self) -> bool {
         self.raw.raft.pending_conf_index > self.applied
+            || self.state.as_ref().is_some_and(|it| it.heir.is_some())
     }
 
     /// Whether it may propose an entry of its own now.

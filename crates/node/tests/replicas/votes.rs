@@ -87,18 +87,28 @@ fn a_split_is_refused_beside_a_zone_that_is_down() {
     });
 }
 
-/// An open bug: this test is expected to fail, and says so when it no longer does.
 #[test]
-#[should_panic(expected = "H2 is open")]
 fn a_dead_voter_is_replaced_while_only_two_zones_vote() {
-    hexad_runtime::sim::run(0, async |world| {
-        let mut config = TestConfig::new(9);
-        config.settings.dead_after = Duration::from_secs(3);
-        let cluster = TestCluster::start_with(&world, config).await;
-        retire(&cluster, &[3, 6, 9]).await;
-        let dead = cluster.layout().placement.voters().last().unwrap().id;
-        world.kill(dead);
-        sleep(Duration::from_secs(60)).await;
-        assert!(cluster.layout().placement.voters().all(|voter| voter.id != dead), "H2 is open");
-    });
+    for position in 0..4 {
+        for_each_seed(async |world| {
+            let mut config = TestConfig::new(9);
+            config.settings.dead_after = Duration::from_secs(3);
+            let cluster = TestCluster::start_with(world, config).await;
+            retire(&cluster, &[3, 6, 9]).await;
+            [3, 6, 9].into_iter().for_each(|id| world.kill(id));
+            write(&cluster, 1, "early").await.unwrap();
+            let voters = || Vec::from_iter(cluster.layout().placement.voters().map(|voter| voter.id));
+            let dead = voters()[position];
+            world.kill(dead);
+            sleep(Duration::from_secs(60)).await;
+            assert!(voters().len() == 4 && !voters().contains(&dead), "{:?} vote", voters());
+            assert_eq!(cluster.layout().placement.ruling_zone(), None);
+
+            // The new voter counts: the log does without another one.
+            world.kill(voters()[0]);
+            sleep(Duration::from_secs(60)).await;
+            write(&cluster, cluster.running()[0].env().node, "late").await.unwrap();
+            assert_eq!(count_rows(&cluster.running()[0], "?s <p> ?o").await, 2);
+        });
+    }
 }

@@ -48,8 +48,12 @@ impl Review<'_> {
                 && zones.len() == 1
                 && staying.iter().filter(|&&it| zones.contains(draft.zone_of(it))).count() * 2
                     > staying.len();
-            let is_allowed = is_last_zone_next || is_balanced(draft, voters, &staying);
-            match (voters.len(), self.heirs(draft, zone).next()) {
+            let heir = self.heirs(draft, zone).next();
+            // With two votes in each of two zones, the other zone rules in the middle of a swap. Nothing else is
+            // committed until the heir has its vote.
+            let is_swap_in_zone = heir.is_some() && zone_keeps_a_vote;
+            let is_allowed = is_last_zone_next || is_swap_in_zone || is_balanced(draft, voters, &staying);
+            match (voters.len(), heir) {
                 // The last vote cannot be swapped: it is shared first, and given up in a later review.
                 (1, Some(heir)) => Some(vec![(heir, true)]),
                 (2, _) if ready == 1 && zone_keeps_a_vote => Some(vec![(leaving, false)]),
