@@ -11,6 +11,7 @@ Several tests had been loosened so that they passed beside a bug. Each was resto
 | promise 4 had no test at the default settings | It has one (H9). |
 | the simulated operator excused any refused recovery, and ran no loads | It runs loads, and excuses a refusal only from a new or a retiring zone (B5, B6). |
 | the simulation never damaged `identity.json` | It does (H4). |
+| the simulation never retired down to fewer zones | `retiring_down_to_fewer_zones_ends_and_breaks_no_promise` does, under load and faults (H2). |
 | a crowd in `hostile_clients` was halved | It is eight again (J2). |
 
-**What is left.** The simulation still never retires down to fewer zones, though a scripted test does (H2). 7ab7cc2, which lets a recovery use a removed node's replicas, still has no test.
+**What is left.** 7ab7cc2, which lets a recovery use a removed node's replicas, still has no test.

@@ -127,16 +127,21 @@ fn a_zone_with_several_copies_recovers_whole_writes_or_refuses() {
 
 #[test]
 fn an_operators_changes_and_mistakes_break_no_promise() {
-    check_seeds(|seed| run_operator(seed, operator::Workload::Mixed));
+    check_seeds(|seed| run_operator(seed, operator::Workload::Mixed, false));
 }
 
 #[test]
 fn an_operator_loses_only_the_writes_that_a_command_warned_of() {
-    check_seeds(|seed| run_operator(seed, operator::Workload::Ledger));
+    check_seeds(|seed| run_operator(seed, operator::Workload::Ledger, false));
 }
 
-fn run_operator(seed: u64, workload: operator::Workload) -> Result<History, String> {
-    catch_unwind(|| sim::run(seed, async |world| operator::run(world, seed, workload).await))
+#[test]
+fn retiring_down_to_fewer_zones_ends_and_breaks_no_promise() {
+    check_seeds(|seed| run_operator(seed, operator::Workload::Mixed, true));
+}
+
+fn run_operator(seed: u64, workload: operator::Workload, gives_up_zones: bool) -> Result<History, String> {
+    catch_unwind(|| sim::run(seed, async |world| operator::run(world, seed, workload, gives_up_zones).await))
         .map_err(|_| "it panicked".into())
 }
 
@@ -186,7 +191,7 @@ fn check_seeds(run: fn(u64) -> Result<History, String>) {
 fn a_seed_replays_exactly() {
     for seed in 0..3 {
         assert!(run(seed) == run(seed), "seed {seed} went two ways");
-        let operate = || run_operator(seed, operator::Workload::Ledger);
+        let operate = || run_operator(seed, operator::Workload::Ledger, false);
         assert!(operate() == operate(), "seed {seed} went two ways with an operator");
     }
 }

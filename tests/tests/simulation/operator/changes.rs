@@ -168,10 +168,22 @@ impl Operator<'_> {
         true
     }
 
+    /// `hexad cluster retire --fewer-zones`, for all the nodes of a zone. It is repeated until it is accepted.
+    pub(super) async fn give_up_zone(&self) -> Verdict {
+        let zone = self.some_zone();
+        self.wait(4000).await;
+        let is_ordered = async || self.order_retirement(zone.clone(), true).await;
+        eventually(self.cluster, "agree to give up a zone", is_ordered).await
+    }
+
     async fn retire(&self, nodes: Vec<NodeId>) -> bool {
+        self.order_retirement(nodes, false).await
+    }
+
+    async fn order_retirement(&self, nodes: Vec<NodeId>, allows_fewer_zones: bool) -> bool {
         tracing::info!(?nodes, "retiring");
         self.told_to_retire.borrow_mut().extend(&nodes);
-        let order = PlacementOrder::DrainAll { nodes, allows_fewer_zones: false };
+        let order = PlacementOrder::DrainAll { nodes, allows_fewer_zones };
         let give = async move |node: Arc<Node>| node.order(&order, Instant::now() + 3 * SECOND).await;
         self.cluster.on(self.cluster.any_id(), 3 * SECOND, give).await.is_ok()
     }

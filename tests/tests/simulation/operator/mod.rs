@@ -48,6 +48,7 @@ pub enum Workload {
 #[derive(Debug, Clone, Copy)]
 enum Round {
     Changes,
+    GiveUpZone,
     StartEmptyZoneFirst,
     StartOldZoneFirst,
     UnmountAllDisks,
@@ -61,6 +62,8 @@ enum Round {
 struct Operator<'a> {
     cluster: &'a Cluster,
     workload: Workload,
+    /// Whether it gives up a zone in every other round, until one is left.
+    gives_up_zones: bool,
     /// The history that the operator means to run. `None` until it is founded.
     epoch: Cell<Option<Epoch>>,
     /// Copies of each machine's disk, from the start of earlier rounds.
@@ -75,12 +78,14 @@ struct Operator<'a> {
     exceptions: RefCell<Exceptions>,
 }
 
-pub async fn run(world: World, seed: u64, workload: Workload) -> History {
+pub async fn run(world: World, seed: u64, workload: Workload, gives_up_zones: bool) -> History {
     scenario::start_clock();
     let random = world.random().fork();
     // The founders, and the number of zones that they are in.
     let shapes = [(1, 1), (1, 1), (3, 1), (2, 2), (3, 3), (3, 3), (3, 3), (4, 3), (6, 3), (6, 3)];
-    let (nodes, zones) = *random.choose(&shapes).expect("there are some");
+    let large_shapes = [(3, 3), (4, 3), (5, 3), (6, 3), (6, 3)];
+    let shapes: &[_] = if gives_up_zones { &large_shapes } else { &shapes };
+    let (nodes, zones) = *random.choose(shapes).expect("there are some");
     let cluster = Cluster::unfounded(world, seed, |config| {
         (config.nodes, config.zones) = (nodes, 3);
         config.settings.voters_max = if random.chance(0.3) { 3 } else { 6 };
@@ -91,6 +96,7 @@ pub async fn run(world: World, seed: u64, workload: Workload) -> History {
     let operator = Operator {
         cluster: &cluster,
         workload,
+        gives_up_zones,
         epoch: Cell::default(),
         backups: RefCell::default(),
         foreign_folders: RefCell::default(),
@@ -128,7 +134,8 @@ impl Operator<'_> {
             for id in cluster.ids() {
                 self.backups.borrow_mut().entry(id).or_default().push(world.disk(id).image());
             }
-            let round = self.choose_round();
+            let is_shrinking = self.gives_up_zones && number % 2 == 0 && self.zone_count() > 1;
+            let round = if is_shrinking { Round::GiveUpZone } else { self.choose_round() };
             tracing::info!(?round, placement = ?cluster.layout().map(|it| it.placement.clone()), "round begins");
             self.play(round, number + 1 == ROUNDS).await?;
             cluster.count(&format!("rounds: {round:?}"), 1);
@@ -178,6 +185,7 @@ impl Operator<'_> {
                 };
                 self.under_load(Some(Faults::only(self.cluster, is_allowed)), self.make_changes()).await
             }
+            Round::GiveUpZone => self.under_load(faults(), self.give_up_zone()).await,
             Round::StartEmptyZoneFirst => self.under_load(faults(), self.start_one_zone_first(false)).await,
             Round::StartOldZoneFirst => self.under_load(faults(), self.start_one_zone_first(true)).await,
             Round::UnmountAllDisks => self.under_load(faults(), self.unmount_all_disks()).await,
